@@ -19,6 +19,8 @@ pub(crate) struct Setup {
     /// How many zones the nodes are dealt into. With 0, each node is a zone of its own.
     pub(crate) zones: usize,
     pub(crate) gateways: usize,
+    /// How many gateway machines each process runs. They share its gateway thread.
+    pub(crate) gateway_workers: usize,
     pub(crate) settings: Settings,
     pub(crate) tunings: Tunings,
     pub(crate) conditions: Conditions,
@@ -53,6 +55,7 @@ impl Default for Setup {
             nodes: 3,
             zones: 3,
             gateways: 1,
+            gateway_workers: 1,
             settings: Settings::default(),
             tunings: Tunings::default(),
             conditions: Conditions { latency: Duration::from_micros(200), ..Conditions::default() },
@@ -101,6 +104,7 @@ impl Setup {
             nodes,
             zones: rng.pick(&[0, 3, 3, 4]),
             gateways: rng.pick(&[0, 1, 2, 2]),
+            gateway_workers: 1,
             settings: Settings {
                 lease,
                 grace: lease * rng.pick(&[1, 3, 3, 12]),

@@ -40,7 +40,7 @@ impl Meters {
             | ToGateway::PrepareToStop
             | ToGateway::ConfirmAlive { .. }
             | ToGateway::ForgetExited { .. }
-            | ToGateway::Reply(..)
+            | ToGateway::Reply { .. }
             | ToGateway::Disconnected(_) => {}
         }
     }

@@ -1,7 +1,7 @@
 //! A machine, and the Paddock process on it, wired as the daemon wires it.
 
-mod mail;
 mod media;
+mod messages;
 mod process;
 
 use paddock_consensus::Role;
@@ -9,9 +9,9 @@ use paddock_membership::Session;
 pub(crate) use paddock_process::{ToControl, ToLiveness, ToReplica};
 use paddock_types::{GatewayId, NodeId, Peer};
 
-pub use self::mail::Thread;
-pub(crate) use self::mail::{Effect, Input, Link, Packet, ToData, ToGateway};
 pub(crate) use self::media::{Inspection, Media, locate};
+pub use self::messages::Thread;
+pub(crate) use self::messages::{Effect, Input, Link, Packet, ToData, ToGateway};
 pub(crate) use self::process::{Admission, Process};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_consensus::Config;
-use paddock_gateway::Gateway;
+use paddock_gateway::{ClientId, Gateway};
 use paddock_membership::{Attachment, ClientIdentity, Disk, Format, View};
 use paddock_process::{
     BackgroundJob, ControlEffect, ControlRequest, ControlTask, GatewayEffect, LivenessEffect, LivenessTask,
-    ReplicaEffect, ReplicaTask, Reports, Unsent,
+    ReplicaEffect, ReplicaTask, Reports, Unsent, WorkerAssignment,
 };
 use paddock_replica::Replica;
 use paddock_store::Store;
@@ -23,7 +23,7 @@ use super::{Effect, Host, HostId, Input, Link, Packet, Thread, ToControl, ToData
 use crate::check::Meters;
 use crate::clock::Clock;
 use crate::network::Lane;
-use crate::setup::Tunings;
+use crate::setup::{Setup, Tunings};
 
 pub(crate) struct Process {
     host: HostId,
@@ -42,7 +42,11 @@ pub(crate) struct Process {
     replica: Option<ReplicaTask<Store>>,
     /// The latest lease to have reached the data thread.
     replica_lease: Time,
-    pub(crate) gateway: Option<Gateway>,
+    /// One for each worker, once the process has a view.
+    pub(crate) gateways: Vec<Gateway>,
+    worker_count: usize,
+    workers: WorkerAssignment,
+    worker_of_client: BTreeMap<ClientId, usize>,
     pub(crate) gateway_view: Option<Arc<View>>,
     meters: Meters,
     /// The generation in which the gateway last took each disk. Attaching anew to fail a write does not count.
@@ -88,7 +92,7 @@ impl Process {
     pub(crate) fn new(
         (id, host): (HostId, &Host),
         config: Config,
-        tunings: Tunings,
+        setup: &Setup,
         clock: Clock,
         now: Time,
         store: Option<Store>,
@@ -98,7 +102,7 @@ impl Process {
             host: id,
             life: host.life(),
             attachment: Attachment { gateway: GatewayId::of(&config.name), session: config.session },
-            tunings,
+            tunings: setup.tunings.clone(),
             clock,
             threads: std::array::from_fn(idle),
             store,
@@ -109,7 +113,10 @@ impl Process {
                 .expect("it can find the cluster, and a damaged log counts as an old one"),
             replica: None,
             replica_lease: Time::ZERO,
-            gateway: None,
+            gateways: Vec::new(),
+            worker_count: setup.gateway_workers,
+            workers: WorkerAssignment::new(setup.gateway_workers),
+            worker_of_client: BTreeMap::new(),
             gateway_view: None,
             meters: Meters::default(),
             generations: BTreeMap::new(),
@@ -138,6 +145,11 @@ impl Process {
     /// `None` on a gateway, and until the process has a view.
     pub(crate) fn replica(&self) -> Option<&Replica<Store>> {
         self.replica.as_ref().map(ReplicaTask::machine)
+    }
+
+    /// A node that a gateway worker has seen lose writes, while that holds up some of its reads.
+    pub(crate) fn rolled_back(&self) -> Option<NodeId> {
+        self.gateways.iter().find_map(|gateway| gateway.report().rolled_back)
     }
 
     pub(crate) fn schedule(&mut self, thread: Thread) -> &mut Schedule {
@@ -171,7 +183,7 @@ impl Process {
             Thread::Control => (self.poll_control(reading, out), Time::NEVER),
             Thread::Liveness => (self.poll_liveness(reading, out), Time::NEVER),
             Thread::Data => self.poll_replica(now, device, out),
-            Thread::Gateway => (self.poll_gateway(reading, out), Time::NEVER),
+            Thread::Gateway => (self.poll_gateways(reading, out), Time::NEVER),
         };
         assert!(deadline > reading, "the {thread:?} thread would spin: it has nothing to do, yet is due");
         self.clock.reaches(deadline).min(device_deadline)
@@ -210,8 +222,8 @@ impl Process {
     }
 
     fn report(&mut self, now: Time, reading: Time) {
-        if let Some(gateway) = &self.gateway {
-            self.reports.set_gateway(0, gateway.report());
+        for (worker, gateway) in self.gateways.iter().enumerate() {
+            self.reports.set_gateway(worker, gateway.report());
         }
         if let Some(store) = self.reports.store()
             && self.watermarks_sent.back().is_none_or(|&(.., last)| last != store.watermark)
@@ -290,7 +302,7 @@ impl Process {
     fn poll_replica(&mut self, now: Time, device: &mut MemoryDevice, out: &mut Vec<Effect>) -> (Time, Time) {
         let Some(replica) = &mut self.replica else { return (Time::NEVER, Time::NEVER) };
         let (reading, link) =
-            (self.clock.read(now), Link { host: self.host, life: self.life, lane: Lane::Resync });
+            (self.clock.read(now), Link { host: self.host, life: self.life, lane: Lane::Resync, worker: 0 });
         let mut unsent = Unsent::default();
         let deadlines = loop {
             while let Some(effect) = replica.poll(reading) {
@@ -333,60 +345,94 @@ impl Process {
 
     fn tell_gateway(&mut self, now: Time, input: ToGateway) {
         if let ToGateway::Install(view) = &input {
-            let was_mine =
-                |id| self.gateway_view.as_ref()?.disk(id)?.attachment.filter(|&to| to == self.attachment);
-            let taken = view
-                .disks()
-                .filter(|disk| disk.attachment == Some(self.attachment) && was_mine(disk.id).is_none());
-            self.generations.extend(taken.map(|disk| (disk.id, disk.generation)));
-            for disk in view.disks() {
-                let Some(claim) = disk.ownership.claims().find(|claim| claim.by == self.attachment) else {
-                    continue;
-                };
-                if self.admissions.get(&disk.id).is_none_or(|admission| admission.claim != claim.since) {
-                    self.admissions
-                        .insert(disk.id, Admission { claim: claim.since, seen_at: view.position() });
-                }
-            }
+            self.record_claims(view);
             self.gateway_view = Some(Arc::clone(view));
-            self.gateway.get_or_insert_with(|| {
+            self.gateways.resize_with(self.worker_count, || {
                 Gateway::new(self.attachment, Arc::clone(view), self.tunings.gateway.clone())
             });
         }
-        let (Some(gateway), Some(view)) = (&mut self.gateway, &self.gateway_view) else { return };
+        let Some(view) = &self.gateway_view else { return };
         self.meters.watch(now, view, &input);
+        let gateways = &mut self.gateways;
+        // A client that the process does not know, such as one of an earlier process, may go to any worker.
+        let worker_of = |client| self.worker_of_client.get(&client).copied().unwrap_or(0);
         match input {
             ToGateway::Install(view) => {
-                gateway.install(now, Arc::clone(&view));
+                for gateway in gateways.iter_mut() {
+                    gateway.install(now, Arc::clone(&view));
+                }
                 if let Some(node) = self.node {
                     for job in BackgroundJob::due_at(node, &view) {
-                        job.start(now, gateway);
+                        job.start(now, &mut gateways[self.workers.worker_for(&job.disk_name, |_| 0)]);
                     }
                 }
             }
-            ToGateway::Open(client, name, identity) => gateway.open(now, client, &name, identity),
-            ToGateway::Submit(client, tag, io) => gateway.submit(now, client, tag, io),
-            ToGateway::Close(client, ending) => gateway.close(now, client, ending),
-            ToGateway::ClientExited(export, identity) => gateway.client_exited(now, &export, identity),
-            ToGateway::PrepareToStop => gateway.prepare_to_stop(),
-            ToGateway::ConfirmAlive { client, raised_by } => gateway.confirm_alive(now, client, raised_by),
-            ToGateway::ForgetExited { client, running } => gateway.forget_exited(now, client, |identity| {
-                matches!(identity, ClientIdentity::Process { .. }) && !running.contains(&identity)
-            }),
-            ToGateway::Reply(from, reply) => {
+            ToGateway::Open(client, name, identity) => {
+                let worker = self.workers.worker_for(&name, |_| 0);
+                self.workers.check_invariants();
+                self.worker_of_client.insert(client, worker);
+                gateways[worker].open(now, client, &name, identity);
+            }
+            ToGateway::Submit(client, tag, io) => gateways[worker_of(client)].submit(now, client, tag, io),
+            ToGateway::Close(client, ending) => gateways[worker_of(client)].close(now, client, ending),
+            ToGateway::ClientExited(export, identity) => {
+                gateways[self.workers.worker_for(&export, |_| 0)].client_exited(now, &export, identity);
+            }
+            ToGateway::PrepareToStop => {
+                for gateway in gateways {
+                    gateway.prepare_to_stop();
+                }
+            }
+            ToGateway::ConfirmAlive { client, raised_by } => {
+                gateways[worker_of(client)].confirm_alive(now, client, raised_by);
+            }
+            ToGateway::ForgetExited { client, running } => {
+                gateways[worker_of(client)].forget_exited(now, client, |identity| {
+                    matches!(identity, ClientIdentity::Process { .. }) && !running.contains(&identity)
+                });
+            }
+            ToGateway::Reply { worker, from, reply } => {
                 if reply.epoch == view.epoch() && !reply.body.is_refusal() {
                     let seen = self.watermarks_seen.entry(from).or_default();
                     *seen = reply.watermark.max(*seen);
                 }
-                gateway.reply(now, from, reply)
+                gateways[worker].reply(now, from, reply);
             }
-            ToGateway::Disconnected(node) => gateway.disconnected(now, node),
+            ToGateway::Disconnected(node) => {
+                for gateway in gateways {
+                    gateway.disconnected(now, node);
+                }
+            }
         }
     }
 
-    fn poll_gateway(&mut self, now: Time, out: &mut Vec<Effect>) -> Time {
-        let Some(gateway) = &mut self.gateway else { return Time::NEVER };
-        let link = Link { host: self.host, life: self.life, lane: Lane::Guest };
+    /// Records, for the checks, the attachments and claims that this process gains with a view.
+    fn record_claims(&mut self, view: &View) {
+        let is_mine = |disk: &Disk| disk.attachment == Some(self.attachment);
+        for disk in view.disks() {
+            let before = self.gateway_view.as_ref().and_then(|view| view.disk(disk.id));
+            if is_mine(disk) && !before.is_some_and(is_mine) {
+                self.generations.insert(disk.id, disk.generation);
+            }
+            if let Some(claim) = disk.ownership.claims().find(|claim| claim.by == self.attachment)
+                && self.admissions.get(&disk.id).is_none_or(|admission| admission.claim != claim.since)
+            {
+                self.admissions.insert(disk.id, Admission { claim: claim.since, seen_at: view.position() });
+            }
+        }
+    }
+
+    fn poll_gateways(&mut self, now: Time, out: &mut Vec<Effect>) -> Time {
+        let mut deadline = Time::NEVER;
+        for worker in 0..self.gateways.len() {
+            deadline = deadline.min(self.poll_gateway(worker, now, out));
+        }
+        deadline
+    }
+
+    fn poll_gateway(&mut self, worker: usize, now: Time, out: &mut Vec<Effect>) -> Time {
+        let gateway = &mut self.gateways[worker];
+        let link = Link { host: self.host, life: self.life, lane: Lane::Guest, worker };
         while let Some(output) = gateway.poll(now) {
             let effect = GatewayEffect::from(output);
             if let GatewayEffect::Done { client, tag, result: Ok(_) } = effect

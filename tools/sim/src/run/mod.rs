@@ -62,7 +62,12 @@ pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
             }
             Err(violation) => return Err(violation),
         }
-        let hosts = run.world.hosts.iter().filter_map(|host| host.process.as_ref()?.gateway.as_ref());
+        let hosts = run
+            .world
+            .hosts
+            .iter()
+            .filter_map(|host| host.process.as_ref())
+            .flat_map(|process| &process.gateways);
         let gave_way: u64 = hosts.map(Gateway::gave_way).sum();
         run.world.totals.add_work(Work::RequestsThatGaveWay, gave_way.try_into().expect("runs are short"));
         let simulated_millis = run.world.now().as_micros() / 1000;

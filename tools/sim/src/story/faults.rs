@@ -154,6 +154,23 @@ impl Cluster {
         self.world.interrupt_formatting(node);
     }
 
+    /// From its next start the node lists no contacts, as a cluster's first node does in production.
+    pub fn remove_contacts(&mut self, node: HostId) {
+        self.world.hosts[node.0].has_contacts = false;
+    }
+
+    /// The node closes its heartbeat links, and goes on running.
+    pub fn hang_up(&mut self, node: HostId) {
+        self.world.hang_up(node);
+    }
+
+    /// The first node's data folder, with the log as `paddock init` left it.
+    pub fn back_up_as_founded(&self) -> Backup {
+        let first = self.nodes()[0];
+        let file = paddock_consensus::genesis(self.world.setup.settings.clone(), self.id(first));
+        Backup(Media { file, ..self.back_up(first).0 })
+    }
+
     pub fn back_up(&self, node: HostId) -> Backup {
         Backup(self.world.host(node).media.after_power_loss())
     }

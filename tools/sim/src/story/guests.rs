@@ -224,7 +224,11 @@ impl Cluster {
         let target = Target::Disk(FencingToken { disk: disk.id, generation: disk.generation });
         let ask = RequestBody::Read { target, index: object.index, range, with_data: true };
         let request = Request { id: RequestId(0), epoch, position: self.state().position(), body: ask };
-        self.world.probe(node, Link { host: self.gateway(1), life: 0, lane: Lane::Guest }, request);
+        self.world.probe(
+            node,
+            Link { host: self.gateway(1), life: 0, lane: Lane::Guest, worker: 0 },
+            request,
+        );
         self.wait_until(|cluster| cluster.world.probed.is_some());
         match self.world.probed.take().expect("it has come").body {
             ReplyBody::Blocks(found) | ReplyBody::Uncompared(found) => {

@@ -90,7 +90,7 @@ impl Cluster {
 
     /// Sends any request under any epoch, so that [`Cluster::answer`] will have the reply.
     pub fn begin_ask(&mut self, host: HostId, node: HostId, epoch: Epoch, ask: RequestBody) {
-        self.send_over(Link { host, life: 0, lane: Lane::Guest }, node, epoch, ask);
+        self.send_over(Link { host, life: 0, lane: Lane::Guest, worker: 0 }, node, epoch, ask);
     }
 
     #[track_caller]
@@ -102,7 +102,12 @@ impl Cluster {
     /// Sends a request a hundred times at once, over a link whose replies nobody reads.
     pub fn flood(&mut self, host: HostId, node: HostId, epoch: Epoch, ask: &RequestBody) {
         for _ in 0..100 {
-            self.send_over(Link { host, life: NO_PROCESS, lane: Lane::Guest }, node, epoch, ask.clone());
+            self.send_over(
+                Link { host, life: NO_PROCESS, lane: Lane::Guest, worker: 0 },
+                node,
+                epoch,
+                ask.clone(),
+            );
         }
     }
 

@@ -83,6 +83,11 @@ impl Sim {
     }
 
     #[must_use]
+    pub fn gateway_workers(self, gateway_workers: usize) -> Self {
+        Self(Setup { gateway_workers, ..self.0 })
+    }
+
+    #[must_use]
     pub fn zones(self, zones: usize) -> Self {
         Self(Setup { zones, ..self.0 })
     }

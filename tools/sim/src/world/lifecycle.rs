@@ -63,8 +63,7 @@ impl World {
         let host = &mut self.hosts[id.0];
         host.sessions.push(config.session);
         host.powered = true;
-        let tunings = self.setup.tunings.clone();
-        host.process = Some(Box::new(Process::new((id, host), config, tunings, clock, now, store)));
+        host.process = Some(Box::new(Process::new((id, host), config, &self.setup, clock, now, store)));
         self.suspend(id, Thread::ALL, now);
         Ok(())
     }

@@ -263,7 +263,8 @@ impl World {
     /// Whether the host has a gateway that a guest can reach.
     pub(crate) fn takes_guests(&self, host: HostId) -> bool {
         self.host(host).process.as_ref().is_some_and(|process| {
-            process.gateway.is_some() && process.threads[Thread::Gateway as usize].held_until != Time::NEVER
+            !process.gateways.is_empty()
+                && process.threads[Thread::Gateway as usize].held_until != Time::NEVER
         })
     }
 

@@ -222,8 +222,7 @@ impl World {
     /// The hosts whose gateway reports that its reads are held up by a rollback.
     pub(crate) fn gateways_waiting_after_rollback(&self) -> impl Iterator<Item = HostId> {
         self.running().filter(|&host| {
-            let gateway = self.host(host).process.as_ref().and_then(|process| process.gateway.as_ref());
-            gateway.is_some_and(|gateway| gateway.report().rolled_back.is_some())
+            self.host(host).process.as_ref().is_some_and(|process| process.rolled_back().is_some())
         })
     }
 
@@ -231,7 +230,7 @@ impl World {
     /// of which another replica has been destroyed. A full incoming replica can keep that one in the slot for ever.
     pub(crate) fn is_stranded(&self, host: HostId) -> bool {
         let Some(process) = &self.host(host).process else { return false };
-        let node = process.gateway.as_ref().and_then(|gateway| gateway.report().rolled_back);
+        let node = process.rolled_back();
         let disks = self.head().disks().filter(|disk| process.admissions.contains_key(&disk.id));
         disks.flat_map(Disk::slots).any(|slot| {
             let mut exposures = self.exposures.iter().filter(|exposure| Some(exposure.node) == node);

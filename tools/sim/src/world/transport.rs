@@ -98,7 +98,7 @@ impl World {
             }
             (Packet::Reply(link, reply), Peer::Node(node)) if link.life == life => match lane {
                 Lane::Resync => Input::replica(ToReplica::Reply(node, reply)),
-                _ => Input::Gateway(ToGateway::Reply(node, reply)),
+                _ => Input::Gateway(ToGateway::Reply { worker: link.worker, from: node, reply }),
             },
             (Packet::Reply(..), _) => return Ok(()),
             (Packet::Closed(_), _) => {
@@ -130,6 +130,14 @@ impl World {
     pub(super) fn dial(&mut self, from: HostId, to: HostId) {
         if self.host(to).powered && !self.host(to).is_running() {
             self.transmit(to, from, Packet::Closed(Lane::Liveness));
+        }
+    }
+
+    /// Has a node hang up on the heartbeat links of all other hosts, while it goes on running.
+    pub(crate) fn hang_up(&mut self, node: HostId) {
+        let peer = self.host(node).peer;
+        for other in self.all().filter(|&other| other != node) {
+            self.enqueue(other, Input::Liveness(ToLiveness::LinkLost(peer, LinkLoss::HungUp)));
         }
     }
 

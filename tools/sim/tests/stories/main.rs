@@ -13,6 +13,7 @@ mod layers;
 mod moving;
 mod old_drives;
 mod ownership;
+mod process;
 mod reading;
 mod rebooting;
 mod rejoining;

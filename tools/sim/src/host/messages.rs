@@ -62,7 +62,11 @@ pub(crate) enum ToGateway {
         client: ClientId,
         running: BTreeSet<ClientIdentity>,
     },
-    Reply(NodeId, Reply),
+    Reply {
+        worker: usize,
+        from: NodeId,
+        reply: Reply,
+    },
     Disconnected(NodeId),
 }
 
@@ -183,15 +187,20 @@ pub(crate) struct Link {
     pub(crate) host: HostId,
     pub(crate) life: usize,
     pub(crate) lane: Lane,
+    /// Each of a gateway's workers has links of its own.
+    pub(crate) worker: usize,
 }
 
 impl Link {
     pub(crate) fn number(self) -> u64 {
-        (self.host.0 as u64) << 32 | (self.life as u64) << 1 | u64::from(self.lane == Lane::Resync)
+        let dialler = (self.worker as u64) << 56 | (self.host.0 as u64) << 32 | (self.life as u64) << 1;
+        dialler | u64::from(self.lane == Lane::Resync)
     }
 
     pub(crate) fn numbered(number: u64) -> Self {
         let lane = if number & 1 == 1 { Lane::Resync } else { Lane::Guest };
-        Self { host: HostId((number >> 32) as usize), life: (number >> 1 & 0x7fff_ffff) as usize, lane }
+        let (host, life) =
+            (HostId((number >> 32 & 0xff_ffff) as usize), (number >> 1 & 0x7fff_ffff) as usize);
+        Self { host, life, lane, worker: (number >> 56) as usize }
     }
 }

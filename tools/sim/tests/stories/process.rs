@@ -1,0 +1,101 @@
+//! The rules that span the machines of one process (`core/process`).
+
+use paddock_membership::MemberState;
+use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
+
+use crate::{MOMENT, monday};
+
+#[test]
+fn a_first_node_restored_to_its_first_day_begins_no_second_history() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let first = cluster.nodes()[0];
+    cluster.remove_contacts(first);
+    cluster.stop(first, Ending::Goodbye);
+    cluster.start(first);
+    cluster.settle();
+
+    cluster.restore(first, cluster.back_up_as_founded());
+    let partition = cluster.intercept(Traffic::Everything, &cluster.nodes_but(&[first]), &[first]);
+    cluster.launch(first);
+    cluster.run_for(cluster.lease() * 4);
+    assert_eq!(cluster.control(first).unwrap().leader(), None);
+
+    cluster.release(partition);
+    cluster.wait_until(|cluster| cluster.takes_requests(first));
+    cluster.settle();
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_goodbye_right_after_a_write_reveals_a_drive_that_then_loses_the_write() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [node, partner, _] = cluster.replicas(block);
+    let before_the_write = cluster.back_up(node);
+    cluster.write_to(&[node, partner], guest, block, "tuesday");
+    // The data thread does nothing after its reply, so it must have published the watermark before.
+    cluster.pause(node, &[Thread::Data]);
+    cluster.stop(node, Ending::Goodbye);
+
+    cluster.restore(node, cluster.back_up(node).with_store_of(before_the_write));
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.start(node);
+    assert!(!cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
+}
+
+#[test]
+fn a_node_that_hangs_up_and_runs_on_is_not_taken_for_stopped() {
+    let (mut cluster, ..) = monday(Sim::new());
+    let node = cluster.nodes_but(&[cluster.leader().unwrap()])[0];
+    let epoch = cluster.state().epoch();
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
+    cluster.run_for(cluster.lease() / 16);
+    cluster.hang_up(node);
+    cluster.run_for(cluster.lease() / 4);
+
+    cluster.release(heartbeats);
+    cluster.run_for(cluster.lease() * 2);
+    assert_eq!(cluster.state().epoch(), epoch);
+}
+
+#[test]
+fn a_node_whose_drive_hangs_stops_its_heartbeats_and_is_reported_gone() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [node, ..] = cluster.replicas(block);
+    cluster.hang_drive(node);
+
+    let is_away = |cluster: &Cluster| cluster.member(node).state == MemberState::Away;
+    assert!(cluster.comes_within(cluster.lease() * 3, is_away));
+}
+
+#[test]
+fn a_node_whose_data_thread_is_late_installs_its_epoch_before_it_hears_of_its_rejoin() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [node, ..] = cluster.replicas(block);
+    cluster.stop(node, Ending::Goodbye);
+    let events = cluster.intercept(Traffic::Events, &[node], &cluster.everyone());
+    cluster.launch(node);
+    cluster.run_for(MOMENT);
+    cluster.pause(node, &[Thread::Data]);
+    cluster.release(events);
+    cluster.wait_until(|cluster| cluster.member(node).state == MemberState::CatchingUp);
+    cluster.run_for(MOMENT);
+
+    // The view and the news of the rejoin now wait together.
+    cluster.resume(node);
+    cluster.settle();
+    assert_eq!(cluster.read_at(node, block, cluster.state().epoch()), Ok("monday"));
+}
+
+#[test]
+fn two_connections_to_a_disk_on_a_host_with_several_workers_see_each_others_writes() {
+    let mut cluster = Sim::new().gateway_workers(2).start();
+    for name in ["web-1", "web-2"] {
+        let block = cluster.create_disk(name);
+        let opening = [(); 2].map(|()| cluster.begin_open(cluster.gateway(1), block));
+        let [first, second] = opening.map(|guest| cluster.finish_open(guest).unwrap());
+        cluster.write(first, block, "monday");
+        cluster.write(first, block, "tuesday");
+        cluster.write(second, block, "wednesday");
+        assert_eq!(cluster.read(first, block), "wednesday");
+    }
+}
