@@ -70,7 +70,7 @@ pub(crate) struct Add {
     #[arg(long)]
     zone: Option<String>,
     /// Its share of the data, relative to the other nodes'
-    #[arg(long, default_value_t = NodeConfig::USUAL_WEIGHT)]
+    #[arg(long, default_value_t = NodeConfig::DEFAULT_WEIGHT)]
     weight: u32,
 }
 

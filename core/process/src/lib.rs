@@ -21,6 +21,7 @@
 
 #[cfg(feature = "node")]
 mod control;
+mod enrolment;
 mod gateway;
 #[cfg(feature = "node")]
 mod liveness;
@@ -34,6 +35,7 @@ mod workers;
 
 #[cfg(feature = "node")]
 pub use control::{ControlEffect, ControlTask, StartError, Stop, ToControl};
+pub use enrolment::{TokenRefusal, TokenTerms, contacts_for_new_host};
 pub use gateway::{BackgroundJob, GatewayEffect};
 #[cfg(feature = "node")]
 pub use liveness::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};

@@ -47,16 +47,19 @@ impl Config {
         Self { credential, contacts, metrics, source, hold_format, node, nbd }
     }
 
+    /// Relative paths in the file are resolved against its folder.
     pub fn load(path: &Path) -> Result<Self, DaemonError> {
         let text = fs::read_to_string(path).map_err(DaemonError::file(path))?;
         let malformed = |source| DaemonError::Config { path: path.into(), source: Box::new(source) };
         let mut config: Self = toml::from_str(&text).map_err(malformed)?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        config.paths().for_each(|path| *path = folder.join(&path));
+        for path in config.paths() {
+            *path = folder.join(&path);
+        }
         Ok(config)
     }
 
-    /// Each key is written under its explanation.
+    /// Writes each key under the comment that explains it in the example.
     pub fn save(&self, path: &Path) -> Result<(), DaemonError> {
         let text = toml::to_string(self).map_err(io::Error::other);
         text.and_then(|text| paddock_durable::replace(path, explained(&text)))
@@ -64,7 +67,9 @@ impl Config {
     }
 
     /// Points the node at another store, and keeps the rest of the file as the operator wrote it.
-    /// A founder has no contacts, and with an empty folder it needs some.
+    ///
+    /// `contacts` are added if the file lists none. That is so on a cluster's first node, which cannot find the cluster
+    /// from an empty data folder without them.
     pub fn move_store(
         path: &Path,
         data: &Path,
@@ -86,7 +91,7 @@ impl Config {
         edit().map_err(DaemonError::file(path))
     }
 
-    /// The latest format that this process says it understands.
+    /// The newest format that this process admits to understanding.
     pub(crate) fn format(&self) -> Format {
         self.hold_format.map_or(Format::NEWEST, |held| held.min(Format::NEWEST))
     }
@@ -110,7 +115,7 @@ impl Config {
 }
 
 impl NodeConfig {
-    pub const USUAL_WEIGHT: u32 = 100;
+    pub const DEFAULT_WEIGHT: u32 = 100;
 
     pub fn new(address: SocketAddr, data: PathBuf, capacity_bytes: u64) -> Self {
         let weight = Self::default_weight();
@@ -118,11 +123,11 @@ impl NodeConfig {
     }
 
     fn default_weight() -> u32 {
-        Self::USUAL_WEIGHT
+        Self::DEFAULT_WEIGHT
     }
 }
 
-/// Puts above each line the comment that the example has above the same key, set or not.
+/// Puts above each line the comment that the example has above the same key, whether or not the example sets it.
 fn explained(text: &str) -> String {
     let key = |line: &'static str| {
         line.trim_start_matches("# ").split(" = ").next().filter(|key| !key.contains(' '))

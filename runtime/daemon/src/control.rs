@@ -7,7 +7,7 @@ use std::{mem, thread};
 
 use bytes::Bytes;
 use paddock_consensus::{Exit, Message, QuorumStatus, Unencoded};
-use paddock_event_loop::Turns;
+use paddock_event_loop::EventLoop;
 use paddock_membership::{MemberState, Outcome, ProposalId, View};
 use paddock_net::{Lane, LinkEvent, Links};
 use paddock_process::{ControlEffect, ControlRequest, ControlTask, Stop, ToControl, ToReplica};
@@ -18,7 +18,7 @@ use tracing::{debug, info, warn};
 use crate::DaemonError;
 use crate::log_thread::LogJob;
 use crate::seed_peers::SeedPeersFile;
-use crate::shared::{ControlMail, DataMail, LivenessMail, Shared};
+use crate::shared::{ControlInput, DataInput, LivenessInput, Shared};
 
 /// A gateway does not listen, so events can reach it only while it keeps its link.
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
@@ -29,7 +29,7 @@ pub(crate) struct ControlThread {
     shared: Arc<Shared>,
     task: ControlTask,
     seed_peers: SeedPeersFile,
-    turns: Turns<ControlMail>,
+    event_loop: EventLoop<ControlInput>,
     links: Links,
     frames: Frames,
     /// `None` on a gateway, which keeps no file.
@@ -46,16 +46,16 @@ impl ControlThread {
         shared: Arc<Shared>,
         task: ControlTask,
         seed_peers: SeedPeersFile,
-        turns: Turns<ControlMail>,
+        event_loop: EventLoop<ControlInput>,
         log: Option<mpsc::Sender<LogJob>>,
     ) -> Result<Self, DaemonError> {
-        let links = Links::new(shared.endpoint.clone(), Lane::Control, turns.registry())?
+        let links = Links::new(shared.endpoint.clone(), Lane::Control, event_loop.registry())?
             .closing_idle_after(IDLE_LIMIT);
         Ok(Self {
             shared,
             task,
             seed_peers,
-            turns,
+            event_loop,
             links,
             frames: Frames::default(),
             log,
@@ -75,9 +75,9 @@ impl ControlThread {
                 Some(stop) => return Err(DaemonError::Stopped(stop)),
                 None => {}
             }
-            let (now, mail) = self.turns.next(&mut self.links, self.task.deadline())?;
-            for mail in mail {
-                self.handle_mail(now, mail);
+            let (now, inputs) = self.event_loop.wait(&mut self.links, self.task.deadline())?;
+            for input in inputs {
+                self.handle_input(now, inputs);
             }
             while let Some(event) = self.links.poll() {
                 self.handle_link_event(now, event);
@@ -85,12 +85,12 @@ impl ControlThread {
         }
     }
 
-    fn handle_mail(&mut self, now: Time, mail: ControlMail) {
-        match mail {
-            ControlMail::Link(accepted) => self.links.adopt(*accepted),
-            ControlMail::Input(input) => self.handle(now, input),
-            ControlMail::Submit { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
-            ControlMail::Submit { id, event, answer } => {
+    fn handle_input(&mut self, now: Time, input: ControlInput) {
+        match input {
+            ControlInput::Link(accepted) => self.links.adopt(*accepted),
+            ControlInput::Task(input) => self.handle(now, input),
+            ControlInput::Submit { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
+            ControlInput::Submit { id, event, answer } => {
                 if !self.orders.contains_key(&id) {
                     self.handle(now, ToControl::Submit { id, event });
                 }
@@ -98,9 +98,9 @@ impl ControlThread {
                 waiting.retain(|answer| !answer.is_closed());
                 waiting.push(answer);
             }
-            ControlMail::QuorumStatus(answer) => self.next_quorum_status.push(answer),
-            ControlMail::Epochs(answer) => _ = answer.send(self.task.machine().epochs()),
-            ControlMail::ScrubLog(answer) => self.send_to_log(LogJob::Scrub(answer)),
+            ControlInput::QuorumStatus(answer) => self.next_quorum_status.push(answer),
+            ControlInput::Epochs(answer) => _ = answer.send(self.task.machine().epochs()),
+            ControlInput::ScrubLog(answer) => self.send_to_log(LogJob::Scrub(answer)),
         }
     }
 
@@ -154,7 +154,7 @@ impl ControlThread {
                 }
                 ControlEffect::Rejoined { epoch, forfeited } => {
                     let data = self.shared.data.as_ref().expect("only a node rejoins");
-                    data.mailbox().post(DataMail::Input(ToReplica::Rejoined { epoch, forfeited }));
+                    data.mailbox().post(DataInput::Task(ToReplica::Rejoined { epoch, forfeited }));
                 }
                 ControlEffect::QuorumStatus(status) => {
                     for answer in self.quorum_status.drain(..) {
@@ -162,7 +162,7 @@ impl ControlThread {
                     }
                 }
                 ControlEffect::ToLiveness(input) => {
-                    self.shared.liveness.mailbox.post(LivenessMail::Input(input))
+                    self.shared.liveness.mailbox.post(LivenessInput::Task(input))
                 }
                 ControlEffect::Stop(stop) => return Some(stop),
             }
@@ -208,7 +208,7 @@ impl ControlThread {
         let own_state = |view: &View| view.member(NodeId::of(&self.shared.name)).map(|member| member.state);
         let me = view.member(NodeId::of(&self.shared.name));
         if me.is_some_and(|me| me.state.is_present() && me.session == self.shared.session) {
-            self.shared.views.saw_begin(view.epoch());
+            self.shared.views.record_epoch_start(view.epoch());
         }
         let epoch = view.epoch().0;
         match own_state(view).filter(|&state| before.is_some_and(|before| own_state(before) != Some(state))) {

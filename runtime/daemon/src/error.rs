@@ -42,7 +42,7 @@ pub enum DaemonError {
     Gateway(#[from] crate::GatewayError),
     #[error(transparent)]
     Stopped(paddock_process::Stop),
-    #[error("the {0} thread broke one of its own rules; please report this, with the log")]
+    #[error("the {0} thread found one of its invariants broken; please report this, with the log")]
     Panicked(&'static str),
     #[error("the operating system refused a thread, a socket or a signal: {0}")]
     System(#[from] io::Error),

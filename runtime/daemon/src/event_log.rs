@@ -1,7 +1,11 @@
-//! The event log's two files. Both stay allocated, because removing a disk must be logged before it frees anything.
+//! The event log on the drive: a current file and a spare one.
 //!
-//! A snapshot is written over the spare file, and the two then exchange their names. Truncating a file would hand
-//! its blocks to whichever program is filling the file system, so what is left of its old contents is padded instead.
+//! Both keep their space allocated. A full file system is often cured by removing a disk, and that removal must be
+//! logged before it frees anything.
+//!
+//! A snapshot is written over the spare file, and the two files then exchange their names. Truncating a file would hand
+//! its blocks to whichever program is filling the file system, so the rest of its old contents is overwritten with
+//! padding instead.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
@@ -12,20 +16,20 @@ use paddock_consensus::padding;
 use rustix::fs::{Advice, CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
-/// More than the log grows between two snapshots. Each file has room for a snapshot of twice the size besides.
+/// More than the log grows between two snapshots. Each file is allocated this much, plus twice the last snapshot.
 const GROWTH_BYTES: u64 = 5 << 20;
 const PAGE_BYTES: usize = 4096;
 
 pub(crate) struct EventLog {
     path: PathBuf,
-    /// What the file must hold, without its padding. A scrub compares the two.
+    /// What the file must contain, without its padding. A scrub compares the file with this.
     contents: Vec<u8>,
     snapshot_bytes: u64,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Scrubbed {
-    Sound,
+    Intact,
     Repaired,
 }
 
@@ -35,7 +39,7 @@ fn read(path: &Path) -> io::Result<Vec<u8>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         outcome => outcome?,
     };
-    // A process that was killed may have left bytes unsynced. They count as durable from here on.
+    // A process that was killed may have left bytes unsynced. The caller treats all that it reads as durable.
     File::open(path)?.sync_data()?;
     paddock_durable::sync_name(path)?;
     let last = (0..bytes.len()).rfind(|&offset| bytes[offset] != padding(offset));
@@ -61,8 +65,8 @@ impl EventLog {
         &self.contents
     }
 
-    /// Allocates room beyond the end of both files, as far as the file system allows.
-    pub(crate) fn reserve(&self) {
+    /// Allocates space beyond the end of both files, as far as the file system allows.
+    pub(crate) fn preallocate(&self) {
         let wanted = GROWTH_BYTES + 2 * self.snapshot_bytes;
         let files = [OpenOptions::new().write(true).open(&self.path), self.open_spare()];
         for file in files.into_iter().flatten() {
@@ -72,17 +76,17 @@ impl EventLog {
         }
     }
 
-    /// After `ENOSPC` the log ends in a torn frame, and only the same call may follow.
+    /// After `ENOSPC` the log may end in a torn frame. The caller must then repeat the same call, which overwrites it.
     pub(crate) fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let file = OpenOptions::new().write(true).open(&self.path)?;
         file.write_all_at(bytes, self.contents.len() as u64)?;
-        // Nobody knows what a failed sync has lost, so it must not pass for a lack of space that can be waited out.
+        // A failed sync may have lost anything. Wrapping the error keeps it from passing for an `ENOSPC` to be retried.
         file.sync_data().map_err(io::Error::other)?;
         self.contents.extend(bytes);
         Ok(())
     }
 
-    /// In one step, so that the log is the old or the new whenever the power goes. After `ENOSPC` it is the old.
+    /// Replaces the whole log atomically: after a power cut it is the old log or the new one. After `ENOSPC` it is the old.
     pub(crate) fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.rewrite(bytes)?;
         (self.contents, self.snapshot_bytes) = (bytes.to_vec(), bytes.len() as u64);
@@ -91,14 +95,14 @@ impl EventLog {
 
     /// Reads the log back from the drive, and writes it again if it is damaged or unreadable.
     ///
-    /// Nothing else reads the file while the node runs. So damage would pile up on one voter after another, and
+    /// Nothing else reads the file while the node runs. Without scrubs, damage would build up on one voter after another, and
     /// show only when a power cut restarts them all, too late for any of them to repair the others.
     pub(crate) fn scrub(&self) -> io::Result<Scrubbed> {
         if let Ok(file) = File::open(&self.path) {
             let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
         }
         if read(&self.path).is_ok_and(|found| found == self.contents) {
-            return Ok(Scrubbed::Sound);
+            return Ok(Scrubbed::Intact);
         }
         self.rewrite(&self.contents).map(|()| Scrubbed::Repaired)
     }
@@ -116,7 +120,8 @@ impl EventLog {
             Err(Errno::NOENT | Errno::INVAL | Errno::NOSYS) => fs::rename(&spare, &self.path)?,
             outcome => outcome?,
         }
-        // A second try would overwrite the file that the drive may still know as the log.
+        // This error must not be retried either. The drive may still have the old names, so a second attempt would
+        // overwrite the file that a restart would take for the log.
         paddock_durable::sync_name(&self.path).map_err(io::Error::other)
     }
 
@@ -137,7 +142,7 @@ mod tests {
         log.replace(&[1; 100]).unwrap();
         log.append(&[2; 100]).unwrap();
         for offset in [0, 150, 250] {
-            assert_eq!(log.scrub().unwrap(), Scrubbed::Sound);
+            assert_eq!(log.scrub().unwrap(), Scrubbed::Intact);
             OpenOptions::new().write(true).open(&path).unwrap().write_all_at(&[7], offset).unwrap();
             assert_eq!(log.scrub().unwrap(), Scrubbed::Repaired);
         }
@@ -162,7 +167,7 @@ mod tests {
         let path = folder.path().join("events");
         let mut log = EventLog::open(path.clone()).unwrap();
         log.replace(&[1; 9000]).unwrap();
-        log.reserve();
+        log.preallocate();
         for (snapshot, length) in [(2, 7000), (3, 10), (4, 5)] {
             log.replace(&vec![snapshot; length]).unwrap();
             log.append(&[padding(length), 0]).unwrap();

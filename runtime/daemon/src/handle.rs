@@ -16,8 +16,8 @@ use paddock_types::{Epoch, GatewayId, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::Clock;
-use crate::pages::{Origin, PageFuture};
-use crate::shared::{ControlMail, DataMail, Shared};
+use crate::shared::{ControlInput, DataInput, Shared};
+use crate::web_pages::{Origin, PageFuture};
 
 /// One exists only once the process has a view. No method blocks.
 #[derive(Clone)]
@@ -79,32 +79,32 @@ impl Handle {
     /// Waits, however long it takes, until the event is ordered and its view installed.
     /// Asking again with the same `id`, at any node, yields the first outcome.
     pub async fn order(&self, id: ProposalId, event: Event) -> Result<(Position, Outcome), Unavailable> {
-        self.ask(|answer| ControlMail::Submit { id, event, answer }).await
+        self.ask(|answer| ControlInput::Submit { id, event, answer }).await
     }
 
     /// What the voters know, from a quorum status that began after this call. Its times are of [`Self::clock`].
     pub async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, Unavailable> {
-        self.ask(ControlMail::QuorumStatus).await
+        self.ask(ControlInput::QuorumStatus).await
     }
 
     /// This process's own record of the latest epochs.
     pub async fn epochs(&self) -> Result<Vec<EpochRecord>, Unavailable> {
-        self.ask(ControlMail::Epochs).await
+        self.ask(ControlInput::Epochs).await
     }
 
     /// The operator's word that the disks of the waiting voters are not old (voter-recovery rule).
     pub fn force_quorum(&self) {
-        self.0.control.mailbox.offer(ControlMail::Input(ToControl::ForceQuorum));
+        self.0.control.mailbox.offer(ControlInput::Task(ToControl::ForceQuorum));
     }
 
     /// How this node's scrub is getting on, after scrubbing the event log and starting a pass if `start`.
     pub async fn scrub(&self, start: bool) -> Result<ScrubProgress, Unavailable> {
         let data = self.0.data.as_ref().ok_or(Unavailable)?;
         if start {
-            self.ask(ControlMail::ScrubLog).await?;
+            self.ask(ControlInput::ScrubLog).await?;
         }
         let (answer, answered) = oneshot::channel();
-        data.mailbox().offer(DataMail::Scrub { start, answer });
+        data.mailbox().offer(DataInput::Scrub { start, answer });
         answered.await.map_err(|_| Unavailable)
     }
 
@@ -115,7 +115,7 @@ impl Handle {
 
     /// For registering metrics. Their names get the prefix `paddock_`.
     pub fn metrics(&self) -> MutexGuard<'_, prometheus_client::registry::Registry> {
-        self.0.metrics.lock().expect("no replica panics")
+        self.0.metrics.lock().expect("a panic ends the process")
     }
 
     pub fn metrics_address(&self) -> Option<SocketAddr> {
@@ -136,7 +136,7 @@ impl Handle {
         self.0.views.time_of(epoch)
     }
 
-    async fn ask<T>(&self, mail: impl FnOnce(oneshot::Sender<T>) -> ControlMail) -> Result<T, Unavailable> {
+    async fn ask<T>(&self, mail: impl FnOnce(oneshot::Sender<T>) -> ControlInput) -> Result<T, Unavailable> {
         let (answer, answered) = oneshot::channel();
         self.0.control.mailbox.offer(mail(answer));
         answered.await.map_err(|_| Unavailable)

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_consensus::LivenessMessage;
-use paddock_event_loop::Turns;
+use paddock_event_loop::EventLoop;
 use paddock_net::{Lane, LinkEvent, Links, Loss};
 use paddock_process::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
 use paddock_types::{Peer, Time};
 
 use crate::DaemonError;
-use crate::shared::{LivenessMail, Shared};
+use crate::shared::{LivenessInput, Shared};
 
 const FEW_CALLERS: u32 = 50;
 const REST_PER_CALLER: Duration = Duration::from_micros(40);
@@ -22,7 +22,7 @@ const LONGEST_REST: Duration = Duration::from_millis(20);
 pub(crate) struct LivenessThread {
     shared: Arc<Shared>,
     task: LivenessTask,
-    turns: Turns<LivenessMail>,
+    event_loop: EventLoop<LivenessInput>,
     links: Links,
 }
 
@@ -30,20 +30,20 @@ impl LivenessThread {
     pub(crate) fn new(
         shared: Arc<Shared>,
         task: LivenessTask,
-        turns: Turns<LivenessMail>,
+        event_loop: EventLoop<LivenessInput>,
     ) -> Result<Self, DaemonError> {
-        let links = Links::new(shared.endpoint.clone(), Lane::Liveness, turns.registry())?;
-        Ok(Self { shared, task, turns, links })
+        let links = Links::new(shared.endpoint.clone(), Lane::Liveness, event_loop.registry())?;
+        Ok(Self { shared, task, event_loop, links })
     }
 
     pub(crate) fn run(mut self) -> Result<(), DaemonError> {
         loop {
-            let (now, mail) = self.turns.next(&mut self.links, self.task.deadline())?;
+            let (now, inputs) = self.event_loop.wait(&mut self.links, self.task.deadline())?;
             self.begin_turn(now);
-            for mail in mail {
-                match mail {
-                    LivenessMail::Link(accepted) => self.links.adopt(*accepted),
-                    LivenessMail::Input(input) => self.task.handle(now, input),
+            for input in inputs {
+                match input {
+                    LivenessInput::Link(accepted) => self.links.adopt(*accepted),
+                    LivenessInput::Task(input) => self.task.handle(now, input),
                 }
             }
             let mut was_called = false;
@@ -66,7 +66,7 @@ impl LivenessThread {
     }
 
     fn begin_turn(&mut self, now: Time) {
-        let stalled_for = self.shared.data.as_ref().map_or(Duration::ZERO, |data| data.stuck_for(now));
+        let stalled_for = self.shared.data.as_ref().map_or(Duration::ZERO, |data| data.stalled_for(now));
         let view = self.shared.views.latest();
         self.task.begin_turn(now, &self.shared.readings().reports, stalled_for, view.as_deref());
     }

@@ -11,25 +11,25 @@ use tokio::sync::oneshot;
 use tracing::warn;
 
 use crate::DaemonError;
+use crate::data_folder::DataFolder;
 use crate::event_log::{EventLog, Scrubbed};
-use crate::folder::Folder;
 use crate::shared::Shared;
 
-const SPACE_RETRY: Duration = Duration::from_millis(100);
+const NO_SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The log is a few megabytes, so it can be scrubbed far more often than the store.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(600);
 
 pub(crate) enum LogJob {
-    /// The group layer has one write outstanding at a time.
+    /// The control task has at most one write outstanding at a time.
     Write(Write),
     /// An operator's scrub, which is answered once it is done.
     Scrub(oneshot::Sender<()>),
 }
 
-/// A write that outgrows the room that the log has allocated waits for space. Any other failure ends the process.
+/// A write that exceeds the log's allocated space waits until the file system has more. Any other failure ends the process.
 pub(crate) fn run(
     shared: &Shared,
-    folder: &Folder,
+    folder: &DataFolder,
     mut log: EventLog,
     jobs: &Receiver<LogJob>,
 ) -> Result<(), DaemonError> {
@@ -40,7 +40,7 @@ pub(crate) fn run(
             scrub(&log, folder).map_err(failed)?;
             next_scrub = Instant::now() + SCRUB_INTERVAL;
         }
-        log.reserve();
+        log.preallocate();
         match jobs.recv_timeout(next_scrub.saturating_duration_since(Instant::now())) {
             Ok(LogJob::Write(write)) => {
                 persist(&mut log, folder, &write).map_err(failed)?;
@@ -56,7 +56,7 @@ pub(crate) fn run(
     }
 }
 
-fn persist(log: &mut EventLog, folder: &Folder, write: &Write) -> io::Result<()> {
+fn persist(log: &mut EventLog, folder: &DataFolder, write: &Write) -> io::Result<()> {
     let (bytes, mut has_warned) = (write.to_bytes(), false);
     let attempt = if write.replaces_file() { EventLog::replace } else { EventLog::append };
     loop {
@@ -65,20 +65,20 @@ fn persist(log: &mut EventLog, folder: &Folder, write: &Write) -> io::Result<()>
                 if !mem::replace(&mut has_warned, true) {
                     warn!("{} waits for space in its file system", folder.log_path().display());
                 }
-                thread::sleep(SPACE_RETRY);
+                thread::sleep(NO_SPACE_RETRY_INTERVAL);
             }
             outcome => return outcome,
         }
     }
 }
 
-fn scrub(log: &EventLog, folder: &Folder) -> io::Result<()> {
+fn scrub(log: &EventLog, folder: &DataFolder) -> io::Result<()> {
     let path = folder.log_path();
     match log.scrub() {
-        Ok(Scrubbed::Sound) => {}
+        Ok(Scrubbed::Intact) => {}
         Ok(Scrubbed::Repaired) => warn!("{} was damaged, and has been written again", path.display()),
         Err(error) if is_no_space(&error) => {
-            warn!("{} is damaged, and its file system has no room to write it again", path.display())
+            warn!("{} is damaged, and its file system has no space to write it again", path.display())
         }
         Err(error) => return Err(error),
     }

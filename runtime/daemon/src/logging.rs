@@ -1,4 +1,4 @@
-//! A process that is well logs when it starts, when its own state changes and when it stops, and no more.
+//! Sets up logging. A healthy process logs only when it starts, when its own state changes and when it stops.
 
 use std::env;
 use std::io::{self, IsTerminal};
@@ -19,12 +19,12 @@ pub fn log_to_stderr(format: LogFormat) {
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("PADDOCK_LOG");
     let colour = io::stderr().is_terminal() && env::var_os("NO_COLOR").is_none();
     let logger = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_target(false);
-    // Reporting a failed write to the same place would panic, so a log on a full file system would end the process.
+    // The logger would report a failed write to stderr too, and panic. A full file system must not end the process.
     let logger = logger.with_writer(io::stderr).log_internal_errors(false);
-    // Whoever has set a logger already keeps it.
+    // If a logger is set already, as in tests, that one stays.
     let _ = match format {
         LogFormat::Json => logger.json().flatten_event(true).try_init(),
-        // The journal dates each line by itself.
+        // systemd's journal adds its own timestamps.
         LogFormat::Text if env::var_os("JOURNAL_STREAM").is_some() && !colour => {
             logger.with_ansi(false).without_time().try_init()
         }

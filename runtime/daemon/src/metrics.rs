@@ -1,4 +1,5 @@
-//! Prometheus metrics, over plain HTTP. They are read off the process's state at each scrape.
+//! Serves Prometheus metrics over plain HTTP. Their values are read from the process's state at each scrape.
+//!
 //! On a node, the same port serves the web page.
 
 use std::convert::Infallible;
@@ -27,8 +28,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::DaemonError;
-use crate::pages::Origin;
 use crate::shared::Shared;
+use crate::web_pages::Origin;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MAX_SCRAPES: usize = 64;
@@ -49,7 +50,7 @@ pub(crate) async fn listen(address: SocketAddr) -> Result<TcpListener, DaemonErr
     TcpListener::bind(address).await.map_err(|source| DaemonError::Listen { address, source })
 }
 
-/// Anybody may ask, so each connection gets one answer, a little memory and a little time.
+/// The port needs no credential, so each connection is limited to one request, a small buffer and a short time.
 pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     let scrapes = Arc::new(Semaphore::new(MAX_SCRAPES));
     while let Ok(permit) = Arc::clone(&scrapes).acquire_owned().await {
@@ -90,7 +91,7 @@ async fn answer(
 
 fn scrape(shared: &Shared) -> Response<Bytes> {
     let mut body = String::new();
-    text::encode(&mut body, &shared.metrics.lock().expect("no replica panics"))
+    text::encode(&mut body, &shared.metrics.lock().expect("a panic ends the process"))
         .expect("a string takes any text");
     let mut response = Response::new(body.into());
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(OPEN_METRICS));
@@ -111,12 +112,12 @@ impl Collector for ProcessCollector {
             "When this process's credential expires",
             expires.as_secs(),
         )?;
-        of_cluster(&mut out, shared.views.latest().as_deref())?;
+        encode_cluster(&mut out, shared.views.latest().as_deref())?;
         let Some(data) = &shared.data else { return Ok(()) };
         let lease = data.lease() - shared.clock.now();
         out.gauge(
             "lease_remaining_seconds",
-            "How much longer the node may serve unheard",
+            "How much longer the node may serve without hearing from the voters",
             lease.as_secs_f64(),
         )?;
         let timings = data.device_timings().by_kind().map(|(kind, it)| (kind, it.total(), it.buckets()));
@@ -125,11 +126,11 @@ impl Collector for ProcessCollector {
         let readings = shared.readings();
         let (store, counters) = (readings.reports.store().unwrap_or_default(), readings.counters);
         drop(readings);
-        of_replica(&mut out, store, counters)
+        encode_replica(&mut out, store, counters)
     }
 }
 
-fn of_cluster(out: &mut Exposition<'_>, view: Option<&View>) -> fmt::Result {
+fn encode_cluster(out: &mut Exposition<'_>, view: Option<&View>) -> fmt::Result {
     let read = |number: fn(&View) -> u64| view.map_or(0, number);
     out.gauge("epoch", "The installed epoch", read(|view| view.epoch().0))?;
     out.gauge("position", "The last installed entry of the event log", read(|view| view.position().0))?;
@@ -145,7 +146,7 @@ fn of_cluster(out: &mut Exposition<'_>, view: Option<&View>) -> fmt::Result {
     out.gauges("nodes", "Members by state, in the installed epoch", "state", states.map(count))
 }
 
-fn of_replica(out: &mut Exposition<'_>, store: StoreReport, counters: Counters) -> fmt::Result {
+fn encode_replica(out: &mut Exposition<'_>, store: StoreReport, counters: Counters) -> fmt::Result {
     let Counters { reads, snapshot_reads, writes, stale_epoch_refusals, damaged_blocks, .. } = counters;
     out.gauge("store_used_bytes", "Space holding data", store.used_bytes)?;
     out.gauge("store_capacity_bytes", "The most data that the store holds", store.capacity_bytes)?;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use paddock_consensus::Tuning;
 use paddock_credentials::{Authority, Credential, Role};
-use paddock_event_loop::{Turns, Views};
+use paddock_event_loop::{EventLoop, Views};
 use paddock_membership::{Session, View};
 use paddock_net::{Endpoint, Listener};
 use paddock_process::{ControlTask, LivenessTask, StartError, ToControl};
@@ -18,17 +18,18 @@ use tracing::{info, warn};
 
 use crate::control::ControlThread;
 use crate::data::OpenStore;
-use crate::doors::NodeDoors;
-use crate::ending::Ending;
+use crate::data_folder::DataFolder;
+use crate::dispatcher::Dispatcher;
 use crate::event_log::EventLog;
-use crate::folder::Folder;
 use crate::gateway::Gateways;
 use crate::liveness::LivenessThread;
 use crate::log_thread::{self, LogJob};
 use crate::seed_peers::SeedPeersFile;
 use crate::shared::{DataPath, Shared};
+use crate::shutdown::Shutdown;
 use crate::{
-    AdminListener, Clock, Config, DaemonError, Handle, NodeConfig, metrics, renewal, systemd, thrift,
+    AdminListener, Clock, Config, DaemonError, Handle, NodeConfig, credential_renewal, malloc_tuning,
+    metrics, systemd,
 };
 
 const DRAIN_LIMIT: Duration = Duration::from_secs(3);
@@ -51,18 +52,18 @@ pub fn run_node<F: Future>(
     block_on(async {
         let mut process = Process::new(config, Role::Node)?;
         let authority = process.load_authority(node)?;
-        let folder = Folder::lock(&node.data)?;
+        let folder = DataFolder::lock(&node.data)?;
         systemd::starting("recovering the store");
         let (store, data) = OpenStore::open(node, &process.credential, process.clock)?;
         // Until now a dial was refused, which tells the others sooner than silence that the node is not there.
         let listener = Listener::bind(address).map_err(|source| DaemonError::Listen { address, source })?;
         let shared =
             process.follow(Some(NodeParts { config: node, folder, authority, data: data.clone() })).await?;
-        let (doors, admins) = NodeDoors::new(shared.clone(), data.clone());
-        tokio::spawn(listener.serve(shared.endpoint.clone(), Arc::new(doors)));
+        let (dispatcher, admins) = Dispatcher::new(shared.clone(), data.clone());
+        tokio::spawn(listener.serve(shared.endpoint.clone(), Arc::new(dispatcher)));
 
         let Some(handle) = process.first_view(shared).await? else { return Ok(()) };
-        store.serve(handle.clone(), data, process.ending.spawner.clone())?;
+        store.serve(handle.clone(), data, process.shutdown.spawner.clone())?;
         process.serve(&handle, admin(handle.clone(), admins)).await
     })
 }
@@ -98,25 +99,25 @@ struct Process<'a> {
     config: &'a Config,
     credential: Arc<Credential>,
     clock: Clock,
-    ending: Ending,
+    shutdown: Shutdown,
 }
 
 /// What a node has and a gateway lacks.
 struct NodeParts<'a> {
     config: &'a NodeConfig,
-    folder: Folder,
+    folder: DataFolder,
     authority: Option<Authority>,
     data: Arc<DataPath>,
 }
 
 impl<'a> Process<'a> {
     fn new(config: &'a Config, needed: Role) -> Result<Self, DaemonError> {
-        let ending = Ending::new()?;
+        let shutdown = Shutdown::new()?;
         let credential = Arc::new(Credential::load(&config.credential)?);
         if credential.identity().role != needed {
             return Err(DaemonError::WrongRole { needed, found: credential.identity().clone() });
         }
-        Ok(Self { config, credential, clock: Clock::start(), ending })
+        Ok(Self { config, credential, clock: Clock::start(), shutdown })
     }
 
     fn load_authority(&self, node: &NodeConfig) -> Result<Option<Authority>, DaemonError> {
@@ -138,7 +139,7 @@ impl<'a> Process<'a> {
             views.install(view.clone());
         }
         let source = self.config.source.or(node.as_ref().map(|node| node.config.address.ip()));
-        let (control_turns, liveness_turns) = (Turns::new(self.clock)?, Turns::new(self.clock)?);
+        let (control_loop, liveness_loop) = (EventLoop::new(self.clock)?, EventLoop::new(self.clock)?);
         let shared = Arc::new_cyclic(|shared| Shared {
             name: group.name.clone(),
             session: group.session,
@@ -147,8 +148,8 @@ impl<'a> Process<'a> {
             endpoint: Endpoint::new(&self.credential, source, views.clone()),
             authority: node.as_mut().and_then(|node| node.authority.take()),
             views,
-            control: control_turns.thread(),
-            liveness: liveness_turns.thread(),
+            control: control_loop.handle(),
+            liveness: liveness_loop.handle(),
             data: node.as_ref().map(|node| node.data.clone()),
             workers: Mutex::default(),
             readings: Mutex::default(),
@@ -163,14 +164,14 @@ impl<'a> Process<'a> {
         }
         let log =
             node.zip(log).map(|(node, log)| self.start_log(shared.clone(), node.folder, log)).transpose()?;
-        let control = ControlThread::new(shared.clone(), control, seed_peers, control_turns, log)?;
-        self.ending.spawner.spawn("control", || control.run())?;
+        let control = ControlThread::new(shared.clone(), control, seed_peers, control_loop, log)?;
+        self.shutdown.spawner.spawn("control", || control.run())?;
         let liveness = LivenessTask::new(&group, shared.format, self.clock.now());
-        let liveness = LivenessThread::new(shared.clone(), liveness, liveness_turns)?;
-        self.ending.spawner.spawn("liveness", || liveness.run())?;
+        let liveness = LivenessThread::new(shared.clone(), liveness, liveness_loop)?;
+        self.shutdown.spawner.spawn("liveness", || liveness.run())?;
         let file = self.config.credential.clone();
-        tokio::spawn(renewal::follow(file, self.credential.clone(), shared.endpoint.clone()));
-        tokio::spawn(thrift::follow_guests(shared.clone()));
+        tokio::spawn(credential_renewal::watch(file, self.credential.clone(), shared.endpoint.clone()));
+        tokio::spawn(malloc_tuning::run(shared.clone()));
         info!(version = env!("CARGO_PKG_VERSION"), "{} has started", self.credential.identity());
         Ok(shared)
     }
@@ -209,11 +210,11 @@ impl<'a> Process<'a> {
     fn start_log(
         &self,
         shared: Arc<Shared>,
-        folder: Folder,
+        folder: DataFolder,
         log: EventLog,
     ) -> Result<mpsc::Sender<LogJob>, DaemonError> {
         let (sender, jobs) = mpsc::channel();
-        self.ending.spawner.spawn("log", move || log_thread::run(&shared, &folder, log, &jobs))?;
+        self.shutdown.spawner.spawn("log", move || log_thread::run(&shared, &folder, log, &jobs))?;
         Ok(sender)
     }
 
@@ -222,7 +223,7 @@ impl<'a> Process<'a> {
         loop {
             systemd::starting("waiting to hear from the cluster");
             tokio::select! {
-                outcome = self.ending.wait() => return outcome.map(|()| None),
+                outcome = self.shutdown.wait() => return outcome.map(|()| None),
                 view = timeout(LONELY_AFTER, shared.views.reach(Position(0))) => match view {
                     Ok(_) => return Ok(Some(Handle(shared.clone()))),
                     Err(_) => warn!(contacts = ?self.config.contacts, "no contact has answered yet"),
@@ -246,13 +247,13 @@ impl<'a> Process<'a> {
         };
         tokio::select! {
             () = chores => {}
-            outcome = self.ending.wait() => outcome?,
+            outcome = self.shutdown.wait() => outcome?,
         }
 
         systemd::stopping();
         _ = tokio::task::spawn_blocking(|| gateways.stop(Instant::now() + DRAIN_LIMIT)).await;
         handle.0.tell_control(ToControl::Goodbye);
-        timeout(GOODBYE_LIMIT, self.ending.wait()).await.unwrap_or(Ok(()))?;
+        timeout(GOODBYE_LIMIT, self.shutdown.wait()).await.unwrap_or(Ok(()))?;
         info!("stopped");
         Ok(())
     }

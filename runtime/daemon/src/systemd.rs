@@ -1,15 +1,16 @@
-//! Tells the service manager how the process is doing. Without one, all this does nothing.
+//! Tells systemd how the process is doing, through `sd_notify`. Without systemd these functions do nothing.
 
 use std::time::Duration;
 
 use sd_notify::NotifyState;
 use tokio::time::sleep;
 
-/// Recovering a store, or waiting for the cluster after a cold start, is no reason to be killed.
-const PATIENCE_MICROS: u32 = 600_000_000;
+/// Each step of the start asks for this much more time. Recovering a large store, or waiting for the other nodes after
+/// a power cut, can outlast the default timeout, and killing the process would not help.
+const START_TIMEOUT_MICROS: u32 = 600_000_000;
 
 pub(crate) fn starting(status: &str) {
-    notify(&[NotifyState::Status(status), NotifyState::ExtendTimeoutUsec(PATIENCE_MICROS)]);
+    notify(&[NotifyState::Status(status), NotifyState::ExtendTimeoutUsec(START_TIMEOUT_MICROS)]);
 }
 
 pub(crate) fn ready() {
@@ -20,7 +21,7 @@ pub(crate) fn stopping() {
     notify(&[NotifyState::Stopping, NotifyState::Status("saying goodbye")]);
 }
 
-/// Feeds the watchdog for as long as no thread has spent its whole period in one turn.
+/// Resets systemd's watchdog, unless a thread has been stuck in one turn for the watchdog's whole period.
 pub(crate) async fn feed_watchdog(longest_turn: impl Fn() -> Duration) {
     let Some(period) = sd_notify::watchdog_enabled() else { return };
     loop {

@@ -1,8 +1,10 @@
+//! The source of every [`Time`] in a process.
+
 use std::time::{Duration, Instant};
 
 use paddock_types::Time;
 
-/// The process's one clock, so that all its threads mean the same by a [`Time`].
+/// A monotonic clock. Each process starts one and copies it, so that all its threads mean the same by a [`Time`].
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     origin: Instant,
@@ -17,7 +19,7 @@ impl Clock {
         Time::ZERO + self.origin.elapsed()
     }
 
-    /// How long a loop may sleep, given its core's deadline and its links' timeout. `None` is for ever.
+    /// How long a loop may sleep, given its state machine's deadline and its links' timeout. `None` is for ever.
     pub fn timeout(self, deadline: Time, links: Option<Duration>) -> Option<Duration> {
         let core = (deadline != Time::NEVER).then(|| deadline - self.now());
         core.into_iter().chain(links).min()

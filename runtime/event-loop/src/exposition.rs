@@ -1,4 +1,4 @@
-//! Writes numbers that were just read off some state, in the form that Prometheus scrapes.
+//! Writes metrics in the form that Prometheus scrapes, from values that are read at the time of the scrape.
 
 use std::fmt;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeGaugeValue, EncodeLabelValue, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 
-/// The answer to one scrape. The plural methods write one value for each value of a label.
+/// The response to one scrape. The methods with plural names write one series for each value of a label.
 pub struct Exposition<'a>(pub DescriptorEncoder<'a>);
 
 impl Exposition<'_> {
@@ -45,7 +45,7 @@ impl Exposition<'_> {
         })
     }
 
-    /// Each has the total of its times, and for each bucket where that ends and how many fell in it.
+    /// Each item has the label's value, the sum of the observed times, and each bucket's upper bound and count.
     pub fn histograms(
         &mut self,
         name: &str,

@@ -4,13 +4,13 @@
 //! Both the daemon and the client library stand on this crate. It starts no thread, and decides nothing.
 
 mod clock;
+mod event_loop;
 mod exposition;
 mod mailbox;
-mod turns;
 mod views;
 
 pub use clock::Clock;
+pub use event_loop::{EventLoop, LoopHandle, Stopwatch, wait};
 pub use exposition::Exposition;
 pub use mailbox::Mailbox;
-pub use turns::{Stopwatch, Thread, Turns, wait};
 pub use views::{Subscription, Views};

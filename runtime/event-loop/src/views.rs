@@ -1,4 +1,4 @@
-//! The view that the control thread installed last, for every other thread to read.
+//! The latest view of the cluster. The control thread publishes each new one here, and every other thread reads it.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -12,17 +12,18 @@ use paddock_net::Directory;
 use paddock_types::{Epoch, NodeId, Position};
 use tokio::sync::watch;
 
-const TIMED_EPOCHS: usize = 64;
+/// For how many of the latest epochs the time of their start is kept.
+const MAX_TIMED_EPOCHS: usize = 64;
 
 #[derive(Default)]
 pub struct Views {
     latest: watch::Sender<Option<Arc<View>>>,
     subscribers: Mutex<Vec<Weak<Subscriber>>>,
-    /// For people only. The events themselves carry no time.
-    began: Mutex<BTreeMap<Epoch, SystemTime>>,
+    /// When this process saw each recent epoch begin. It is only shown to operators: events carry no time.
+    epoch_starts: Mutex<BTreeMap<Epoch, SystemTime>>,
 }
 
-/// Tells an event loop of new views. A loop that is slow skips to the latest, so nothing piles up.
+/// Tells an event loop of new views. A slow loop skips to the latest view, so views never pile up.
 pub struct Subscription {
     views: Arc<Views>,
     subscriber: Arc<Subscriber>,
@@ -34,6 +35,7 @@ struct Subscriber {
 }
 
 impl Views {
+    /// Publishes the view, and wakes each subscriber that has seen the previous one.
     pub fn install(&self, view: Arc<View>) {
         self.latest.send_replace(Some(view));
         let mut subscribers = self.subscribers.lock().expect("a panic stops the process");
@@ -45,16 +47,16 @@ impl Views {
         }
     }
 
-    pub fn saw_begin(&self, epoch: Epoch) {
-        let mut began = self.began.lock().expect("a panic stops the process");
-        began.insert(epoch, SystemTime::now());
-        if began.len() > TIMED_EPOCHS {
-            began.pop_first();
+    pub fn record_epoch_start(&self, epoch: Epoch) {
+        let mut epoch_starts = self.epoch_starts.lock().expect("a panic stops the process");
+        epoch_starts.insert(epoch, SystemTime::now());
+        if epoch_starts.len() > MAX_TIMED_EPOCHS {
+            epoch_starts.pop_first();
         }
     }
 
     pub fn time_of(&self, epoch: Epoch) -> Option<SystemTime> {
-        self.began.lock().expect("a panic stops the process").get(&epoch).copied()
+        self.epoch_starts.lock().expect("a panic stops the process").get(&epoch).copied()
     }
 
     /// `None` until a process without a log has heard from the cluster.
@@ -62,20 +64,23 @@ impl Views {
         self.latest.borrow().clone()
     }
 
+    /// Waits for a view at `position` or later.
     pub async fn reach(&self, position: Position) -> Arc<View> {
         self.until(|view| view.position() >= position).await
     }
 
+    /// Waits for a view of which `holds` is true.
     pub async fn until(&self, holds: impl Fn(&View) -> bool) -> Arc<View> {
         let mut latest = self.latest.subscribe();
         let reached = latest.wait_for(|view| view.as_deref().is_some_and(&holds));
         reached.await.ok().and_then(|view| view.clone()).expect("the sender lives as long as `self`")
     }
 
+    /// `wake` is called whenever [`Subscription::changed`] has something new, and once at the start.
     pub fn subscribe(self: &Arc<Self>, wake: impl Fn() + Send + Sync + 'static) -> Subscription {
         let subscriber = Arc::new(Subscriber { changed: AtomicBool::new(false), wake: Box::new(wake) });
         self.subscribers.lock().expect("a panic stops the process").push(Arc::downgrade(&subscriber));
-        // The subscriber may have looked at the view a moment ago, and missed one since.
+        // The subscriber may have read the view just before subscribing, and missed a newer one in between.
         subscriber.changed.store(true, Ordering::Release);
         (subscriber.wake)();
         Subscription { views: Arc::clone(self), subscriber }
@@ -93,10 +98,13 @@ impl Directory for Views {
 }
 
 impl Subscription {
-    /// The latest view, if there may be a newer one than at the last call. Otherwise it costs one load.
+    /// The latest view, if there may be a newer one than at the last call. If not, the call costs one atomic load.
     pub fn changed(&self) -> Option<Arc<View>> {
         let changed = &self.subscriber.changed;
-        (changed.load(Ordering::Acquire) && changed.swap(false, Ordering::AcqRel))
-            .then(|| self.views.latest())?
+        if changed.load(Ordering::Acquire) && changed.swap(false, Ordering::AcqRel) {
+            self.views.latest()
+        } else {
+            None
+        }
     }
 }

@@ -114,7 +114,7 @@ pub(crate) struct NodeArgs {
     #[arg(long, value_parser = parse_name)]
     zone: Option<String>,
     /// Its share of the data, relative to the other nodes'
-    #[arg(long, default_value_t = NodeConfig::USUAL_WEIGHT, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = NodeConfig::DEFAULT_WEIGHT, value_parser = clap::value_parser!(u32).range(1..))]
     weight: u32,
     /// Where to keep the node's state
     #[arg(long, default_value = "/var/lib/paddock", value_name = "FOLDER")]

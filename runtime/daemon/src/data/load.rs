@@ -1,7 +1,8 @@
-//! When links change threads. One thread makes the fullest batches, so another is used only while one is not enough.
+//! Decides when links move between data threads. One thread makes the fullest batches, so a further thread is used
+//! only while one is not enough.
 //!
-//! Load is processor time. A thread that waits for a core, for the hub or for its device would gain
-//! nothing from another thread, and does not look busy.
+//! Load is measured in processor time. A thread that waits for a core, for the replica's lock or for its drive would gain
+//! nothing from another thread, and by this measure it does not look busy.
 
 use std::mem;
 use std::time::Duration;
@@ -9,62 +10,63 @@ use std::time::Duration;
 use paddock_types::Time;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::shared::MOST_THREADS;
+use crate::shared::MAX_DATA_THREADS;
 
 const WINDOW: Duration = Duration::from_millis(100);
 /// A thread with this load, in percent of a core, gives half of its work away.
-const BUSY: u32 = 85;
-/// Only if its turns take this long, though. Short ones have room to grow, and its peers are the bottleneck.
+const SPLIT_PERCENT: u32 = 85;
+/// A thread splits only if its turns take this long. With short turns its batches can still grow, and its peers are
+/// the bottleneck.
 const LONG_TURN: Duration = Duration::from_micros(200);
-/// It gives it to one with at most this load, which can take half a core more.
-const ROOMY: u32 = 35;
-/// Two threads with less than this between them become one again. The gap to [`BUSY`] keeps that from flapping.
-const SPARE: u32 = 65;
-const SPARE_WINDOWS: u32 = 3;
+/// The links go to a thread with at most this load, which can take half a core more.
+const MAX_RECEIVER_PERCENT: u32 = 35;
+/// Two threads whose loads add up to less than this become one again. The gap to [`SPLIT_PERCENT`] prevents flapping.
+const JOIN_PERCENT: u32 = 65;
+const JOIN_WINDOWS: u32 = 3;
 
 /// Measures the load of the thread that owns it.
 #[derive(Default)]
-pub(super) struct Gauge {
+pub(super) struct LoadMeter {
     began: Time,
     used: Duration,
     turns: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Reading {
+pub(super) struct LoadSample {
     percent: u32,
     mean_turn: Duration,
 }
 
 #[derive(Default)]
-pub(super) struct Loads([Load; MOST_THREADS]);
+pub(super) struct Loads([Load; MAX_DATA_THREADS]);
 
 #[derive(Clone, Copy, Default)]
 struct Load {
     at: Time,
     percent: u32,
     busy_windows: u32,
-    spare_windows: u32,
+    idle_windows: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Advice {
+pub(super) enum Decision {
     Stay,
     /// Start counting each link's traffic, because another window like this one leads to a split.
-    Watch,
+    MeasureLinks,
     /// Give half of the traffic to this thread.
     Split(usize),
     /// Give every link to this thread.
     Join(usize),
 }
 
-impl Gauge {
+impl LoadMeter {
     pub(super) fn deadline(&self) -> Time {
         self.began + WINDOW
     }
 
     /// Counts a turn, and gives the load if that ends a window.
-    pub(super) fn turn(&mut self, now: Time) -> Option<Reading> {
+    pub(super) fn turn(&mut self, now: Time) -> Option<LoadSample> {
         self.turns += 1;
         if now < self.deadline() {
             return None;
@@ -72,36 +74,39 @@ impl Gauge {
         let used = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative");
         let last = mem::replace(self, Self { began: now, used, turns: 0 });
         let percent = (used - last.used).as_micros() * 100 / (now - last.began).as_micros();
-        Some(Reading { percent: percent.try_into().ok()?, mean_turn: (used - last.used) / last.turns })
+        Some(LoadSample { percent: percent.try_into().ok()?, mean_turn: (used - last.used) / last.turns })
     }
 }
 
 impl Loads {
-    /// Notes a thread's load. `cores` is asked only when a thread is busy.
-    pub(super) fn advise(
+    /// Records a thread's load, and decides what it should do with its links. `cores` is called only before a split.
+    pub(super) fn decide(
         &mut self,
         now: Time,
         me: usize,
-        Reading { percent, mean_turn }: Reading,
+        LoadSample { percent, mean_turn }: LoadSample,
         cores: impl FnOnce() -> usize,
-    ) -> Advice {
-        let join = (0..me).find(|&lower| self.percent(now, lower) + percent < SPARE);
+    ) -> Decision {
+        let join = (0..me).find(|&lower| self.percent(now, lower) + percent < JOIN_PERCENT);
         let load = &mut self.0[me];
-        let busy_windows = if percent >= BUSY && mean_turn >= LONG_TURN { load.busy_windows + 1 } else { 0 };
-        let spare_windows = if join.is_some() { load.spare_windows.saturating_add(1) } else { 0 };
-        *load = Load { at: now, percent, busy_windows: busy_windows % 2, spare_windows };
-        let (advice, to, given) = match (busy_windows, join) {
-            (1, _) => return Advice::Watch,
-            (2, _) => match (0..cores().min(MOST_THREADS)).find(|&other| self.percent(now, other) <= ROOMY) {
-                Some(to) => (Advice::Split(to), to, percent / 2),
-                None => return Advice::Stay,
+        let busy_windows =
+            if percent >= SPLIT_PERCENT && mean_turn >= LONG_TURN { load.busy_windows + 1 } else { 0 };
+        let idle_windows = if join.is_some() { load.idle_windows.saturating_add(1) } else { 0 };
+        *load = Load { at: now, percent, busy_windows: busy_windows % 2, idle_windows };
+        let (decision, to, given) = match (busy_windows, join) {
+            (1, _) => return Decision::MeasureLinks,
+            (2, _) => match (0..cores().min(MAX_DATA_THREADS))
+                .find(|&other| self.percent(now, other) <= MAX_RECEIVER_PERCENT)
+            {
+                Some(to) => (Decision::Split(to), to, percent / 2),
+                None => return Decision::Stay,
             },
-            (_, Some(to)) if spare_windows >= SPARE_WINDOWS => (Advice::Join(to), to, percent),
-            _ => return Advice::Stay,
+            (_, Some(to)) if idle_windows >= JOIN_WINDOWS => (Decision::Join(to), to, percent),
+            _ => return Decision::Stay,
         };
-        // Until the taker has measured again, nobody else must think that it still has that room.
+        // Count the links against their receiver at once, or other threads would pick it too before it measures again.
         self.0[to] = Load { at: now, percent: self.percent(now, to) + given, ..self.0[to] };
-        advice
+        decision
     }
 
     /// A thread that has stopped measuring is asleep.
@@ -111,13 +116,18 @@ impl Loads {
     }
 }
 
-/// Of things that come heaviest first, those that make up the lighter half.
+/// Splits items that are sorted by falling weight into two groups of about equal weight, and yields the group
+/// without the heaviest item.
 pub(super) fn lighter_half<T>(weighted: Vec<(T, usize)>) -> impl Iterator<Item = T> {
     let (mut kept, mut given) = (0, 0);
-    weighted.into_iter().filter_map(move |(thing, weight)| {
-        let gives = given < kept;
-        *(if gives { &mut given } else { &mut kept }) += weight;
-        gives.then_some(thing)
+    weighted.into_iter().filter_map(move |(item, weight)| {
+        if given < kept {
+            given += weight;
+            Some(item)
+        } else {
+            kept += weight;
+            None
+        }
     })
 }
 
@@ -125,25 +135,26 @@ pub(super) fn lighter_half<T>(weighted: Vec<(T, usize)>) -> impl Iterator<Item =
 mod tests {
     use super::*;
 
-    fn reading(demand: u32, mean_turn: Duration) -> Reading {
-        Reading { percent: demand.min(100), mean_turn }
+    fn sample(demand: u32, mean_turn: Duration) -> LoadSample {
+        LoadSample { percent: demand.min(100), mean_turn }
     }
 
-    /// Follows the advice for three seconds under each demand, in percent of a core, and counts the threads in use.
+    /// Follows the decision for three seconds under each demand, in percent of a core, and counts the threads in use.
     fn threads_in_use<const N: usize>(cores: usize, mean_turn: Duration, demands: [u32; N]) -> [usize; N] {
-        let (mut loads, mut now, mut shares) = (Loads::default(), Time::ZERO, [0; MOST_THREADS]);
+        let (mut loads, mut now, mut shares) = (Loads::default(), Time::ZERO, [0; MAX_DATA_THREADS]);
         shares[0] = 1024;
         demands.map(|demand| {
-            for me in (0..MOST_THREADS).cycle().take(30 * MOST_THREADS) {
-                now += WINDOW / u32::try_from(MOST_THREADS).unwrap();
+            for me in (0..MAX_DATA_THREADS).cycle().take(30 * MAX_DATA_THREADS) {
+                now += WINDOW / u32::try_from(MAX_DATA_THREADS).unwrap();
                 let (to, given) = match shares[me] {
                     0 => continue,
-                    share => match loads.advise(now, me, reading(demand * share / 1024, mean_turn), || cores)
-                    {
-                        Advice::Split(to) => (to, share / 2),
-                        Advice::Join(to) => (to, share),
-                        Advice::Stay | Advice::Watch => continue,
-                    },
+                    share => {
+                        match loads.decide(now, me, sample(demand * share / 1024, mean_turn), || cores) {
+                            Decision::Split(to) => (to, share / 2),
+                            Decision::Join(to) => (to, share),
+                            Decision::Stay | Decision::MeasureLinks => continue,
+                        }
+                    }
                 };
                 shares[me] -= given;
                 shares[to] += given;

@@ -1,11 +1,11 @@
 //! A node's data path: its links, its replica and its store.
 //!
-//! It is one thread, so that no operation waits for another to wake. When that thread has no time left,
-//! it gives half of its links to a second, and so on. Each does its own links' sockets and TLS, and they
-//! take turns at the one replica. When the load falls, the links go back.
+//! It normally runs on one thread, so that no operation waits for another thread to wake. When that thread is saturated,
+//! it gives half of its links to a second one, and so on. Each thread does the socket and TLS work of its own links, and
+//! locks the one replica in turn. When the load falls, the links move back.
 
-mod hub;
 mod load;
+mod shared_replica;
 mod thread;
 
 use std::sync::{Arc, Mutex};
@@ -13,15 +13,15 @@ use std::sync::{Arc, Mutex};
 use mio::Token;
 use paddock_credentials::Credential;
 use paddock_device::Driver;
-use paddock_event_loop::Turns;
+use paddock_event_loop::EventLoop;
 use paddock_store::{Settings, Store};
 use paddock_store_api::Identity;
 use paddock_types::{NodeId, StoreId};
 
-use self::hub::Hub;
-use self::thread::Common;
-use crate::ending::Spawner;
-use crate::shared::{DataMail, DataPath, FIRST};
+use self::shared_replica::SharedReplica;
+use self::thread::DataContext;
+use crate::shared::{DataInput, DataPath, FIRST_THREAD};
+use crate::shutdown::Spawner;
 use crate::{Clock, DaemonError, Handle, NodeConfig, store_path};
 
 const DEVICE: Token = Token(1);
@@ -30,7 +30,7 @@ const DEVICE: Token = Token(1);
 pub(crate) struct OpenStore {
     driver: Driver,
     store: Store,
-    turns: Turns<DataMail>,
+    event_loop: EventLoop<DataInput>,
 }
 
 impl OpenStore {
@@ -40,14 +40,14 @@ impl OpenStore {
         clock: Clock,
     ) -> Result<(Self, Arc<DataPath>), DaemonError> {
         let cluster = u64::from_le_bytes(*credential.authority().0.first_chunk().expect("it has 32 bytes"));
-        let owner = Identity { cluster, node: NodeId::of(&credential.identity().name) };
-        let settings = Settings::new(owner, StoreId(rand::random()), node.capacity_bytes);
+        let identity = Identity { cluster, node: NodeId::of(&credential.identity().name) };
+        let settings = Settings::new(identity, StoreId(rand::random()), node.capacity_bytes);
         let (driver, store) = Driver::open(&store_path(node), settings)?;
-        let turns = Turns::new(clock)?;
-        driver.register(turns.registry(), DEVICE)?;
-        driver.register_alarm(turns.registry(), DEVICE)?;
-        let data = DataPath::new(turns.thread(), driver.progress());
-        Ok((Self { driver, store, turns }, Arc::new(data)))
+        let event_loop = EventLoop::new(clock)?;
+        driver.register(event_loop.registry(), DEVICE)?;
+        driver.register_alarm(event_loop.registry(), DEVICE)?;
+        let data = DataPath::new(event_loop.handle(), driver.progress());
+        Ok((Self { driver, store, event_loop }, Arc::new(data)))
     }
 
     pub(crate) fn serve(
@@ -56,7 +56,8 @@ impl OpenStore {
         data: Arc<DataPath>,
         spawner: Spawner,
     ) -> Result<(), DaemonError> {
-        let hub = Mutex::new(Hub::new(handle.clone(), Arc::clone(&data), self.store, self.driver));
-        Arc::new(Common { handle, data, hub, spawner }).start(FIRST, self.turns)
+        let shared =
+            Mutex::new(SharedReplica::new(handle.clone(), Arc::clone(&data), self.store, self.driver));
+        Arc::new(DataContext { handle, data, shared, spawner }).start(FIRST_THREAD, self.event_loop)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{io, mem, thread};
 
 use paddock_device::{Batch, Driver};
-use paddock_event_loop::Turns;
+use paddock_event_loop::EventLoop;
 use paddock_net::{Lane, LinkEvent, Links};
 use paddock_process::ToReplica;
 use paddock_replica::Caller;
@@ -17,86 +17,92 @@ use paddock_types::{Peer, Time};
 use paddock_wire::{Reply, Request};
 use tracing::{debug, warn};
 
-use super::hub::{Hub, Post};
-use super::load::{Advice, Gauge, Reading, lighter_half};
-use crate::ending::Spawner;
-use crate::shared::{DataMail, DataPath, FIRST};
+use super::load::{Decision, LoadMeter, LoadSample, lighter_half};
+use super::shared_replica::{Outgoing, SharedReplica};
+use crate::shared::{DataInput, DataPath, FIRST_THREAD};
+use crate::shutdown::Spawner;
 use crate::{DaemonError, Handle};
 
-/// Finished device operations can lead to more. After so many rounds of that, the links get their turn.
-const ROUNDS: usize = 8;
+/// Completed device operations can lead to further ones. After this many rounds of that, the links are served again.
+const MAX_DEVICE_ROUNDS: usize = 8;
 
 /// What every data thread is started with.
-pub(super) struct Common {
+pub(super) struct DataContext {
     pub(super) handle: Handle,
     pub(super) data: Arc<DataPath>,
-    pub(super) hub: Mutex<Hub>,
+    pub(super) shared: Mutex<SharedReplica>,
     pub(super) spawner: Spawner,
 }
 
 struct DataThread<'a> {
     me: usize,
-    common: &'a Arc<Common>,
-    turns: Turns<DataMail>,
+    context: &'a Arc<DataContext>,
+    event_loop: EventLoop<DataInput>,
     links: Links,
-    gauge: Gauge,
+    meter: LoadMeter,
     inputs: Vec<ToReplica>,
-    posts: Vec<Post>,
+    outgoing: Vec<Outgoing>,
 }
 
-type Held<'a> = MutexGuard<'a, Hub>;
+type Locked<'a> = MutexGuard<'a, SharedReplica>;
 
-impl Common {
-    /// A thread never ends, because io_uring would cancel what it has submitted. Without links it sleeps.
-    pub(super) fn start(self: &Arc<Self>, me: usize, turns: Turns<DataMail>) -> Result<(), DaemonError> {
-        let links = Links::new(self.handle.0.endpoint.clone(), Lane::Data, turns.registry())?;
-        let (common, thread) = (Arc::clone(self), turns.thread());
+impl DataContext {
+    /// Starts data thread number `me`. A data thread never ends, because io_uring would cancel the operations that it has
+    /// submitted. One without links just sleeps.
+    pub(super) fn start(
+        self: &Arc<Self>,
+        me: usize,
+        event_loop: EventLoop<DataInput>,
+    ) -> Result<(), DaemonError> {
+        let links = Links::new(self.handle.0.endpoint.clone(), Lane::Data, event_loop.registry())?;
+        let (context, thread) = (Arc::clone(self), event_loop.handle());
         self.spawner.spawn("data", move || {
-            let (gauge, inputs, posts) = Default::default();
-            DataThread { me, common: &common, turns, links, gauge, inputs, posts }.run()
+            let (meter, inputs, outgoing) = Default::default();
+            DataThread { me, context: &context, event_loop, links, meter, inputs, outgoing }.run()
         })?;
         self.data.add_thread(me, thread);
         Ok(())
     }
 
-    /// The caller must hold the hub, or two could start the same thread.
+    /// The caller must have the replica locked, or two threads could start the same one.
     fn ensure_started(self: &Arc<Self>, thread: usize) -> Result<(), DaemonError> {
         if self.data.has_thread(thread) {
             Ok(())
         } else {
-            self.start(thread, Turns::new(self.handle.clock())?)
+            self.start(thread, EventLoop::new(self.handle.clock())?)
         }
     }
 
-    fn hold(&self) -> Held<'_> {
-        self.hub.lock().expect("no replica panics")
+    fn lock(&self) -> Locked<'_> {
+        self.shared.lock().expect("a panic ends the process")
     }
 
-    /// Has the device take one step. The hub is let go while a batch is performed. Says whether there was one.
+    /// Performs one batch of device operations, if `ask` yields one, and says whether it did. The replica is unlocked
+    /// meanwhile, so that other threads can go on using it.
     fn step<'a>(
         &'a self,
-        mut hub: Held<'a>,
+        mut shared: Locked<'a>,
         ask: impl FnOnce(&mut Driver, &mut Store) -> io::Result<Option<Batch>>,
-    ) -> Result<(Held<'a>, bool), DaemonError> {
-        let Hub { driver, replica, .. } = &mut *hub;
+    ) -> Result<(Locked<'a>, bool), DaemonError> {
+        let SharedReplica { driver, replica, .. } = &mut *shared;
         let outcomes = match ask(driver, replica.store_mut()) {
-            Ok(None) => return Ok((hub, false)),
+            Ok(None) => return Ok((shared, false)),
             Ok(Some(batch)) => {
-                drop(hub);
+                drop(shared);
                 let outcomes = batch.perform();
-                hub = self.hold();
+                shared = self.lock();
                 outcomes
             }
             Err(error) => Err(error),
         };
         match outcomes {
             Ok(outcomes) => {
-                outcomes.hand_to(hub.replica.store_mut());
-                Ok((hub, true))
+                outcomes.hand_to(shared.replica.store_mut());
+                Ok((shared, true))
             }
             Err(error) => {
-                // The hub stays locked, so that no thread touches the store while the process ends.
-                mem::forget(hub);
+                // The lock is never released, so that no thread touches the store while the process ends.
+                mem::forget(shared);
                 Err(DaemonError::Device(error))
             }
         }
@@ -106,26 +112,27 @@ impl Common {
 impl DataThread<'_> {
     fn run(mut self) -> Result<(), DaemonError> {
         loop {
-            let answered_all = self.answer()?;
-            let deadline = self.tend()?.min(if answered_all { self.review_at() } else { Time::ZERO });
-            let (now, mail) = self.turns.next(&mut self.links, deadline)?;
-            if let Some(reading) = self.gauge.turn(now) {
-                self.review(now, reading);
+            let is_finished = self.serve()?;
+            let deadline =
+                self.run_background()?.min(if is_finished { self.rebalance_at() } else { Time::ZERO });
+            let (now, inputs) = self.event_loop.wait(&mut self.links, deadline)?;
+            if let Some(sample) = self.meter.turn(now) {
+                self.rebalance(now, sample);
             }
-            for mail in mail {
-                match mail {
-                    DataMail::Link(accepted) => self.links.adopt(*accepted),
-                    DataMail::Input(input) => self.inputs.push(input),
-                    DataMail::Scrub { start, answer } => _ = answer.send(self.common.hold().scrub(start)),
+            for input in inputs {
+                match input {
+                    DataInput::Link(accepted) => self.links.adopt(*accepted),
+                    DataInput::Task(input) => self.inputs.push(input),
+                    DataInput::Scrub { start, answer } => _ = answer.send(self.context.lock().scrub(start)),
                 }
             }
             while let Some(event) = self.links.poll() {
-                self.hear(event);
+                self.handle_link_event(event);
             }
         }
     }
 
-    fn hear(&mut self, event: LinkEvent) {
+    fn handle_link_event(&mut self, event: LinkEvent) {
         match event {
             LinkEvent::Request { link, from, frame } => match Request::decode(frame) {
                 Ok(request) => {
@@ -142,89 +149,89 @@ impl DataThread<'_> {
         }
     }
 
-    /// Takes the inputs through the replica and the device, and sends the replies. Says whether that was all.
-    fn answer(&mut self) -> Result<bool, DaemonError> {
-        let (mut hub, mut rounds) = (self.common.hold(), 0);
-        hub.run(self.me, self.inputs.drain(..));
-        while rounds < ROUNDS {
+    /// Takes the inputs through the replica and the device, and sends the replies. Returns false if work remains.
+    fn serve(&mut self) -> Result<bool, DaemonError> {
+        let (mut shared, mut rounds) = (self.context.lock(), 0);
+        shared.run(self.me, self.inputs.drain(..));
+        while rounds < MAX_DEVICE_ROUNDS {
             let performed;
-            (hub, performed) = self.common.step(hub, Driver::drive)?;
-            if !performed && !hub.replica.machine().store().has_done() {
+            (shared, performed) = self.context.step(shared, Driver::drive)?;
+            if !performed && !shared.replica.machine().store().has_done() {
                 break;
             }
-            hub.run(self.me, None);
+            shared.run(self.me, None);
             rounds += 1;
         }
-        hub.collect(self.me, &mut self.posts);
-        drop(hub);
-        self.deliver();
+        shared.collect(self.me, &mut self.outgoing);
+        drop(shared);
+        self.send_outgoing();
         self.links.flush();
-        Ok(rounds < ROUNDS)
+        Ok(rounds < MAX_DEVICE_ROUNDS)
     }
 
     /// Does a slice of background work, and returns until when the thread may sleep.
-    fn tend(&mut self) -> Result<Time, DaemonError> {
-        let mut hub = self.common.hold();
-        let (mut slice, mut performed) = (hub.driver.slice(), true);
+    fn run_background(&mut self) -> Result<Time, DaemonError> {
+        let mut shared = self.context.lock();
+        let (mut slice, mut performed) = (shared.driver.slice(), true);
         while performed {
-            (hub, performed) =
-                self.common.step(hub, |driver, store| driver.drive_background(store, &mut slice))?;
+            (shared, performed) =
+                self.context.step(shared, |driver, store| driver.drive_background(store, &mut slice))?;
         }
         if !slice.is_spent() {
-            return Ok(if hub.replica.machine().store().has_done() {
+            return Ok(if shared.replica.machine().store().has_done() {
                 Time::ZERO
             } else {
-                hub.deadline(self.me)
+                shared.deadline(self.me)
             });
         }
-        drop(hub);
-        // A reply may have woken a thread of this machine on this very processor, in the belief that this one
-        // is about to sleep. It would wait there for the whole checkpoint, or for milliseconds.
+        drop(shared);
+        // A reply may have woken another thread of this machine, which the kernel queued on this processor in the belief
+        // that this thread was about to sleep. Without a yield it would wait for the whole checkpoint.
         thread::yield_now();
         Ok(Time::ZERO)
     }
 
-    fn deliver(&mut self) {
-        for post in self.posts.drain(..) {
-            match post {
-                Post::Reply(link, reply) => self.links.reply(link, |head| reply.encode(head)),
-                Post::Request(to, request) => self.links.send(to, |head| request.encode(head)),
-                Post::TakeOver(link) => self.links.take_over(link),
+    fn send_outgoing(&mut self) {
+        for item in self.outgoing.drain(..) {
+            match item {
+                Outgoing::Reply(link, reply) => self.links.reply(link, |head| reply.encode(head)),
+                Outgoing::Request(to, request) => self.links.send(to, |head| request.encode(head)),
+                Outgoing::TakeOver(link) => self.links.take_over(link),
             }
         }
     }
 
-    /// A further thread must wake to give its links back, even if they have fallen silent.
-    fn review_at(&self) -> Time {
-        if self.me != FIRST && self.links.accepted().next().is_some() {
-            self.gauge.deadline()
+    /// A thread other than the first must wake to give its links back, even if they have fallen silent.
+    fn rebalance_at(&self) -> Time {
+        if self.me != FIRST_THREAD && self.links.accepted().next().is_some() {
+            self.meter.deadline()
         } else {
             Time::NEVER
         }
     }
 
     /// Gives links to another thread, if the load calls for that.
-    fn review(&mut self, now: Time, reading: Reading) {
-        let mut hub = self.common.hold();
-        hub.collect(self.me, &mut self.posts);
-        self.deliver();
-        hub.lent.retain(|&link, owner| *owner != self.me || self.links.has(link));
+    fn rebalance(&mut self, now: Time, sample: LoadSample) {
+        let mut shared = self.context.lock();
+        shared.collect(self.me, &mut self.outgoing);
+        self.send_outgoing();
+        shared.moved_links.retain(|&link, owner| *owner != self.me || self.links.has(link));
         let cores = || thread::available_parallelism().map_or(1, usize::from);
-        let (to, links): (_, Vec<_>) = match hub.loads.advise(now, self.me, reading, cores) {
-            Advice::Stay => return,
-            Advice::Watch => return drop(self.links.take_traffic()),
-            Advice::Split(to) => (to, lighter_half(self.links.take_traffic()).collect()),
-            Advice::Join(to) => (to, self.links.accepted().collect()),
+        let (to, links): (_, Vec<_>) = match shared.loads.decide(now, self.me, sample, cores) {
+            Decision::Stay => return,
+            Decision::MeasureLinks => return drop(self.links.take_traffic()),
+            Decision::Split(to) => (to, lighter_half(self.links.take_traffic()).collect()),
+            Decision::Join(to) => (to, self.links.accepted().collect()),
         };
         if links.is_empty() {
             return;
         }
-        if let Err(error) = self.common.ensure_started(to) {
+        if let Err(error) = self.context.ensure_started(to) {
             return warn!("cannot start another data thread: {error}");
         }
-        debug!(?reading, links = links.len(), "data thread {} gives links to thread {to}", self.me);
+        debug!(?sample, links = links.len(), "data thread {} gives links to thread {to}", self.me);
         for link in links.into_iter().filter_map(|link| self.links.release(link)) {
-            hub.pass_on(self.me, link, to);
+            shared.move_link(self.me, link, to);
         }
     }
 }

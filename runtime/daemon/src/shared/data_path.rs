@@ -1,35 +1,36 @@
-//! A node's data path, as the other threads see it. Nothing here waits for the replica or its device.
+//! What other threads can see of a node's data threads. Nothing here waits for the replica or its drive.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use paddock_device::{Progress, Timings};
-use paddock_event_loop::{Mailbox, Thread};
+use paddock_event_loop::{LoopHandle, Mailbox};
 use paddock_types::Time;
 
-use super::mail::DataMail;
+use super::inputs::DataInput;
 use crate::Clock;
 
-/// The thread that always runs. It alone dials, takes mail, and hears the device and the timers.
-pub(crate) const FIRST: usize = 0;
-/// The replica and the store take over a quarter of the time, so more threads would only wait for the hub.
-pub(crate) const MOST_THREADS: usize = 4;
+/// The data thread that always runs. Only this one dials peers, receives inputs from other threads, and is woken by the
+/// drive and by the replica's timers.
+pub(crate) const FIRST_THREAD: usize = 0;
+/// The replica and the store take over a quarter of the time, so more threads would only wait for their lock.
+pub(crate) const MAX_DATA_THREADS: usize = 4;
 
 pub(crate) struct DataPath {
-    threads: [OnceLock<Arc<Thread<DataMail>>>; MOST_THREADS],
+    threads: [OnceLock<Arc<LoopHandle<DataInput>>>; MAX_DATA_THREADS],
     device: Progress,
     lease_micros: AtomicU64,
 }
 
 impl DataPath {
-    pub(crate) fn new(first: Arc<Thread<DataMail>>, device: Progress) -> Self {
+    pub(crate) fn new(first: Arc<LoopHandle<DataInput>>, device: Progress) -> Self {
         let path = Self { threads: Default::default(), device, lease_micros: 0.into() };
-        path.add_thread(FIRST, first);
+        path.add_thread(FIRST_THREAD, first);
         path
     }
 
-    pub(crate) fn add_thread(&self, index: usize, thread: Arc<Thread<DataMail>>) {
+    pub(crate) fn add_thread(&self, index: usize, thread: Arc<LoopHandle<DataInput>>) {
         self.threads[index].get_or_init(|| thread);
     }
 
@@ -37,8 +38,8 @@ impl DataPath {
         self.threads[index].get().is_some()
     }
 
-    pub(crate) fn mailbox(&self) -> &Mailbox<DataMail> {
-        &self.thread(FIRST).mailbox
+    pub(crate) fn mailbox(&self) -> &Mailbox<DataInput> {
+        &self.thread(FIRST_THREAD).mailbox
     }
 
     pub(crate) fn lease(&self) -> Time {
@@ -46,7 +47,7 @@ impl DataPath {
     }
 
     pub(crate) fn set_lease(&self, until: Time, clock: Clock) {
-        // While the old lease holds no request waits for the new one, and an idle thread can sleep on.
+        // The data threads read the lease at every turn. So only the end of a lapse is worth waking an idle one for.
         if Time::from_micros(self.lease_micros.swap(until.as_micros(), Ordering::SeqCst)) <= clock.now() {
             self.mailbox().wake();
         }
@@ -56,8 +57,8 @@ impl DataPath {
         self.device.timings()
     }
 
-    /// How long the device, or a thread, has completed nothing although there was work.
-    pub(crate) fn stuck_for(&self, now: Time) -> Duration {
+    /// How long the drive, or a data thread, has had work and completed none.
+    pub(crate) fn stalled_for(&self, now: Time) -> Duration {
         self.device.stalled_for().max(self.longest_turn(now))
     }
 
@@ -70,7 +71,7 @@ impl DataPath {
             .unwrap_or_default()
     }
 
-    pub(crate) fn thread(&self, index: usize) -> &Arc<Thread<DataMail>> {
+    pub(crate) fn thread(&self, index: usize) -> &Arc<LoopHandle<DataInput>> {
         self.threads[index].get().expect("a thread is started before it is given anything")
     }
 }

@@ -1,23 +1,23 @@
 //! All that the threads of a process know of one another. Each depends on this, and none on another's code.
 
 mod data_path;
-mod mail;
+mod inputs;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use paddock_credentials::{Authority, Usher};
-use paddock_event_loop::{Stopwatch, Thread, Views};
+use paddock_event_loop::{LoopHandle, Stopwatch, Views};
 use paddock_membership::{Format, Session};
 use paddock_net::Endpoint;
 use paddock_process::{ControlRequest, Reports, ToControl};
 use paddock_replica::Counters;
 
-pub(crate) use self::data_path::{DataPath, FIRST, MOST_THREADS};
-pub(crate) use self::mail::{ControlMail, DataMail, LivenessMail};
+pub(crate) use self::data_path::{DataPath, FIRST_THREAD, MAX_DATA_THREADS};
+pub(crate) use self::inputs::{ControlInput, DataInput, LivenessInput};
 use crate::Clock;
-use crate::pages::Pages;
+use crate::web_pages::PageHandler;
 
 pub(crate) struct Shared {
     pub(crate) name: String,
@@ -27,8 +27,8 @@ pub(crate) struct Shared {
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) authority: Option<Authority>,
     pub(crate) views: Arc<Views>,
-    pub(crate) control: Arc<Thread<ControlMail>>,
-    pub(crate) liveness: Arc<Thread<LivenessMail>>,
+    pub(crate) control: Arc<LoopHandle<ControlInput>>,
+    pub(crate) liveness: Arc<LoopHandle<LivenessInput>>,
     /// `None` on a gateway that runs alone.
     pub(crate) data: Option<Arc<DataPath>>,
     /// Of the gateway's workers, which start when they are needed.
@@ -36,7 +36,7 @@ pub(crate) struct Shared {
     pub(crate) readings: Mutex<Readings>,
     pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
     pub(crate) metrics_address: Option<SocketAddr>,
-    pub(crate) pages: OnceLock<Pages>,
+    pub(crate) pages: OnceLock<PageHandler>,
     pub(crate) usher: Usher,
 }
 
@@ -53,25 +53,25 @@ impl Shared {
         let now = self.clock.now();
         let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.longest_turn(now));
         let others = self.control.busy_for(now).max(self.liveness.busy_for(now)).max(data);
-        let workers = self.workers.lock().expect("no replica panics");
+        let workers = self.workers.lock().expect("a panic ends the process");
         workers.iter().map(|worker| worker.busy_for(now)).fold(others, Duration::max)
     }
 
     pub(crate) fn watch_worker(&self, stopwatch: Arc<Stopwatch>) {
-        self.workers.lock().expect("no replica panics").push(stopwatch);
+        self.workers.lock().expect("a panic ends the process").push(stopwatch);
     }
 
     pub(crate) fn readings(&self) -> MutexGuard<'_, Readings> {
-        self.readings.lock().expect("no replica panics")
+        self.readings.lock().expect("a panic ends the process")
     }
 
     pub(crate) fn tell_control(&self, input: ToControl) {
-        self.control.mailbox.post(ControlMail::Input(input));
+        self.control.mailbox.post(ControlInput::Task(input));
     }
 
     pub(crate) fn ask_control(&self, request: ControlRequest) {
         if request.may_be_dropped() {
-            self.control.mailbox.offer(ControlMail::Input(ToControl::Request(request)));
+            self.control.mailbox.offer(ControlInput::Task(ToControl::Request(request)));
         } else {
             self.tell_control(ToControl::Request(request));
         }

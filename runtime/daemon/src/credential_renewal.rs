@@ -1,4 +1,4 @@
-//! Takes up a renewed credential while the process runs.
+//! Watches the credential's file, and switches to a renewed credential without a restart.
 
 use std::mem;
 use std::os::unix::fs::MetadataExt;
@@ -11,13 +11,13 @@ use paddock_net::Endpoint;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-const CHECK_EVERY: Duration = Duration::from_secs(2);
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(crate) async fn follow(path: PathBuf, mut current: Arc<Credential>, endpoint: Arc<Endpoint>) {
+pub(crate) async fn watch(path: PathBuf, mut current: Arc<Credential>, endpoint: Arc<Endpoint>) {
     let mut seen = None;
     loop {
-        sleep(CHECK_EVERY).await;
-        // Unlike the time of the last write, this one also moves when a wrong mode is put right.
+        sleep(CHECK_INTERVAL).await;
+        // Unlike the modification time, the change time also moves when an operator corrects the file's mode.
         let changed = path.metadata().map(|file| (file.ino(), file.ctime(), file.ctime_nsec())).ok();
         if changed == mem::replace(&mut seen, changed) {
             continue;

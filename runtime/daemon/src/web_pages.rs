@@ -1,4 +1,4 @@
-//! What the metrics port needs to know of the web page, which another crate serves through it.
+//! The interface through which the metrics port serves the web page, which lives in a crate above this one.
 
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -8,7 +8,7 @@ use hyper::Response;
 use hyper::http::request::Parts;
 use tokio::net::TcpStream;
 
-pub(crate) type Pages = Box<dyn Fn(Parts, Origin) -> PageFuture + Send + Sync>;
+pub(crate) type PageHandler = Box<dyn Fn(Parts, Origin) -> PageFuture + Send + Sync>;
 pub type PageFuture = Pin<Box<dyn Future<Output = Response<Bytes>> + Send>>;
 
 /// Where a connection to the metrics port comes from.

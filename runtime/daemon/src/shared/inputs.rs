@@ -10,22 +10,22 @@ use paddock_replica::ScrubProgress;
 use paddock_types::Position;
 use tokio::sync::oneshot;
 
-pub(crate) enum ControlMail {
+pub(crate) enum ControlInput {
     Link(Box<Accepted>),
-    Input(ToControl),
+    Task(ToControl),
     Submit { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
     QuorumStatus(oneshot::Sender<Arc<QuorumStatus>>),
     Epochs(oneshot::Sender<Vec<EpochRecord>>),
     ScrubLog(oneshot::Sender<()>),
 }
 
-pub(crate) enum LivenessMail {
+pub(crate) enum LivenessInput {
     Link(Box<Accepted>),
-    Input(ToLiveness),
+    Task(ToLiveness),
 }
 
-pub(crate) enum DataMail {
+pub(crate) enum DataInput {
     Link(Box<Accepted>),
-    Input(ToReplica),
+    Task(ToReplica),
     Scrub { start: bool, answer: oneshot::Sender<ScrubProgress> },
 }

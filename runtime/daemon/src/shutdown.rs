@@ -1,4 +1,4 @@
-//! Whatever ends a process: a signal, or any one of its threads coming to an end.
+//! Waits for whatever ends a process: SIGTERM, SIGINT, or the end of any one of its threads.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
@@ -10,27 +10,28 @@ use crate::DaemonError;
 
 type Outcome = Result<(), DaemonError>;
 
-pub(crate) struct Ending {
+pub(crate) struct Shutdown {
     terminate: Signal,
     interrupt: Signal,
     pub(crate) spawner: Spawner,
-    reports: mpsc::UnboundedReceiver<Outcome>,
+    outcomes: mpsc::UnboundedReceiver<Outcome>,
 }
 
-/// Starts threads whose end is the process's end. Each sends once.
+/// Starts threads without which the process cannot go on. When one returns or panics, the process ends.
 #[derive(Clone)]
 pub(crate) struct Spawner(mpsc::UnboundedSender<Outcome>);
 
-impl Ending {
+impl Shutdown {
     pub(crate) fn new() -> Result<Self, DaemonError> {
         let (terminate, interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let (report, reports) = mpsc::unbounded_channel();
-        Ok(Self { terminate, interrupt, spawner: Spawner(report), reports })
+        let (sender, outcomes) = mpsc::unbounded_channel();
+        Ok(Self { terminate, interrupt, spawner: Spawner(sender), outcomes })
     }
 
+    /// Returns `Ok` for a signal, and otherwise the outcome of the thread that ended.
     pub(crate) async fn wait(&mut self) -> Outcome {
         tokio::select! {
-            Some(outcome) = self.reports.recv() => outcome,
+            Some(outcome) = self.outcomes.recv() => outcome,
             _ = self.terminate.recv() => Ok(()),
             _ = self.interrupt.recv() => Ok(()),
         }
@@ -43,9 +44,9 @@ impl Spawner {
         name: &'static str,
         run: impl FnOnce() -> Outcome + Send + 'static,
     ) -> Outcome {
-        let report = self.0.clone();
+        let sender = self.0.clone();
         let outcome = move || catch_unwind(AssertUnwindSafe(run)).unwrap_or(Err(DaemonError::Panicked(name)));
-        thread::Builder::new().name(name.to_owned()).spawn(move || report.send(outcome()))?;
+        thread::Builder::new().name(name.to_owned()).spawn(move || sender.send(outcome()))?;
         Ok(())
     }
 }

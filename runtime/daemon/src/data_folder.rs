@@ -1,4 +1,4 @@
-//! A node's data folder: the event log and the store, locked against any other process.
+//! A node's data folder, which contains the event log and usually the store. A lock keeps any other process out of it.
 
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
@@ -17,18 +17,18 @@ use crate::{DaemonError, NodeConfig};
 const LOG: &str = "events";
 const STORE: &str = "store";
 
-pub(crate) struct Folder {
+pub(crate) struct DataFolder {
     path: PathBuf,
-    /// Holds the lock.
+    /// The folder stays locked for as long as this is open.
     _handle: File,
 }
 
-/// Founds a cluster, by writing its first state into its first node's data folder.
+/// Founds a cluster, by writing its initial state into its first node's data folder.
 ///
-/// Nothing else ever does: a node whose folder is empty joins through its contacts, so a lost disk
-/// cannot start a second cluster under the same credentials.
+/// Nothing else ever founds one. A node whose folder is empty joins through its contacts, so a node that has lost its
+/// drive cannot start a second cluster under the same credentials.
 pub fn init(name: &str, node: &NodeConfig, settings: Settings) -> Result<(), DaemonError> {
-    let folder = Folder::lock(&node.data)?;
+    let folder = DataFolder::lock(&node.data)?;
     if [LOG, STORE].iter().any(|name| node.data.join(name).exists()) {
         return Err(DaemonError::FolderNotEmpty(node.data.clone()));
     }
@@ -49,21 +49,22 @@ pub fn store_in(data: &Path) -> PathBuf {
 /// The last view that a stopped node recorded, if any.
 pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
     let path = data.join(LOG);
-    let log = Folder::lock(data)?.open_log()?;
+    let log = DataFolder::lock(data)?.open_log()?;
     paddock_consensus::recorded_view(log.contents()).map_err(|source| DaemonError::Log { path, source })
 }
 
-/// What a node keeps in its data folder.
+/// The paths of all files that a node may keep in its data folder.
 pub fn data_files(node: &NodeConfig) -> impl Iterator<Item = PathBuf> {
     let (log, store) = (node.data.join(LOG), store_in(&node.data));
     [event_log::spare_path(&log), log, StoreFile::overflow_path(&store), store].into_iter()
 }
 
+/// Whether some process has the node's data folder locked.
 pub fn is_running(node: &NodeConfig) -> bool {
     File::open(&node.data).is_ok_and(|folder| matches!(folder.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
-impl Folder {
+impl DataFolder {
     /// Creates the folder if it is missing.
     pub(crate) fn lock(path: &Path) -> Result<Self, DaemonError> {
         let handle = create(path).map_err(DaemonError::file(path))?;
@@ -81,7 +82,7 @@ impl Folder {
         self.path.join(LOG)
     }
 
-    /// It is empty if there is no log yet.
+    /// The log is empty if it has no file yet.
     pub(crate) fn open_log(&self) -> Result<EventLog, DaemonError> {
         EventLog::open(self.log_path()).map_err(DaemonError::file(self.log_path()))
     }
@@ -97,6 +98,7 @@ fn forbid_copy_on_write(folder: &File) {
     }
 }
 
+/// Opens the folder, after creating it durably if it is missing.
 fn create(path: &Path) -> io::Result<File> {
     if !path.exists() {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
