@@ -159,9 +159,9 @@ impl Cluster {
         self.world.hosts[node.0].has_contacts = false;
     }
 
-    /// The node closes its heartbeat links, and goes on running.
-    pub fn hang_up(&mut self, node: HostId) {
-        self.world.hang_up(node);
+    /// The node closes its heartbeat link to `peer`, and goes on running.
+    pub fn hang_up(&mut self, node: HostId, peer: HostId) {
+        self.world.hang_up(node, peer);
     }
 
     /// The first node's data folder, with the log as `paddock init` left it.

@@ -133,12 +133,10 @@ impl World {
         }
     }
 
-    /// Has a node hang up on the heartbeat links of all other hosts, while it goes on running.
-    pub(crate) fn hang_up(&mut self, node: HostId) {
+    /// Has a node that goes on running close its heartbeat link to another host.
+    pub(crate) fn hang_up(&mut self, node: HostId, other: HostId) {
         let peer = self.host(node).peer;
-        for other in self.all().filter(|&other| other != node) {
-            self.enqueue(other, Input::Liveness(ToLiveness::LinkLost(peer, LinkLoss::HungUp)));
-        }
+        self.enqueue(other, Input::Liveness(ToLiveness::LinkLost(peer, LinkLoss::HungUp)));
     }
 
     /// Tells a process that its link to a peer has ended.

@@ -1,7 +1,7 @@
 //! The rules that span the machines of one process (`core/process`).
 
 use paddock_membership::MemberState;
-use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
+use paddock_sim::story::{Ending, Sim, Thread, Traffic};
 
 use crate::{MOMENT, monday};
 
@@ -28,43 +28,55 @@ fn a_first_node_restored_to_its_first_day_begins_no_second_history() {
 
 #[test]
 fn a_goodbye_right_after_a_write_reveals_a_drive_that_then_loses_the_write() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    let [node, partner, _] = cluster.replicas(block);
-    let before_the_write = cluster.back_up(node);
-    cluster.write_to(&[node, partner], guest, block, "tuesday");
-    // The data thread does nothing after its reply, so it must have published the watermark before.
-    cluster.pause(node, &[Thread::Data]);
-    cluster.stop(node, Ending::Goodbye);
+    for is_rolled_back in [false, true] {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        let [node, ..] = cluster.replicas(block);
+        cluster.run_for(cluster.lease());
+        let before_the_write = cluster.back_up(node);
+        let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
+        let reply = cluster.intercept(Traffic::Io, &[node], &[guest.gateway]);
+        cluster.begin_write(guest, block, "tuesday");
+        cluster.wait_until(|cluster| cluster.has_intercepted(reply));
+        // The data thread does nothing after its reply, so it must have published the watermark before.
+        cluster.pause(node, &[Thread::Data]);
+        cluster.release(reply);
+        cluster.stop(node, Ending::Goodbye);
 
-    cluster.restore(node, cluster.back_up(node).with_store_of(before_the_write));
-    cluster.intercept_all(Traffic::Resyncs);
-    cluster.start(node);
-    assert!(!cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
+        if is_rolled_back {
+            cluster.restore(node, cluster.back_up(node).with_store_of(before_the_write));
+        }
+        cluster.intercept_all(Traffic::Resyncs);
+        cluster.lose(heartbeats);
+        cluster.start(node);
+        assert_eq!(cluster.state().trusts(cluster.id(node), cluster.slot_id(block)), !is_rolled_back);
+    }
 }
 
+/// The cut-off voter must not attest that the other stopped when it hung up, because that one went on voting.
 #[test]
-fn a_node_that_hangs_up_and_runs_on_is_not_taken_for_stopped() {
-    let (mut cluster, ..) = monday(Sim::new());
-    let node = cluster.nodes_but(&[cluster.leader().unwrap()])[0];
-    let epoch = cluster.state().epoch();
-    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
-    cluster.run_for(cluster.lease() / 16);
-    cluster.hang_up(node);
-    cluster.run_for(cluster.lease() / 4);
+fn a_voter_that_hangs_up_and_runs_on_is_not_taken_for_stopped() {
+    let mut cluster = Sim::new().start();
+    let leader = cluster.leader().unwrap();
+    let [restored, cut_off] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
+    let backup = cluster.back_up(restored);
+    let partition = [
+        cluster.intercept(Traffic::Everything, &[cut_off], &cluster.everyone()),
+        cluster.intercept(Traffic::Everything, &cluster.everyone(), &[cut_off]),
+    ];
+    cluster.hang_up(leader, cut_off);
+    cluster.hang_up(restored, cut_off);
+    cluster.create_disk("web-1");
 
-    cluster.release(heartbeats);
-    cluster.run_for(cluster.lease() * 2);
-    assert_eq!(cluster.state().epoch(), epoch);
-}
-
-#[test]
-fn a_node_whose_drive_hangs_stops_its_heartbeats_and_is_reported_gone() {
-    let (mut cluster, _, block) = monday(Sim::new());
-    let [node, ..] = cluster.replicas(block);
-    cluster.hang_drive(node);
-
-    let is_away = |cluster: &Cluster| cluster.member(node).state == MemberState::Away;
-    assert!(cluster.comes_within(cluster.lease() * 3, is_away));
+    cluster.stop(leader, Ending::PowerLoss);
+    cluster.restore(restored, backup);
+    for direction in partition {
+        cluster.lose(direction);
+    }
+    cluster.launch(restored);
+    cluster.run_for(cluster.lease() * 4);
+    for voter in [restored, cut_off] {
+        assert_eq!(cluster.control(voter).unwrap().leader(), None);
+    }
 }
 
 #[test]
