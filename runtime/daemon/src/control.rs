@@ -77,7 +77,7 @@ impl ControlThread {
             }
             let (now, inputs) = self.event_loop.wait(&mut self.links, self.task.deadline())?;
             for input in inputs {
-                self.handle_input(now, inputs);
+                self.handle_input(now, input);
             }
             while let Some(event) = self.links.poll() {
                 self.handle_link_event(now, event);

@@ -6,10 +6,10 @@ use super::World;
 use crate::host::HostId;
 
 impl World {
-    /// The requests that the host's gateway has not answered, oldest first.
+    /// The requests that the host's gateway has not answered, oldest first for each worker.
     pub(crate) fn waits_on(&self, host: HostId) -> Vec<Wait> {
-        let gateway = self.host(host).process.as_ref().and_then(|process| process.gateway.as_ref());
-        gateway.map(|gateway| gateway.waits()).unwrap_or_default()
+        let gateways = self.host(host).process.iter().flat_map(|process| &process.gateways);
+        gateways.flat_map(|gateway| gateway.waits()).collect()
     }
 
     /// The oldest unanswered request of each gateway, as clauses to append to a failure's message.
