@@ -135,7 +135,7 @@ class Cluster:
 
     def voters(self):
         """The names of the voters, the leader first."""
-        return [voter["node"] for voter in sorted(self.ask("status")["voters"], key=lambda s: s["voter"] != "leading")]
+        return [voter["node"] for voter in sorted(self.ask("status")["voters"], key=lambda s: s["state"] != "leading")]
 
     def await_count(self, state, count):
         def holds():

@@ -126,7 +126,7 @@ def stores_on_whole_devices(t):
     for name in t.nodes():
         t.devices[name] = loop_device(t.dir / f"{name}.image")
         with t.down("stop", [name]):
-            t.run("node", "replace-disk", "--file", t[name]["command"][-1], "--device", t.devices[name], "--yes")
+            t.run("node", "replace-drive", "--file", t[name]["command"][-1], "--device", t.devices[name], "--yes")
         t.settle()
     for _ in range(2):
         fault_round(t, max_nodes=0)

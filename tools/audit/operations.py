@@ -248,7 +248,7 @@ def every_drive_is_replaced(t):
         with t.down(random.choice(("stop", "kill")), [name]):
             data = Path(t[name]["data"])
             shutil.rmtree(data)
-            t.run("node", "replace-disk", "--file", t[name]["command"][-1], "--data", data, "--yes")
+            t.run("node", "replace-drive", "--file", t[name]["command"][-1], "--data", data, "--yes")
         time.sleep(random.uniform(0, 0.6))
         with t.down("kill", [random.choice((name, random.choice(t.nodes())))]):
             time.sleep(0.5)

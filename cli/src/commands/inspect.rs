@@ -46,7 +46,7 @@ struct Summary {
     node: String,
     store_id: String,
     /// The last return epoch that the store recorded.
-    boot_epoch: u64,
+    rejoin_epoch: u64,
     commits: u64,
     slots: usize,
     objects: usize,
@@ -73,7 +73,7 @@ impl Args {
         let mut nodes: Vec<StoppedNode> = self.folders.iter().map(open).collect::<Outcome<_>>()?;
         let Some(disk) = &self.disk else {
             let summaries: Vec<Summary> = nodes.iter().map(StoppedNode::summary).collect();
-            let header = ["NODE", "STORE", "BOOT EPOCH", "COMMITS", "SLOTS", "OBJECTS", "DATA"];
+            let header = ["NODE", "STORE", "REJOIN EPOCH", "COMMITS", "SLOTS", "OBJECTS", "DATA"];
             context.show(&summaries, table(header, summaries.iter().map(Summary::row)));
             return Ok(());
         };
@@ -121,7 +121,7 @@ impl StoppedNode {
         Summary {
             node: self.name.clone(),
             store_id: format!("{:016x}", watermark.store.0),
-            boot_epoch: watermark.boot.0,
+            rejoin_epoch: watermark.boot.0,
             commits: watermark.commits,
             slots: self.store.slots().count(),
             objects: self.store.objects().count(),
@@ -165,12 +165,12 @@ impl StoppedNode {
 
 impl Summary {
     fn row(&self) -> [String; 7] {
-        let Self { node, store_id, boot_epoch, commits, slots, objects, data_bytes, lost_stamps } = self;
+        let Self { node, store_id, rejoin_epoch, commits, slots, objects, data_bytes, lost_stamps } = self;
         let data = size(*data_bytes) + if *lost_stamps { ", with stamps lost" } else { "" };
         [
             node.clone(),
             store_id.clone(),
-            boot_epoch.to_string(),
+            rejoin_epoch.to_string(),
             commits.to_string(),
             slots.to_string(),
             objects.to_string(),

@@ -1,4 +1,4 @@
-use paddock_admin_types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, Voter};
+use paddock_admin_types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, VoterState};
 use paddock_daemon::NodeConfig;
 use serde_json::json;
 
@@ -22,7 +22,7 @@ pub(crate) enum Command {
     /// Show what a new node would be given, and print the token and command with which it joins
     Add(Add),
     /// Give this host's node a new disk, which it fills from the other copies
-    ReplaceDisk(host::ReplaceDisk),
+    ReplaceDrive(host::ReplaceDrive),
     /// Move all data off a node, which stays a member
     Drain(Change),
     /// Put a drained node back in service, or call off its removal
@@ -85,7 +85,7 @@ impl Command {
                 Ok(())
             }
             Self::Add(add) => add.run(context),
-            Self::ReplaceDisk(replace) => replace.run(context),
+            Self::ReplaceDrive(replace) => replace.run(context),
             Self::Drain(change) => change.make(context, &NodeChange::Intent(Intent::Drain), None),
             Self::Undrain(change) => change.make(context, &NodeChange::Intent(Intent::Serve), None),
             Self::Remove { change, consent } => {
@@ -164,10 +164,10 @@ impl Change {
 fn row(node: &Node) -> [String; 8] {
     let used = node.used_bytes.zip(node.capacity_bytes);
     let voter = node.voter.map_or("-", |voter| match voter {
-        Voter::Leading => "leading",
-        Voter::Voting => "voting",
-        Voter::Waiting => "waiting",
-        Voter::Silent => "silent",
+        VoterState::Leading => "leading",
+        VoterState::Voting => "voting",
+        VoterState::Waiting => "waiting",
+        VoterState::Silent => "silent",
     });
     [
         node.name.clone(),
@@ -196,7 +196,8 @@ fn state(node: &Node) -> String {
         Intent::Remove => Some("being removed"),
     };
     let grace = node.grace_left_seconds.map(|left| format!("{} of grace left", seconds(left)));
-    let reserved = node.reservation_left_seconds.map(|left| format!("reserved for {}", seconds(left)));
+    let reserved =
+        node.maintenance_reservation_left_seconds.map(|left| format!("reserved for {}", seconds(left)));
     let parts = [Some(state), intent, grace.as_deref(), reserved.as_deref()];
     parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
 }

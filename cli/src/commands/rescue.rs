@@ -1,6 +1,6 @@
 //! The two last resorts. Each says exactly what is at risk, and acts only when confirmed.
 
-use paddock_admin_types::{Kind, Problem, Voter};
+use paddock_admin_types::{Kind, Problem, VoterState};
 use serde_json::json;
 
 use crate::context::{Consent, Context, Outcome};
@@ -36,7 +36,7 @@ impl ForceQuorum {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
         let status = client.status()?;
-        let waiting = status.voters.into_iter().filter(|status| status.voter == Voter::Waiting);
+        let waiting = status.voters.into_iter().filter(|status| status.state == VoterState::Waiting);
         let waiting: Vec<String> = waiting.map(|replica| replica.node).collect();
         if status.quorum || waiting.is_empty() {
             let cause =

@@ -77,16 +77,16 @@ fn in_words(status: &Status) -> String {
     let other_nodes = unusual([(nodes.catching_up, "catching up"), (nodes.away, "away"), (nodes.out, "out")]);
     let other_slots =
         unusual([(slots.stalled, "stalled"), (slots.degraded, "degraded"), (slots.moving, "moving")]);
-    let voting = voters.iter().filter(|status| status.voter.votes()).count();
+    let voting = voters.iter().filter(|status| status.state.votes()).count();
     let mut text = format!(
         "{}
 
-epoch  {epoch}
-nodes  {} up{other_nodes}
+epoch   {epoch}
+nodes   {} up{other_nodes}
 voters  {voting} of {} voting
-disks  {disks}, in {} slots{other_slots}
-space  {} of {} used, counting every copy
-load   {} operations a second; copying {} a second, {} of it to catch up
+disks   {disks}, in {} slots{other_slots}
+space   {} of {} used, counting every copy
+load    {} operations a second; copying {} a second, {} of it to catch up
 ",
         verdict.bold(),
         nodes.up,
@@ -100,7 +100,8 @@ load   {} operations a second; copying {} a second, {} of it to catch up
     );
     if status.bytes_to_move > 0 {
         let eta = status.seconds_to_move.map(|left| format!(", which will take {}", seconds(left)));
-        let _ = writeln!(text, "moves  about {} left{}", size(status.bytes_to_move), eta.unwrap_or_default());
+        let _ =
+            writeln!(text, "moves   about {} left{}", size(status.bytes_to_move), eta.unwrap_or_default());
     }
     for exception in &status.exceptions {
         let _ = write!(

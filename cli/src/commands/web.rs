@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::context::{Context, Outcome, failed};
 
-/// Keeps the end of a pass within what a clock can say.
+/// Keeps the expiry of a web token within what a clock can say.
 const LONGEST: Duration = Duration::from_secs(u32::MAX as u64);
 
 #[derive(clap::Args)]
@@ -18,8 +18,9 @@ Examples:
   paddock web              Relay the page to this machine, until Ctrl-C
   paddock web --node n1    A link to one node's own page, through an SSH tunnel
 
-The link carries a pass, which lets its bearer look and nothing more. Nothing crosses the network
-unencrypted. A cluster on this machine needs no relay, so there the command ends at once.")]
+The link carries a web token, which lets its bearer look and nothing more. Nothing crosses the
+network unencrypted. A cluster on this machine needs no relay, so there the command ends
+at once.")]
 pub(crate) struct Web {
     /// Link to this node's own page, and relay nothing
     #[arg(long, value_name = "NAME")]
@@ -50,7 +51,7 @@ impl Web {
         };
         let is_direct = client.is_local() && address.ip().is_loopback();
         let site = if is_direct { address.to_string() } else { format!("localhost:{}", address.port()) };
-        self.show(context, &format!("http://{site}/#{}", client.pass(self.end())?), &page.node);
+        self.show(context, &format!("http://{site}/#{}", client.web_token(self.end())?), &page.node);
         eprintln!("for {}, this link shows the cluster to whoever has it", format_duration(self.expires));
         if !is_direct {
             eprintln!("  next:  where your browser is, ssh -N -L {}:{address} {}", address.port(), page.node);

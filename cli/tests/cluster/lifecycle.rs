@@ -119,13 +119,13 @@ fn a_write_waits_while_two_replicas_are_down_and_completes_when_one_returns() {
 
     rig.kill(&replicas[..2]).unwrap();
     // Long enough for the cluster to notice, and to be tempted to go on without them.
-    probe.patience = 3 * rig::options().lease;
-    assert!(matches!(probe.write(0, &[2; 4096]), Err(nbd::Error::Late(_))));
+    probe.timeout = 3 * rig::options().lease;
+    assert!(matches!(probe.write(0, &[2; 4096]), Err(nbd::Error::TimedOut(_))));
     let status = rig.status();
     assert!(status.nodes.away == 2 && status.slots.stalled > 0, "{status:?}");
 
     rig.start(&replicas[..1]).unwrap();
-    probe.patience = rig::WAIT_TIMEOUT;
+    probe.timeout = rig::WAIT_TIMEOUT;
     probe.wait().unwrap();
     assert_eq!(probe.read(0, 4096).unwrap(), [2; 4096]);
     keeps_writing(&load);

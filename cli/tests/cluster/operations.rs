@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use paddock_admin_types::{NodeState, Status, Voter};
+use paddock_admin_types::{NodeState, Status, VoterState};
 use paddock_dev::Options;
 use serde_json::Value;
 
@@ -66,7 +66,7 @@ fn of_two_operators_who_ask_at_once_for_different_zones_only_one_gets_a_yes() {
 fn a_reserved_node_hands_its_vote_over_before_it_may_stop() {
     let rig = Rig::new();
     let voters = || rig.status().voters;
-    let leader = voters().into_iter().find(|status| status.voter == Voter::Leading).unwrap().node;
+    let leader = voters().into_iter().find(|status| status.state == VoterState::Leading).unwrap().node;
     rig.run(&format!("maintenance begin {leader}"));
     assert!(voters().iter().all(|status| status.node != leader), "{:?}", voters());
 }
@@ -182,7 +182,7 @@ fn a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum() 
 
     rig.start(&["n1", "n2", "g1"]).unwrap();
     let waiting =
-        |status: &Status| status.voters.iter().filter(|status| status.voter == Voter::Waiting).count();
+        |status: &Status| status.voters.iter().filter(|status| status.state == VoterState::Waiting).count();
     until("both voters are waiting", || rig.admin().status().is_ok_and(|status| waiting(&status) == 2));
     let status = rig.status();
     assert!(!status.quorum && status.exceptions[0].next.contains("paddock force-quorum"), "{status:?}");

@@ -153,7 +153,7 @@ impl Rig {
         };
         let mut disks = Disks::blank((1..=count).map(create));
         disks.options.area = Area::WHOLE.thinned_to(256 << 10);
-        disks.options.patience = WAIT_TIMEOUT;
+        disks.options.timeout = WAIT_TIMEOUT;
         disks.fill().unwrap().assert_clean();
         disks
     }

@@ -72,7 +72,7 @@ fn status_through_a_maintenance_wave_and_the_loss_of_the_quorum() {
     session.run(&["maintenance begin n1", "maintenance begin n2 --json", "node remove n2 --yes"]);
     rig.stop(&["n1"]).unwrap();
     rig.until_status("n1 is Away", |status| {
-        status.nodes.away == 1 && status.voters.iter().any(|status| !status.voter.votes())
+        status.nodes.away == 1 && status.voters.iter().any(|status| !status.state.votes())
     });
     session.run(&[
         "status",

@@ -45,22 +45,22 @@ fn without_a_good_token_the_page_names_nothing_and_with_one_it_changes_nothing()
     let rig = Rig::new();
     rig.run("disk create payroll 1G");
     let link = rig.run("web --node n1");
-    let (site, pass) = link.trim().split_once('#').unwrap();
+    let (site, token) = link.trim().split_once('#').unwrap();
 
     let page = in_a_browser(&rig, site);
-    assert!(page.contains("needs a pass") && !page.contains("n1"), "{page}");
+    assert!(page.contains("needs a web token") && !page.contains("n1"), "{page}");
     assert_eq!(overview(&rig.run("web --expires 0s")).0, 401);
-    let elsewhere = rig.process("n9").metrics.replace("metrics", &format!("#{pass}"));
+    let elsewhere = rig.process("n9").metrics.replace("metrics", &format!("#{token}"));
     assert_eq!(overview(&elsewhere).1["from"], "n9");
     let removal = minreq::delete(format!("{site}v1/disks/payroll"));
     assert_eq!(
-        removal.with_header("authorization", format!("Bearer {pass}")).send().unwrap().status_code,
+        removal.with_header("authorization", format!("Bearer {token}")).send().unwrap().status_code,
         405
     );
 
     // Revoking cuts the connection that asked for it, so the command may never hear its answer.
     let mut revoking = rig.command("credential revoke admin admin --yes").spawn().unwrap();
-    until("the pass is refused", || overview(&link).0 == 401);
+    until("the token is refused", || overview(&link).0 == 401);
     revoking.kill().and_then(|()| revoking.wait()).unwrap();
 }
 
@@ -94,9 +94,9 @@ fn the_page_does_not_send_its_token_to_what_may_be_another_machine() {
 
 /// What the page's script would be answered.
 fn overview(link: &str) -> (i32, Value) {
-    let (site, pass) = link.trim().split_once('#').unwrap();
+    let (site, token) = link.trim().split_once('#').unwrap();
     let request =
-        minreq::get(format!("{site}overview")).with_header("authorization", format!("Bearer {pass}"));
+        minreq::get(format!("{site}overview")).with_header("authorization", format!("Bearer {token}"));
     let response = request.send().unwrap();
     (response.status_code, serde_json::from_slice(response.as_bytes()).unwrap())
 }

@@ -23,8 +23,9 @@ use transport::{Request, Transport};
 
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
-    Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, NewDisk, NewNode, NewToken, Node, NodeChange,
-    Plan, Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
+    Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, MaintenancePlan, MaintenanceReservation,
+    NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem, Revocation, Scrub, Settings,
+    SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for voters to find each other after a restart.
@@ -91,9 +92,9 @@ impl Client {
         let began = Instant::now();
         loop {
             let waited = began.elapsed();
-            let patience = timeout.saturating_sub(waited).clamp(QUORUM_PATIENCE, PATIENCE);
+            let request_timeout = timeout.saturating_sub(waited).clamp(QUORUM_PATIENCE, PATIENCE);
             let request = Request::get(format!("/status?waited_ms={}", waited.as_millis()));
-            let obstacle = match self.ask::<Status>(&self.contacts, &request, patience) {
+            let obstacle = match self.ask::<Status>(&self.contacts, &request, request_timeout) {
                 Err(problem) if problem.kind == Kind::Unreachable => {
                     "no node with a quorum answers".to_owned()
                 }
@@ -196,12 +197,12 @@ impl Client {
         self.send(&Request::new(Method::PATCH, "/settings").with(change))
     }
 
-    pub fn maintenance_plan(&self) -> Result<Plan> {
+    pub fn maintenance_plan(&self) -> Result<MaintenancePlan> {
         self.send(&Request::get("/maintenance/plan"))
     }
 
     /// Checks that the nodes are safe to stop, and reserves them.
-    pub fn begin_maintenance(&self, reservation: &Reservation) -> Result<()> {
+    pub fn begin_maintenance(&self, reservation: &MaintenanceReservation) -> Result<()> {
         self.send(&Request::new(Method::POST, "/maintenance/begin").with(reservation))
     }
 
@@ -282,9 +283,9 @@ impl Client {
         &self,
         contacts: &Contacts,
         request: &Request,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<T> {
-        parse(&self.runtime.block_on(self.transport.ask(contacts, request, patience))?)
+        parse(&self.runtime.block_on(self.transport.ask(contacts, request, timeout))?)
     }
 }
 

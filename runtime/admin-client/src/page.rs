@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use paddock_admin_types::{Kind, Page, Problem};
+use paddock_admin_types::{Kind, Problem, WebPageAddress};
 use serde_json::Value;
 
 use crate::transport::Request;
@@ -13,7 +13,7 @@ const OVERVIEW_PATIENCE: Duration = Duration::from_millis(2500);
 
 impl Client {
     /// Where this node, or else any, serves the web page. It needs no quorum.
-    pub fn page(&self, node: Option<&str>) -> Result<Page> {
+    pub fn page(&self, node: Option<&str>) -> Result<WebPageAddress> {
         let request = Request::get("/self/page");
         match node {
             Some(node) => self.ask_node(&self.node_as_last_known(node)?, &request),
@@ -22,9 +22,9 @@ impl Client {
     }
 
     /// Lets its bearer look at the web page of any node, until then.
-    pub fn pass(&self, expires: SystemTime) -> Result<String> {
+    pub fn web_token(&self, expires: SystemTime) -> Result<String> {
         self.credential
-            .pass(expires)
+            .web_token(expires)
             .map_err(|error| Problem::from_error(Kind::Failed, "bad_credential", &error))
     }
 

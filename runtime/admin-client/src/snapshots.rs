@@ -1,5 +1,5 @@
 use http::Method;
-use paddock_admin_types::{Destination, Disk, Name};
+use paddock_admin_types::{Disk, MigrationTarget, Name};
 
 use crate::transport::Request;
 use crate::{Client, Result, escaped};
@@ -33,12 +33,14 @@ impl Client {
 
     /// `None` calls a migration off.
     pub fn migrate(&self, disk: &str, gateway: Option<&str>) -> Result<Disk> {
-        let path = format!("/disks/{}/destination", escaped(disk));
-        self.send(&Request::new(Method::PUT, path).with(&Destination { gateway: gateway.map(str::to_owned) }))
+        let path = format!("/disks/{}/migration-target", escaped(disk));
+        self.send(
+            &Request::new(Method::PUT, path).with(&MigrationTarget { gateway: gateway.map(str::to_owned) }),
+        )
     }
 
     pub fn finish_migration(&self, disk: &str) -> Result<Disk> {
-        self.send(&Request::new(Method::POST, format!("/disks/{}/destination/finish", escaped(disk))))
+        self.send(&Request::new(Method::POST, format!("/disks/{}/migration-target/finish", escaped(disk))))
     }
 }
 

@@ -18,7 +18,7 @@ use hyper_util::rt::TokioExecutor;
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODES_HEADER};
 use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{self, Instant, sleep_until};
 
 use crate::contacts::Contacts;
 
@@ -74,9 +74,9 @@ impl Transport {
         &self,
         contacts: &Contacts,
         request: &Request,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Bytes, Problem> {
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         let addresses = contacts.in_order();
         let count = addresses.len();
         let mut turns = (0..count).cycle();
@@ -114,13 +114,13 @@ impl Transport {
         &self,
         contacts: &Contacts,
         request: &Request,
-        patience: Duration,
+        timeout: Duration,
     ) -> Vec<Bytes> {
         let addresses = contacts.in_order();
         let attempts = addresses
             .iter()
             .take(CROWD)
-            .map(|address| timeout(patience, self.attempt(contacts, address, request)));
+            .map(|address| time::timeout(timeout, self.attempt(contacts, address, request)));
         let outcomes = futures_util::future::join_all(attempts).await;
         outcomes.into_iter().flatten().flatten().flatten().collect()
     }
@@ -131,7 +131,7 @@ impl Transport {
         address: &str,
         request: &Request,
     ) -> Result<Result<Bytes, Problem>, Miss> {
-        let (head, body) = match timeout(ATTEMPT_LIMIT, self.exchange(address, request)).await {
+        let (head, body) = match time::timeout(ATTEMPT_LIMIT, self.exchange(address, request)).await {
             Ok(Ok(response)) => response.into_parts(),
             Ok(Err(error)) if is_revoked(&*error) => {
                 let problem = Problem::new(Kind::Failed, "revoked", "this admin's credential was revoked");

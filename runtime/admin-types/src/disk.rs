@@ -43,7 +43,7 @@ super::json! {
         pub name: String,
     }
 
-    pub struct Destination {
+    pub struct MigrationTarget {
         /// Leave it out to call a migration off.
         pub gateway: Option<String>,
     }

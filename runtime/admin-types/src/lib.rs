@@ -11,10 +11,12 @@ mod status;
 
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{NewToken, Revocation, Role, Token};
-pub use disk::{Destination, Disk, DiskSize, Limits, Location, Name, NewDisk, Snapshot};
+pub use disk::{Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk, Snapshot};
 pub use loss::Loss;
-pub use maintenance::{Plan, Reservation, Wave};
-pub use node::{EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Page, Preview, Scrub, Voter};
+pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};
+pub use node::{
+    EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Preview, Scrub, VoterState, WebPageAddress,
+};
 pub use problem::{Kind, Problem};
 pub use status::{Exception, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterStatus};
 

@@ -1,6 +1,6 @@
 super::json! {
     /// Groups of nodes that are safe to stop, one group at a time.
-    pub struct Plan {
+    pub struct MaintenancePlan {
         pub waves: Vec<Vec<String>>,
     }
 
@@ -9,7 +9,7 @@ super::json! {
     }
 
     /// Leave to stop some nodes.
-    pub struct Reservation {
+    pub struct MaintenanceReservation {
         pub nodes: Vec<String>,
         /// It ends by itself after this long.
         pub lasts_seconds: u64,

@@ -10,7 +10,7 @@ super::json! {
         /// The epoch of its join or latest return.
         pub rejoin_epoch: u64,
         /// Only if it is one of the few that order events.
-        pub voter: Option<Voter>,
+        pub voter: Option<VoterState>,
         /// How many slots it holds.
         pub slots: u32,
         /// As of its last heartbeat, like the capacity.
@@ -19,7 +19,7 @@ super::json! {
         /// Only while it is away.
         pub grace_left_seconds: Option<u64>,
         /// Only while it is reserved for maintenance.
-        pub reservation_left_seconds: Option<u64>,
+        pub maintenance_reservation_left_seconds: Option<u64>,
     }
 
     #[derive(Copy)]
@@ -41,7 +41,7 @@ super::json! {
     }
 
     #[derive(Copy)]
-    pub enum Voter {
+    pub enum VoterState {
         Leading,
         Voting,
         /// Restarted, and waiting to learn that its disk can do no harm.
@@ -73,7 +73,7 @@ super::json! {
         pub fits: bool,
     }
 
-    pub struct Page {
+    pub struct WebPageAddress {
         pub node: String,
         /// As `host:port`, for plain HTTP. Absent if the node has no metrics address.
         pub address: Option<String>,
@@ -103,7 +103,7 @@ super::json! {
 
 }
 
-impl Voter {
+impl VoterState {
     pub fn votes(self) -> bool {
         matches!(self, Self::Leading | Self::Voting)
     }

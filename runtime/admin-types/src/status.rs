@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use super::Voter;
+use super::VoterState;
 
 super::json! {
     pub struct Status {
@@ -72,7 +72,7 @@ super::json! {
 
     pub struct VoterStatus {
         pub node: String,
-        pub voter: Voter,
+        pub state: VoterState,
     }
 
     /// Something that is not as it should be.
@@ -112,9 +112,9 @@ impl Exception {
 
 impl Status {
     /// Settled, except that slots may be moving.
-    pub fn is_whole(&self) -> bool {
+    pub fn is_fully_replicated(&self) -> bool {
         let absent = self.nodes.away + self.nodes.catching_up + self.slots.degraded;
-        self.quorum && absent == 0 && self.voters.iter().all(|status| status.voter.votes())
+        self.quorum && absent == 0 && self.voters.iter().all(|status| status.state.votes())
     }
 
     pub fn was_heard_within(&self, span: Duration) -> bool {

@@ -14,7 +14,9 @@ use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::check_name;
-use crate::{Application, Credential, CredentialError, Grant, NODE_HOST_NAME, Role, Serial, secret};
+use crate::{
+    CertificateRequest, Credential, CredentialError, IssuedCertificate, NODE_HOST_NAME, Role, Serial, secret,
+};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
@@ -66,9 +68,9 @@ impl Authority {
 
     /// Makes a credential on the spot, key and all.
     pub fn issue(&self, role: Role, name: &str) -> Result<Credential, CredentialError> {
-        let application = Application::new()?;
-        let grant = self.grant(role, name, Serial::now(), &application.public_key())?;
-        application.complete(grant)
+        let request = CertificateRequest::new()?;
+        let grant = self.grant(role, name, Serial::now(), &request.public_key())?;
+        request.complete(grant)
     }
 
     /// Certifies a key that was made elsewhere.
@@ -78,7 +80,7 @@ impl Authority {
         name: &str,
         serial: Serial,
         public_key: &[u8],
-    ) -> Result<Grant, CredentialError> {
+    ) -> Result<IssuedCertificate, CredentialError> {
         check_name(name)?;
         let mut params = params_for(name, CREDENTIAL_LIFETIME);
         params.distinguished_name.push(DnType::OrganizationalUnitName, role.name());
@@ -93,7 +95,10 @@ impl Authority {
             params.subject_alt_names = vec![rcgen::SanType::DnsName(NODE_HOST_NAME.try_into()?)];
         }
         let certificate = params.signed_by(&SubjectPublicKeyInfo::from_der(public_key)?, &self.issuer)?;
-        Ok(Grant { certificate: certificate.der().to_vec(), authority: self.certificate.to_vec() })
+        Ok(IssuedCertificate {
+            certificate: certificate.der().to_vec(),
+            authority: self.certificate.to_vec(),
+        })
     }
 
     /// Derived from the signing key, so that tokens need no secret and no record of their own.

@@ -24,11 +24,11 @@ pub struct Credential {
 }
 
 /// A new key that waits for its certificate. The private half never leaves the host that made it.
-pub struct Application(KeyPair);
+pub struct CertificateRequest(KeyPair);
 
-/// The authority's answer to an [`Application`]. It holds no secret.
+/// The authority's answer to an [`CertificateRequest`]. It holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Grant {
+pub struct IssuedCertificate {
     pub(crate) certificate: Vec<u8>,
     pub(crate) authority: Vec<u8>,
 }
@@ -83,7 +83,7 @@ impl fmt::Debug for Credential {
     }
 }
 
-impl Application {
+impl CertificateRequest {
     pub fn new() -> Result<Self, CredentialError> {
         Ok(Self(new_key()?))
     }
@@ -92,7 +92,7 @@ impl Application {
         self.0.subject_public_key_info()
     }
 
-    pub fn complete(self, grant: Grant) -> Result<Credential, CredentialError> {
+    pub fn complete(self, grant: IssuedCertificate) -> Result<Credential, CredentialError> {
         Credential::new(self.0.serialize_der().into(), grant.certificate.into(), grant.authority.into())
     }
 }

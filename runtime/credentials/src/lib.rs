@@ -7,20 +7,20 @@
 mod authority;
 mod credential;
 mod identity;
-mod pass;
 pub mod secret;
 mod tls;
 mod token;
+mod web_token;
 
 use std::io;
 use std::path::PathBuf;
 
 pub use authority::{Authority, Fingerprint};
-pub use credential::{Application, Credential, Grant};
+pub use credential::{CertificateRequest, Credential, IssuedCertificate};
 pub use identity::{Identity, Role, Serial, check_name};
-pub use pass::{PassError, Usher};
 pub use tls::{Denied, NODE_HOST_NAME, pinned_client_config, provider};
 pub use token::{Invitation, Token, TokenError};
+pub use web_token::{WebTokenError, WebTokenVerifier};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialError {

@@ -52,7 +52,7 @@ impl Authority {
         Token { invitation, authority: self.fingerprint(), signature }
     }
 
-    pub fn honour<'a>(&self, token: &'a Token, now: SystemTime) -> Result<&'a Invitation, TokenError> {
+    pub fn verify_token<'a>(&self, token: &'a Token, now: SystemTime) -> Result<&'a Invitation, TokenError> {
         let signed = postcard::to_stdvec(&token.invitation).map_err(|_| TokenError::Malformed)?;
         hmac::verify(&self.token_key(), &signed, &token.signature).map_err(|_| TokenError::Forged)?;
         if now < token.invitation.expires { Ok(&token.invitation) } else { Err(TokenError::Expired) }

@@ -5,7 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, SystemTime};
 
 use paddock_credentials::{
-    Application, Authority, Credential, CredentialError, Invitation, Role, Serial, Token, TokenError, secret,
+    Authority, CertificateRequest, Credential, CredentialError, Invitation, Role, Serial, Token, TokenError,
+    secret,
 };
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -51,14 +52,13 @@ fn a_reloaded_authority_grants_what_was_asked_and_only_to_the_key_that_asked() {
     let folder = tempfile::tempdir().unwrap();
     let (path, first) = (folder.path().join("authority.pem"), Authority::generate().unwrap());
     first.save(&path).unwrap();
-    let application = Application::new().unwrap();
+    let request = CertificateRequest::new().unwrap();
 
-    let grant =
-        Authority::load(&path).unwrap().grant(Role::Gateway, "g1", Serial(7), &application.public_key());
+    let grant = Authority::load(&path).unwrap().grant(Role::Gateway, "g1", Serial(7), &request.public_key());
 
     let grant = grant.unwrap();
-    assert!(Application::new().unwrap().complete(grant.clone()).is_err());
-    let credential = application.complete(grant).unwrap();
+    assert!(CertificateRequest::new().unwrap().complete(grant.clone()).is_err());
+    let credential = request.complete(grant).unwrap();
     assert_eq!(
         (credential.identity().subject().as_str(), credential.identity().serial),
         ("gateway/g1", Serial(7))
@@ -81,10 +81,10 @@ fn a_token_is_honoured_only_by_its_cluster_unchanged_and_in_time() {
     let mut promoted = token.clone();
     promoted.invitation.role = Role::Admin;
 
-    assert_eq!(authority.honour(&token, now).unwrap().role, Role::Gateway);
-    assert_eq!(authority.honour(&token, now + 2 * HOUR), Err(TokenError::Expired));
-    assert_eq!(authority.honour(&promoted, now), Err(TokenError::Forged));
-    assert_eq!(Authority::generate().unwrap().honour(&token, now), Err(TokenError::Forged));
+    assert_eq!(authority.verify_token(&token, now).unwrap().role, Role::Gateway);
+    assert_eq!(authority.verify_token(&token, now + 2 * HOUR), Err(TokenError::Expired));
+    assert_eq!(authority.verify_token(&promoted, now), Err(TokenError::Forged));
+    assert_eq!(Authority::generate().unwrap().verify_token(&token, now), Err(TokenError::Forged));
 }
 
 #[test]
@@ -94,7 +94,9 @@ fn no_slip_of_one_character_makes_a_token_allow_anything_else() {
     let text = token.reveal();
     for (place, wrong) in (0..text.len()).flat_map(|place| ["A", "z", "_", ""].map(|wrong| (place, wrong))) {
         let slipped = [&text[..place], wrong, &text[place + 1..]].concat().parse::<Token>();
-        if let Ok(Ok(allowed)) = slipped.as_ref().map(|token| authority.honour(token, SystemTime::now())) {
+        if let Ok(Ok(allowed)) =
+            slipped.as_ref().map(|token| authority.verify_token(token, SystemTime::now()))
+        {
             assert_eq!(allowed, &token.invitation);
         }
     }

@@ -50,7 +50,7 @@ fn check_token<'a>(
     token: &'a Token,
     name: &str,
 ) -> Result<&'a Invitation, Refusal> {
-    let invitation = authority.honour(token, SystemTime::now())?;
+    let invitation = authority.verify_token(token, SystemTime::now())?;
     let terms = TokenTerms {
         serial: invitation.serial.0,
         only_for: invitation.name.as_deref(),

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use hyper::http::request::Parts;
 use paddock_consensus::QuorumStatus;
-use paddock_credentials::{Authority, Identity, Usher};
+use paddock_credentials::{Authority, Identity, WebTokenVerifier};
 use paddock_event_loop::Subscription;
 use paddock_membership::{Attachment, EpochRecord, Event, GatewayReport, Outcome, ProposalId, View};
 use paddock_net::Directory;
@@ -127,8 +127,8 @@ impl Handle {
         self.0.pages.get_or_init(|| Box::new(answer));
     }
 
-    pub fn usher(&self) -> &Usher {
-        &self.0.usher
+    pub fn web_token_verifier(&self) -> &WebTokenVerifier {
+        &self.0.web_token_verifier
     }
 
     /// When a recent epoch began, if this process was there to see it.

@@ -156,7 +156,7 @@ impl<'a> Process<'a> {
             metrics: Mutex::new(metrics::registry(shared.clone())),
             metrics_address: self.config.metrics,
             pages: OnceLock::new(),
-            usher: self.credential.usher(),
+            web_token_verifier: self.credential.web_token_verifier(),
         });
 
         if let Some(address) = self.config.metrics {

@@ -11,15 +11,15 @@ pub struct Client {
     poll: Poll,
     connection: Connection<()>,
     answer: Option<Result<Vec<u8>, Errno>>,
-    /// How long any call waits before it returns [`Error::Late`].
-    pub patience: Duration,
+    /// How long any call waits before it returns [`Error::TimedOut`].
+    pub timeout: Duration,
 }
 
 impl Client {
-    pub fn open(uri: &Uri, patience: Duration) -> Result<Self, Error> {
+    pub fn open(uri: &Uri, timeout: Duration) -> Result<Self, Error> {
         let poll = Poll::new()?;
         let connection = Connection::dial(uri, poll.registry(), Token(0))?;
-        let mut client = Self { poll, connection, answer: None, patience };
+        let mut client = Self { poll, connection, answer: None, timeout };
         client.drive(|client| client.connection.export())?;
         Ok(client)
     }
@@ -41,7 +41,7 @@ impl Client {
         self.call(Command::Zero, offset, length, &[]).map(drop)
     }
 
-    /// Goes on waiting for the request that was [`Error::Late`].
+    /// Goes on waiting for the request that was [`Error::TimedOut`].
     pub fn wait(&mut self) -> Result<Vec<u8>, Error> {
         self.drive(|client| client.answer.take())?.map_err(Error::Failed)
     }
@@ -54,7 +54,7 @@ impl Client {
     }
 
     fn drive<R>(&mut self, mut outcome: impl FnMut(&mut Self) -> Option<R>) -> Result<R, Error> {
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.timeout;
         let mut events = Events::with_capacity(1);
         loop {
             let keep = |_, (), answer: Result<&[u8], Errno>| self.answer = Some(answer.map(Vec::from));
@@ -63,7 +63,8 @@ impl Client {
                 return Ok(outcome);
             }
             health?;
-            let left = deadline.checked_duration_since(Instant::now()).ok_or(Error::Late(self.patience))?;
+            let left =
+                deadline.checked_duration_since(Instant::now()).ok_or(Error::TimedOut(self.timeout))?;
             match self.poll.poll(&mut events, Some(left)) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
                 _ => {}

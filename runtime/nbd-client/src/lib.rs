@@ -38,7 +38,7 @@ pub enum Error {
     #[error("the server answered: {0}")]
     Failed(Errno),
     #[error("no answer within {0:?}")]
-    Late(Duration),
+    TimedOut(Duration),
 }
 
 /// The error number in a reply. NBD uses Linux's values.

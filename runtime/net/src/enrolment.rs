@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_credentials::{
-    Application, Credential, CredentialError, Grant, Identity, NODE_HOST_NAME, Token, TokenError,
-    pinned_client_config,
+    CertificateRequest, Credential, CredentialError, Identity, IssuedCertificate, NODE_HOST_NAME, Token,
+    TokenError, pinned_client_config,
 };
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
@@ -44,7 +44,7 @@ pub type Enrolling<'a> = Pin<Box<dyn Future<Output = Result<Enrolled, Refusal>> 
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Enrolled {
-    pub grant: Grant,
+    pub grant: IssuedCertificate,
     /// Some nodes through which to join.
     pub contacts: Vec<SocketAddr>,
 }
@@ -117,7 +117,7 @@ fn ask(
     token: Option<(Token, String)>,
 ) -> Result<(Credential, Vec<SocketAddr>), EnrolError> {
     config.alpn_protocols = vec![protocol.to_vec()];
-    let application = Application::new()?;
+    let application = CertificateRequest::new()?;
     let question = Question { token, public_key: application.public_key() };
     let answer =
         exchange(issuer, config, &question).map_err(|source| EnrolError::Unreachable { issuer, source })?;

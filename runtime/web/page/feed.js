@@ -6,17 +6,17 @@ const PAUSE_MS = 1000;
 const PATIENCE_MS = 3000;
 
 /** A fragment is never sent to a server. It leaves the address bar, and stays for this tab. */
-function takePass() {
+function takeToken() {
   if (location.hash) {
-    sessionStorage.setItem("pass", location.hash.slice(1));
+    sessionStorage.setItem("token", location.hash.slice(1));
     history.replaceState(null, "", location.pathname);
   }
-  return sessionStorage.getItem("pass") ?? "";
+  return sessionStorage.getItem("token") ?? "";
 }
 
 async function ask(base) {
   if (!isSecureContext) return { refusal: "this page is not shown over a network without encryption" };
-  const headers = { authorization: `Bearer ${takePass()}` };
+  const headers = { authorization: `Bearer ${takeToken()}` };
   try {
     const response = await fetch(new URL("overview", base), { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
     if (response.status === 401) return { refusal: (await response.json()).message };
@@ -28,7 +28,7 @@ async function ask(base) {
 
 const hostOf = (node) => node.address.replace(/:\d+$/, "");
 
-/** Behind a tunnel or a proxy the page stays there, so that the pass never travels outside it.
+/** Behind a tunnel or a proxy the page stays there, so that the token never travels outside it.
     Without one, the nodes that it can turn to are all on this machine. */
 function another({ nodes }) {
   const running = nodes.filter((node) => node.state === "up");

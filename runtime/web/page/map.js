@@ -55,7 +55,7 @@ function describe(node) {
     node.name,
     node.state.replace("_", " "),
     { drain: "draining", remove: "being removed" }[node.intent],
-    node.reservation_left_seconds !== null && "reserved for maintenance",
+    node.maintenance_reservation_left_seconds !== null && "reserved for maintenance",
     node.voter && `${node.voter} voter`,
     node.address,
     `weight ${node.weight}`,

@@ -47,7 +47,7 @@ function bar(tone, share, left, right) {
 function figures({ epoch, nodes, slots, voters, disks, used_bytes, capacity_bytes }) {
   const figure = (name, value, rest = "") =>
     element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(` ${rest}`)));
-  const voting = voters.filter(({ voter }) => voter === "leading" || voter === "voting").length;
+  const voting = voters.filter(({ state }) => state === "leading" || state === "voting").length;
   return [
     figure("Nodes up", number(nodes.up), `of ${number(sum(Object.values(nodes), Number))}`),
     figure("Slots with three copies", number(slots.in_use - slots.degraded), `of ${number(slots.in_use)}`),

@@ -20,7 +20,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::responses::{self, Content, JSON, bad_pass, unavailable};
+use crate::responses::{self, Content, JSON, bad_web_token, unavailable};
 
 const MAX_CONNECTIONS: usize = 64;
 const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
@@ -35,7 +35,7 @@ pub struct Relay {
 struct Desk {
     fetch_overview: Box<dyn Fn() -> Result<Bytes, Problem> + Send + Sync>,
     /// Keeps out the machine's other users, and other sites in the same browser.
-    pass: u128,
+    token: u128,
 }
 
 impl Relay {
@@ -48,7 +48,7 @@ impl Relay {
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, port)))?;
         let (address, desk) = (
             listener.local_addr()?,
-            Arc::new(Desk { fetch_overview: Box::new(fetch_overview), pass: rand::random() }),
+            Arc::new(Desk { fetch_overview: Box::new(fetch_overview), token: rand::random() }),
         );
         Ok(Self { runtime, listener, address, desk })
     }
@@ -59,7 +59,7 @@ impl Relay {
 
     /// A secret, though only to what the page shows, and only while this runs.
     pub fn link(&self) -> String {
-        format!("http://{}/#{:032x}", self.address, self.desk.pass)
+        format!("http://{}/#{:032x}", self.address, self.desk.token)
     }
 
     pub fn serve_for(self, time: Duration) {
@@ -94,14 +94,14 @@ impl Desk {
         if (&request.method, request.uri.path()) != (&Method::GET, "/overview") {
             return responses::public(&request);
         }
-        if u128::from_str_radix(responses::pass_of(&request)?, 16) != Ok(self.pass) {
-            return Err(bad_pass("this link has ended"));
+        if u128::from_str_radix(responses::web_token_of(&request)?, 16) != Ok(self.token) {
+            return Err(bad_web_token("this link has ended"));
         }
         let fetched = tokio::task::spawn_blocking(move || (self.fetch_overview)()).await;
         match fetched.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) {
             Ok(overview) => Ok((JSON, overview)),
             Err(problem) if problem.kind == Kind::Unreachable => Err(unavailable(problem)),
-            Err(problem) => Err(bad_pass(problem.message)),
+            Err(problem) => Err(bad_web_token(problem.message)),
         }
     }
 }

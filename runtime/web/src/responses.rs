@@ -33,7 +33,7 @@ const FILES: &[(&str, &str, &[u8])] = files! {
 };
 
 /// A page whose node reboots turns to another, so other origins may ask. That lends them nothing,
-/// because a browser never adds the pass by itself.
+/// because a browser never adds the token by itself.
 const HEADERS: [(HeaderName, &str); 6] = [
     (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
     (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
@@ -58,7 +58,7 @@ pub fn respond(content: Content) -> Response<Bytes> {
     response
 }
 
-/// All that needs neither a pass nor the cluster.
+/// All that needs neither a token nor the cluster.
 pub fn public(request: &Parts) -> Content {
     match request.method {
         Method::OPTIONS => Ok((JSON, Bytes::new())),
@@ -76,14 +76,14 @@ fn file(path: &str) -> Content {
     found.ok_or_else(|| (StatusCode::NOT_FOUND, Problem::new(Kind::NotFound, "no_such_page", "no such page")))
 }
 
-pub fn pass_of(request: &Parts) -> Result<&str, (StatusCode, Problem)> {
+pub fn web_token_of(request: &Parts) -> Result<&str, (StatusCode, Problem)> {
     let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let pass = header.and_then(|value| value.strip_prefix("Bearer ")).filter(|pass| !pass.is_empty());
-    pass.ok_or_else(|| bad_pass("this page needs a pass"))
+    let token = header.and_then(|value| value.strip_prefix("Bearer ")).filter(|token| !token.is_empty());
+    token.ok_or_else(|| bad_web_token("this page needs a web token"))
 }
 
-pub fn bad_pass(why: impl std::fmt::Display) -> (StatusCode, Problem) {
-    (StatusCode::UNAUTHORIZED, Problem::new(Kind::Failed, "bad_pass", why).next("paddock web"))
+pub fn bad_web_token(why: impl std::fmt::Display) -> (StatusCode, Problem) {
+    (StatusCode::UNAUTHORIZED, Problem::new(Kind::Failed, "bad_web_token", why).next("paddock web"))
 }
 
 pub fn unavailable(problem: Problem) -> (StatusCode, Problem) {

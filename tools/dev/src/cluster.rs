@@ -253,8 +253,8 @@ fn signal(runs: &[Run], signal: Signal) -> Result<(), Error> {
 }
 
 /// Waits for the runs to end, and returns those that have not.
-fn survivors(mut runs: Vec<Run>, patience: Duration) -> Vec<Run> {
-    let deadline = Instant::now() + patience;
+fn survivors(mut runs: Vec<Run>, timeout: Duration) -> Vec<Run> {
+    let deadline = Instant::now() + timeout;
     runs.retain(|run| !run.ends_by(deadline));
     runs
 }

@@ -102,15 +102,15 @@ impl Disk {
         if let Some(due) = self.oldest_due() {
             self.record.waited(now.saturating_duration_since(due), tally);
         }
-        let patience = self.options.patience;
+        let timeout = self.options.timeout;
         let consistency_check_is_stuck =
-            self.cursor.is_some() && self.oldest_due().is_some_and(|due| now > due + patience);
+            self.cursor.is_some() && self.oldest_due().is_some_and(|due| now > due + timeout);
         match self.link {
-            Link::Down { since } | Link::Opening { since, .. } if now > since + patience => {
-                self.give_up(nbd::Error::Late(patience), tally);
+            Link::Down { since } | Link::Opening { since, .. } if now > since + timeout => {
+                self.give_up(nbd::Error::TimedOut(timeout), tally);
             }
             Link::Open { .. } if consistency_check_is_stuck => {
-                self.give_up(nbd::Error::Late(patience), tally)
+                self.give_up(nbd::Error::TimedOut(timeout), tally)
             }
             Link::Down { since } => match Connection::dial(&self.record.uri, registry, token) {
                 Ok(connection) => self.link = Link::Opening { since, connection },
@@ -171,7 +171,7 @@ impl Disk {
     /// Hangs up. What is still unanswered counts as failed, with no known outcome.
     pub(crate) fn close(mut self, tally: &mut Tally) -> Record {
         if !self.is_idle() {
-            self.give_up(nbd::Error::Late(self.options.patience), tally);
+            self.give_up(nbd::Error::TimedOut(self.options.timeout), tally);
         }
         self.record
     }
@@ -237,7 +237,7 @@ impl Disk {
             _ => Instant::now(),
         };
         // The last attempt's own error says more than that time ran out.
-        let hopeless = since.elapsed() > self.options.patience.saturating_sub(STALL);
+        let hopeless = since.elapsed() > self.options.timeout.saturating_sub(STALL);
         if !self.options.reconnect || hopeless || matches!(error, nbd::Error::Protocol(_)) {
             return self.give_up(error, tally);
         }

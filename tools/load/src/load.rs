@@ -202,7 +202,7 @@ impl Load<'_> {
         self.threads.iter().all(JoinHandle::is_finished)
     }
 
-    /// Waits, within [`Options::patience`], for the operations already due, and closes the disks.
+    /// Waits, within [`Options::timeout`], for the operations already due, and closes the disks.
     pub fn stop(self) -> Report {
         self.wind_down();
         self.finish()

@@ -16,7 +16,7 @@ pub struct Options {
     /// `reconnect-delay`. Otherwise the disk drops out of this load with an error.
     pub reconnect: bool,
     /// How long to wait for an export to open, for a consistency check's answer, and for the last answers.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// Let a write be in flight together with other operations on its sectors. NBD itself does not
     /// promise that each sector then behaves as a register; Paddock does.
     pub overlap: bool,
@@ -31,7 +31,7 @@ impl Default for Options {
             depth: 16,
             threads: 1,
             reconnect: false,
-            patience: Duration::from_secs(60),
+            timeout: Duration::from_secs(60),
             overlap: true,
             force_unit_access: false,
         }

@@ -42,7 +42,7 @@ pub struct Args {
     pub reconnect: bool,
     /// How long to wait for a server that is silent or gone
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
-    pub patience: Duration,
+    pub timeout: Duration,
     #[command(flatten)]
     pub mix: Mix,
 }
@@ -73,7 +73,7 @@ pub fn run(args: &Args) -> Result<Verdict, Error> {
         depth: args.depth.into(),
         threads: thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4)),
         reconnect: args.reconnect,
-        patience: args.patience,
+        timeout: args.timeout,
         overlap: args.overlap,
         force_unit_access: true,
     };

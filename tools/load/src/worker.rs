@@ -128,7 +128,7 @@ impl Worker {
             Pace::PerSecond(rate) => self.run_open_loop(&schedule.disks, rate * schedule.share, end),
             Pace::Peak => self.run_closed_loop(schedule, team, end),
         }
-        let deadline = Instant::now() + self.options.patience;
+        let deadline = Instant::now() + self.options.timeout;
         while !self.disks.iter().all(Disk::is_idle) && Instant::now() < deadline {
             self.turn_until_tended(Some(deadline));
         }

@@ -1,6 +1,6 @@
 //! The commands that act on the host where they are typed: setting it up, and running its process.
 
-mod new_disk;
+mod replace_drive;
 mod run;
 mod service;
 mod setup;
@@ -8,7 +8,7 @@ mod storage;
 
 use std::path::{Path, PathBuf};
 
-pub(super) use new_disk::ReplaceDisk;
+pub(super) use replace_drive::ReplaceDrive;
 pub(super) use run::{Prepare, RunGateway, RunNode};
 pub(super) use setup::{Init, Join};
 

@@ -157,7 +157,7 @@ impl Roll {
     fn await_whole(&self, client: &Client, bar: &ProgressBar) -> Outcome {
         let waited = client.wait_for(
             self.timeout,
-            |status| status.is_whole(),
+            |status| status.is_fully_replicated(),
             |status| bar.set_message(status.obstacle().to_owned()),
         );
         waited.map(drop).map_err(|problem| problem.next(RESUME))

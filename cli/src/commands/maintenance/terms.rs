@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use humantime::parse_duration;
-use paddock_admin_types::Reservation;
+use paddock_admin_types::MaintenanceReservation;
 
 #[derive(clap::Args)]
 pub(crate) struct Terms {
@@ -14,8 +14,8 @@ pub(crate) struct Terms {
 }
 
 impl Terms {
-    pub(super) fn reservation(&self, nodes: &[String]) -> Reservation {
+    pub(super) fn reservation(&self, nodes: &[String]) -> MaintenanceReservation {
         let grace_seconds = self.grace.map(|grace| grace.as_secs());
-        Reservation { nodes: nodes.to_vec(), lasts_seconds: self.lasts.as_secs(), grace_seconds }
+        MaintenanceReservation { nodes: nodes.to_vec(), lasts_seconds: self.lasts.as_secs(), grace_seconds }
     }
 }

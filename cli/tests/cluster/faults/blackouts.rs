@@ -93,12 +93,12 @@ fn await_report(rig: &Rig, code: &str) {
 }
 
 fn waits_for(rig: &Rig, probe: &mut Client, node: &str) {
-    probe.patience = rig::options().lease;
+    probe.timeout = rig::options().lease;
     let answer = probe.read(0, 4096).map(|data| data[0]);
-    assert!(matches!(answer, Err(nbd::Error::Late(_))), "{answer:?}");
+    assert!(matches!(answer, Err(nbd::Error::TimedOut(_))), "{answer:?}");
 
     rig.start(&[node]).unwrap();
-    probe.patience = WAIT_TIMEOUT;
+    probe.timeout = WAIT_TIMEOUT;
     assert_eq!(probe.wait().unwrap(), NEW);
     rig.settle();
     rig.until_status("status has nothing more to report", |status| status.exceptions.is_empty());

@@ -28,14 +28,14 @@ fn a_paused_gateway_that_wakes_after_a_takeover_writes_nothing() {
     let mut disks = rig.filled_disks(DISKS);
     rig.run("disk create probe 4M");
     let mut old_guest = rig.client("probe");
-    disks.options.patience = 2 * rig::options().lease;
+    disks.options.timeout = 2 * rig::options().lease;
     let load = disks.start(&crowded()).unwrap();
     keeps_writing(&load);
 
     // Writes pile up in the frozen gateway's sockets, and their guests give up on them.
     rig.pause(&["g1"]).unwrap();
-    old_guest.patience = Duration::from_secs(1);
-    assert!(matches!(old_guest.write(0, &OLD), Err(nbd::Error::Late(_))));
+    old_guest.timeout = Duration::from_secs(1);
+    assert!(matches!(old_guest.write(0, &OLD), Err(nbd::Error::TimedOut(_))));
     let report = load.stop();
     assert!(report.errors > 0 && report.violations.is_empty(), "{report}");
 
@@ -46,14 +46,14 @@ fn a_paused_gateway_that_wakes_after_a_takeover_writes_nothing() {
     let mut new_guest = nbd::Client::open(&nbd::Uri::unix(&successor, "probe"), WAIT_TIMEOUT).unwrap();
     new_guest.write(0, &NEW).unwrap();
     disks.move_to(&Address::Unix(successor));
-    disks.options.patience = WAIT_TIMEOUT;
+    disks.options.timeout = WAIT_TIMEOUT;
     disks.read_back().unwrap().assert_clean();
     let load = disks.start(&crowded()).unwrap();
 
     rig.resume(&["g1"]).unwrap();
-    old_guest.patience = WAIT_TIMEOUT;
+    old_guest.timeout = WAIT_TIMEOUT;
     let answer = old_guest.wait();
-    assert!(!matches!(answer, Ok(_) | Err(nbd::Error::Late(_))), "{answer:?}");
+    assert!(!matches!(answer, Ok(_) | Err(nbd::Error::TimedOut(_))), "{answer:?}");
     keeps_writing(&load);
     load.stop().assert_clean();
     assert_eq!(new_guest.read(0, 4096).unwrap(), NEW);

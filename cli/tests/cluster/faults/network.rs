@@ -93,13 +93,13 @@ fn the_minority_side_of_a_partition_acknowledges_nothing() {
     let load = disks.start(&crowded()).unwrap();
 
     let partition = rig.cut_off(&zone);
-    probe.patience = 3 * rig::options().lease;
-    assert!(matches!(probe.write(0, &NEW), Err(nbd::Error::Late(_))));
+    probe.timeout = 3 * rig::options().lease;
+    assert!(matches!(probe.write(0, &NEW), Err(nbd::Error::TimedOut(_))));
     assert_eq!(rig.status().nodes.away, 3);
     keeps_writing(&load);
     drop(partition);
 
-    probe.patience = WAIT_TIMEOUT;
+    probe.timeout = WAIT_TIMEOUT;
     probe.wait().unwrap();
     assert_eq!(probe.read(0, 4096).unwrap(), NEW);
     load.stop().assert_clean();

@@ -84,11 +84,11 @@ fn a_replica_forgets_a_write(forget: fn(&Rig, &str)) {
     forget(&rig, &forgetful);
     rig.start(&[&forgetful, &absent]).unwrap();
 
-    probe.patience = 4 * rig::options().lease;
+    probe.timeout = 4 * rig::options().lease;
     let answer = probe.read(0, 4096).map(|data| data[0]);
-    assert!(matches!(answer, Err(nbd::Error::Late(_))), "{answer:?}");
+    assert!(matches!(answer, Err(nbd::Error::TimedOut(_))), "{answer:?}");
     rig.resume(&[&frozen]).unwrap();
-    probe.patience = WAIT_TIMEOUT;
+    probe.timeout = WAIT_TIMEOUT;
     assert_eq!(probe.wait().unwrap(), NEW);
 
     rig.settle();

@@ -72,7 +72,7 @@ fn bridged_disks(rig: &Rig) -> Disks {
     };
     let mut disks = Disks::blank((1..=DISKS).map(create));
     disks.options.area = Area::WHOLE.thinned_to(256 << 10);
-    disks.options.patience = WAIT_TIMEOUT;
+    disks.options.timeout = WAIT_TIMEOUT;
     disks.fill().unwrap().assert_clean();
     disks
 }

@@ -51,7 +51,7 @@ fn the_first_node_gets_a_new_drive_and_is_rebuilt_by_as_much_as_the_preview_said
     site.run("wait --timeout 120s");
     // The write was answered at two copies.
     until("the third copy is stored too", || site.status().used_bytes == 3 * (16 << 20));
-    let replace = "node replace-disk --file n1/node.toml --data n1/new";
+    let replace = "node replace-drive --file n1/node.toml --data n1/new";
 
     let preview: Value = serde_json::from_str(&site.run(&format!("{replace} --preview --json"))).unwrap();
     assert_eq!(preview["bytes"], 16 << 20);

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use paddock_admin_types::{Status, Voter};
+use paddock_admin_types::{Status, VoterState};
 
 use super::{Site, free_address, node_arguments};
 use crate::rig::until;
@@ -13,7 +13,7 @@ impl Site {
             let output = self.command("status --json").output().unwrap();
             serde_json::from_slice::<Status>(&output.stdout).is_ok_and(|status| {
                 !status.quorum
-                    && status.voters.iter().filter(|it| it.voter == Voter::Waiting).count() >= count
+                    && status.voters.iter().filter(|it| it.state == VoterState::Waiting).count() >= count
             })
         });
     }

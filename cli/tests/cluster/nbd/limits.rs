@@ -78,7 +78,7 @@ fn a_disk_at_its_limit_holds_up_no_neighbour_and_goes_on_when_the_limit_is_lifte
     let mut slow = Client::open(&rig.uri("slow"), Duration::from_secs(3)).unwrap();
     rig.run("disk limit slow --bytes 1");
     until("the limit holds a write back", || {
-        matches!(slow.write(0, &[1; 4096]), Err(nbd::Error::Late { .. }))
+        matches!(slow.write(0, &[1; 4096]), Err(nbd::Error::TimedOut { .. }))
     });
 
     let mut free = rig.client("free");

@@ -7,8 +7,8 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use paddock_admin_types::IDEMPOTENCY_KEY_HEADER;
-use paddock_admin_types::{Kind, Problem, Voter};
-use paddock_consensus::{QuorumStatus, VoterState, fits_an_entry};
+use paddock_admin_types::{Kind, Problem, VoterState};
+use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
 use paddock_daemon::Handle;
 use paddock_membership::{Command, Event, Outcome, ProposalId, ReceivedReport, Reports, View};
 use paddock_types::NodeId;
@@ -127,14 +127,16 @@ impl Cluster {
 }
 
 impl Survey {
-    pub(super) fn voter_of(&self, node: NodeId) -> Option<Voter> {
+    pub(super) fn voter_of(&self, node: NodeId) -> Option<VoterState> {
         let state =
             self.quorum_status.voters.iter().find(|(voter, _)| *voter == node).map(|&(_, state)| state);
         self.view.is_voter(node).then(|| match state {
-            Some(VoterState::Voting) if self.quorum_status.leader == Some(node) => Voter::Leading,
-            Some(VoterState::Voting) => Voter::Voting,
-            Some(VoterState::Waiting) => Voter::Waiting,
-            Some(VoterState::Silent) | None => Voter::Silent,
+            Some(consensus::VoterState::Voting) if self.quorum_status.leader == Some(node) => {
+                VoterState::Leading
+            }
+            Some(consensus::VoterState::Voting) => VoterState::Voting,
+            Some(consensus::VoterState::Waiting) => VoterState::Waiting,
+            Some(consensus::VoterState::Silent) | None => VoterState::Silent,
         })
     }
 

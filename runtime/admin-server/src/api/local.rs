@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use axum::Json;
 use axum::extract::State;
-use paddock_admin_types::Page;
+use paddock_admin_types::WebPageAddress;
 use paddock_admin_types::{EpochRecord, Scrub};
 
 use super::Answer;
@@ -54,12 +54,15 @@ async fn scrub_progress(Cluster { handle }: &Cluster, start: bool) -> Answer<Scr
 }
 
 /// Show where this node serves the web page
-#[utoipa::path(get, path = "/self/page", responses((status = OK, body = Page)))]
-pub(super) async fn page(State(Cluster { handle }): State<Cluster>) -> Json<Page> {
+#[utoipa::path(get, path = "/self/page", responses((status = OK, body = WebPageAddress)))]
+pub(super) async fn page(State(Cluster { handle }): State<Cluster>) -> Json<WebPageAddress> {
     let own = || handle.view().member_named(handle.name())?.1.address.parse::<SocketAddr>().ok();
     let address = handle.metrics_address().map(|address| match own() {
         Some(own) if address.ip().is_unspecified() => SocketAddr::new(own.ip(), address.port()),
         _ => address,
     });
-    Json(Page { node: handle.name().to_owned(), address: address.map(|address| address.to_string()) })
+    Json(WebPageAddress {
+        node: handle.name().to_owned(),
+        address: address.map(|address| address.to_string()),
+    })
 }

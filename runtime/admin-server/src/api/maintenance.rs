@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use paddock_admin_types::{Kind, Plan, Problem, Reservation, Wave};
+use paddock_admin_types::{Kind, MaintenancePlan, MaintenanceReservation, Problem, Wave};
 use paddock_membership::{Command, Member, View};
 use paddock_types::{NodeId, Peer};
 use tokio::time::{sleep, timeout};
@@ -17,11 +17,11 @@ const LONGEST_HEARING: Duration = Duration::from_secs(14);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
 
 /// Split the cluster into waves that are safe to stop, one at a time
-#[utoipa::path(get, path = "/maintenance/plan", responses((status = OK, body = Plan)))]
-pub(super) async fn plan(State(cluster): State<Cluster>) -> Answer<Plan> {
+#[utoipa::path(get, path = "/maintenance/plan", responses((status = OK, body = MaintenancePlan)))]
+pub(super) async fn plan(State(cluster): State<Cluster>) -> Answer<MaintenancePlan> {
     let view = cluster.view().await?;
     let names = |wave: Vec<NodeId>| wave.into_iter().map(|node| view.name_of(node)).collect();
-    Ok(Json(Plan { waves: view.waves().into_iter().map(names).collect() }))
+    Ok(Json(MaintenancePlan { waves: view.waves().into_iter().map(names).collect() }))
 }
 
 /// Check that nodes are safe to stop and reserve them, in one step
@@ -29,7 +29,7 @@ pub(super) async fn plan(State(cluster): State<Cluster>) -> Answer<Plan> {
 pub(super) async fn begin(
     State(cluster): State<Cluster>,
     key: Key,
-    Json(wish): Json<Reservation>,
+    Json(wish): Json<MaintenanceReservation>,
 ) -> Result<(), ApiError> {
     let (lasts, grace) =
         (Duration::from_secs(wish.lasts_seconds), wish.grace_seconds.map(Duration::from_secs));

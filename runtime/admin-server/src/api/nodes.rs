@@ -70,7 +70,7 @@ pub(super) async fn preview_join(
         let problem =
             Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
         return Err(problem
-            .next("choose another name; to give that one a new disk, paddock node replace-disk")
+            .next("choose another name; to give that one a new disk, paddock node replace-drive")
             .into());
     }
     let zone = zone.unwrap_or_default();
@@ -128,7 +128,7 @@ fn describe(survey: &Survey, node: NodeId, member: &Member) -> Node {
         capacity_bytes: store.map(|store| store.capacity_bytes),
         grace_left_seconds: (member.state == MemberState::Away)
             .then(|| survey.view.grace_left(member).as_secs()),
-        reservation_left_seconds: member
+        maintenance_reservation_left_seconds: member
             .maintenance
             .map(|held| held.lasts.saturating_sub(held.elapsed).as_secs()),
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use paddock_admin_types::{Destination, Disk, Name};
+use paddock_admin_types::{Disk, MigrationTarget, Name};
 use paddock_membership::Command;
 use paddock_types::GatewayId;
 use tokio::time::timeout;
@@ -85,12 +85,12 @@ pub(super) async fn flatten(
 }
 
 /// Let another gateway open the disk too. Its first write there moves the disk
-#[utoipa::path(put, path = "/disks/{name}/destination", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
+#[utoipa::path(put, path = "/disks/{name}/migration-target", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
 pub(super) async fn migrate(
     State(cluster): State<Cluster>,
     Path(disk): Path<String>,
     key: Key,
-    Json(Destination { gateway }): Json<Destination>,
+    Json(MigrationTarget { gateway }): Json<MigrationTarget>,
 ) -> Answer<Disk> {
     let to = gateway.as_deref().map(GatewayId::of);
     let view =
@@ -99,7 +99,7 @@ pub(super) async fn migrate(
 }
 
 /// Give a disk to its migration's destination, whose VM has not written yet. The source must have closed it
-#[utoipa::path(post, path = "/disks/{name}/destination/finish", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
+#[utoipa::path(post, path = "/disks/{name}/migration-target/finish", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
 pub(super) async fn finish_migration(
     State(cluster): State<Cluster>,
     Path(disk): Path<String>,

@@ -5,7 +5,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Query, State};
 use paddock_admin_types::{
-    Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status, Voter, VoterStatus,
+    Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status, VoterState,
+    VoterStatus,
 };
 use paddock_membership::words::{list, natural};
 use paddock_membership::{self as membership, Code, Command, Level, View};
@@ -89,7 +90,7 @@ fn settings_in(view: &View) -> Settings {
 
 pub(crate) fn status_in(survey: &Survey, waited: Duration) -> Status {
     let health = membership::Health::after_waiting(&survey.view, &survey.reports, waited);
-    let status = |node| Some(VoterStatus { node: survey.view.name_of(node), voter: survey.voter_of(node)? });
+    let status = |node| Some(VoterStatus { node: survey.view.name_of(node), state: survey.voter_of(node)? });
     let mut voters: Vec<VoterStatus> = survey.view.voters().filter_map(status).collect();
     voters.sort_by(|a, b| natural(&a.node).cmp(&natural(&b.node)));
     let of_voters = voter_exception(&voters, survey);
@@ -155,9 +156,9 @@ fn exception(exception: &membership::Exception, health: &membership::Health) -> 
 
 fn voter_exception(voters: &[VoterStatus], survey: &Survey) -> Option<Exception> {
     let names = |voter| -> Vec<String> {
-        voters.iter().filter(|status| status.voter == voter).map(|status| status.node.clone()).collect()
+        voters.iter().filter(|status| status.state == voter).map(|status| status.node.clone()).collect()
     };
-    let (silent, waiting) = (names(Voter::Silent), names(Voter::Waiting));
+    let (silent, waiting) = (names(VoterState::Silent), names(VoterState::Waiting));
     let absent = [silent.as_slice(), &waiting].concat();
     let tally = format!("{} of {} voters vote", voters.len() - absent.len(), voters.len());
     let reasons = [("silent", &silent), ("restarted, and unable to prove that its log is current", &waiting)];

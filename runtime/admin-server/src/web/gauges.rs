@@ -57,7 +57,7 @@ fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
     out.gauge(
         "voters_voting",
         "Voters that vote",
-        voters.iter().filter(|it| it.voter.votes()).count() as u64,
+        voters.iter().filter(|it| it.state.votes()).count() as u64,
     )?;
     let widen = |(label, count): (&'static str, usize)| (label, count as u64);
     let nodes =

@@ -1,6 +1,6 @@
 //! The web page. A node serves it to its own host, and an admin's relay to the admin's.
 //!
-//! Neither a pass nor what the page shows ever crosses a network unencrypted.
+//! Neither a token nor what the page shows ever crosses a network unencrypted.
 
 mod gauges;
 mod overview;

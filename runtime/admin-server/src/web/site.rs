@@ -2,7 +2,7 @@
 //! the whole cluster.
 //!
 //! Nothing here changes anything or orders an event. The page's files are public, the names and
-//! states that it shows need a pass, and however many ask, the voters are asked at a bounded rate.
+//! states that it shows need a token, and however many ask, the voters are asked at a bounded rate.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -14,7 +14,7 @@ use http::request::Parts;
 use http::{Method, StatusCode};
 use paddock_admin_types::Problem;
 use paddock_daemon::{Handle, Origin};
-use paddock_web::responses::{self, Content, JSON, bad_pass, to_json, unavailable};
+use paddock_web::responses::{self, Content, JSON, bad_web_token, to_json, unavailable};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -66,15 +66,18 @@ impl Site {
         }
     }
 
-    /// The port is plain HTTP. A pass that was overheard on a network is of no use from there.
+    /// The port is plain HTTP. A token that was overheard on a network is of no use from there.
     fn admit(&self, request: &Parts, origin: Origin) -> Result<(), (StatusCode, Problem)> {
         if origin == Origin::Network {
-            return Err(bad_pass("this page is not shown over a network without encryption"));
+            return Err(bad_web_token("this page is not shown over a network without encryption"));
         }
-        let admin =
-            self.handle.usher().admit(responses::pass_of(request)?, SystemTime::now()).map_err(bad_pass)?;
+        let admin = self
+            .handle
+            .web_token_verifier()
+            .verify(responses::web_token_of(request)?, SystemTime::now())
+            .map_err(bad_web_token)?;
         if self.handle.is_revoked(&admin) {
-            Err(bad_pass("the admin who made the pass was revoked"))
+            Err(bad_web_token("the admin who made the web token was revoked"))
         } else {
             Ok(())
         }

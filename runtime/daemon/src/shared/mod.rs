@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use paddock_credentials::{Authority, Usher};
+use paddock_credentials::{Authority, WebTokenVerifier};
 use paddock_event_loop::{LoopHandle, Stopwatch, Views};
 use paddock_membership::{Format, Session};
 use paddock_net::Endpoint;
@@ -37,7 +37,7 @@ pub(crate) struct Shared {
     pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
     pub(crate) metrics_address: Option<SocketAddr>,
     pub(crate) pages: OnceLock<PageHandler>,
-    pub(crate) usher: Usher,
+    pub(crate) web_token_verifier: WebTokenVerifier,
 }
 
 /// The latest that each thread has said of itself.

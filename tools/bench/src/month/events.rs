@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_admin_types::{EpochRecord, NodeState, Reservation};
+use paddock_admin_types::{EpochRecord, MaintenanceReservation, NodeState};
 use paddock_dev::Partition;
 use paddock_load::{Client, Latencies, Load, Uri};
 use rand::SeedableRng;
@@ -258,7 +258,7 @@ impl<'a> Play<'a> {
         let Testbed { cluster, admin, .. } = self.testbed;
         let (manifest, voter) = (cluster.manifest()?, self.testbed.voters()?.remove(0));
         let nodes = manifest.zone(&manifest.node(&voter).expect("a voter is a node").zone);
-        admin.begin_maintenance(&Reservation {
+        admin.begin_maintenance(&MaintenanceReservation {
             nodes: nodes.clone(),
             lasts_seconds: 3600,
             grace_seconds: None,

@@ -127,7 +127,7 @@ impl Args {
             area: Area::first(STRIPE_WIDTH * OBJECT_BYTES).thinned_to(self.piece),
             threads: cores().div_ceil(8),
             reconnect: true,
-            patience: interrupt::PATIENCE,
+            timeout: interrupt::PATIENCE,
             ..Options::default()
         };
         costs::attach_and_fill(&mut disks, testbed, results)?;

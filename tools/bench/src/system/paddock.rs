@@ -36,7 +36,7 @@ struct Status {
 #[derive(Deserialize)]
 struct VoterStatus {
     node: String,
-    voter: String,
+    state: String,
 }
 
 #[derive(Deserialize)]
@@ -86,7 +86,7 @@ impl Paddock {
             .status()?
             .voters
             .into_iter()
-            .find(|status| status.voter == "leading")
+            .find(|status| status.state == "leading")
             .map(|replica| replica.node);
         self.members()?
             .into_iter()

@@ -135,7 +135,7 @@ impl Args {
         let mut disks = Disks::blank(system.create_disks()?);
         disks.options = plan.guests.options(plan.disk_size);
         // A peer's stall can outlast the fault.
-        disks.options.patience += plan.away;
+        disks.options.timeout += plan.away;
         if !plan.empty {
             trace::prepare("filling", disks.start_fill()?)?;
         }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Kind, Node, NodeState, Problem, Reservation};
+use paddock_admin_types::{Kind, MaintenanceReservation, Node, NodeState, Problem};
 use paddock_credentials::{Credential, Role};
 use paddock_daemon::{Config, NodeConfig};
 use serde_json::json;
@@ -25,11 +25,11 @@ const RESERVED_FOR: Duration = Duration::from_secs(120);
 #[command(group(clap::ArgGroup::new("new").args(["device", "data"]).multiple(true).required(true)))]
 #[command(after_help = "\
 Example:
-  paddock node replace-disk --device /dev/nvme1n1 --wait
+  paddock node replace-drive --device /dev/nvme1n1 --wait
 
 Type it on the node's own host. With an admin credential there (`paddock join admin`), it also checks
 that a running node is safe to stop, and can show the amount and the progress.")]
-pub(crate) struct ReplaceDisk {
+pub(crate) struct ReplaceDrive {
     #[command(flatten)]
     storage: StorageArgs,
     /// A new, empty data folder
@@ -48,7 +48,7 @@ pub(crate) struct ReplaceDisk {
     consent: Consent,
 }
 
-impl ReplaceDisk {
+impl ReplaceDrive {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let file = absolute(&self.file)?;
         let config = Config::load(&file).map_err(failed("bad_config"))?;
@@ -149,7 +149,8 @@ impl Cluster {
 fn stop(service: Option<&Service>, cluster: Option<&Cluster>, old: &NodeConfig) -> Outcome {
     let running = cluster.filter(|cluster| service.is_some() && cluster.me.state == NodeState::Up);
     let nodes = Vec::from_iter(running.map(|cluster| cluster.me.name.clone()));
-    let reservation = Reservation { nodes, lasts_seconds: RESERVED_FOR.as_secs(), grace_seconds: None };
+    let reservation =
+        MaintenanceReservation { nodes, lasts_seconds: RESERVED_FOR.as_secs(), grace_seconds: None };
     running.map(|cluster| cluster.client.begin_maintenance(&reservation)).transpose()?;
     service.map(Service::stop).transpose()?;
     running.map(|cluster| cluster.client.end_maintenance(&reservation.nodes)).transpose()?;
