@@ -1,3 +1,5 @@
+//! Requests that decide which host may use a disk.
+
 use std::thread;
 
 use http::Method;
@@ -15,12 +17,12 @@ impl Client {
         self.send(&Request::get(format!("/gateways/{}", escaped(name))))
     }
 
-    /// Until it is detached, no other gateway can open the disk.
+    /// Restricts the disk to one gateway. No other can open it until it is detached.
     pub fn attach_disk(&self, name: &str, to: &Attachment) -> Result<Connection> {
         self.send(&Request::new(Method::POST, format!("/disks/{}/attach", escaped(name))).with(to))
     }
 
-    /// Afterwards no gateway can open the disk, or else any can.
+    /// Afterwards any gateway can open the disk if `to_anyone` is set, and otherwise none can.
     pub fn detach_disk(&self, name: &str, to_anyone: bool) -> Result<Disk> {
         self.send(&Request::new(
             Method::POST,
@@ -49,15 +51,16 @@ impl Client {
         self.send(&Request::new(Method::POST, format!("/gateways/{}/readmit{query}", escaped(name))))
     }
 
-    /// A node takes a fenced gateway's writes until it has heard of the fence, or from the next gateway. So each
-    /// is asked something that makes it catch up. One that does not answer is not waited for long.
+    /// A replica accepts the old owner's writes until it learns of the disk's new generation, from the log or
+    /// from the next gateway. To close that window, this sends each node a linearizable read, which makes it
+    /// apply the log up to the present. A node that does not answer in time is skipped.
     fn bring_nodes_up_to_date(&self) -> Result<()> {
-        let (nodes, look) = (self.nodes()?, &Request::get("/settings"));
+        let (nodes, request) = (self.nodes()?, &Request::get("/settings"));
         thread::scope(|scope| {
             for node in
                 nodes.iter().filter(|node| matches!(node.state, NodeState::Up | NodeState::CatchingUp))
             {
-                scope.spawn(move || self.ask_node::<Settings>(node, look));
+                scope.spawn(move || self.ask_node::<Settings>(node, request));
             }
         });
         Ok(())

@@ -1,4 +1,4 @@
-//! `admin.toml`: where an operator's commands go, and who they come from.
+//! `admin.toml`: the nodes to which an operator's commands go, and the credential that they present.
 
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -15,10 +15,10 @@ pub struct AdminConfig {
     pub credential: PathBuf,
     /// Some nodes, as `host:port`. Any one that has a quorum will do.
     pub nodes: Vec<String>,
-    /// A file in which to remember more nodes, as answers name them. Relative to this file's folder.
+    /// A file that caches the addresses of other nodes, which responses list. Relative to this file's folder.
     pub remember: Option<PathBuf>,
     /// Where gateways serve NBD, for the URIs that commands print.
-    #[serde(default = "usual_socket")]
+    #[serde(default = "default_socket")]
     pub socket: PathBuf,
 }
 
@@ -67,6 +67,6 @@ impl AdminConfig {
     }
 }
 
-fn usual_socket() -> PathBuf {
+fn default_socket() -> PathBuf {
     paddock_admin_types::DEFAULT_SOCKET.into()
 }

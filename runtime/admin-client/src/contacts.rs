@@ -1,7 +1,7 @@
-//! The nodes that a client asks: those that it was given, then those that answers have named.
+//! The addresses that a client tries: those in its configuration, and then those that responses have listed.
 //!
-//! A configuration written on a cluster's first day lists one node. Every answer names the voters, and
-//! a file remembers them, so that commands still work when that one node is away or long gone.
+//! A configuration that was written on a cluster's first day lists one node. Every response lists the voters, and
+//! a file caches their addresses, so that commands still work when that first node is away or long gone.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,47 +9,48 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
 pub(crate) struct Contacts {
-    /// Where named nodes are remembered. Without it, only the given ones are asked.
-    memory: Option<PathBuf>,
-    /// The one that answered last comes first.
+    /// Where listed addresses are saved. Without it, only the configured addresses are tried.
+    cache_file: Option<PathBuf>,
+    /// The node that answered last comes first.
     addresses: Mutex<Vec<String>>,
 }
 
 impl Contacts {
-    pub(crate) fn new(mut addresses: Vec<String>, memory: Option<PathBuf>) -> Self {
-        let remembered = memory.as_ref().and_then(|path| fs::read_to_string(path).ok());
+    pub(crate) fn new(mut addresses: Vec<String>, cache_file: Option<PathBuf>) -> Self {
+        let remembered = cache_file.as_ref().and_then(|path| fs::read_to_string(path).ok());
         add_new(&mut addresses, &remembered.unwrap_or_default());
-        Self { memory, addresses: Mutex::new(addresses) }
+        Self { cache_file, addresses: Mutex::new(addresses) }
     }
 
     pub(crate) fn in_order(&self) -> Vec<String> {
         self.addresses().clone()
     }
 
-    pub(crate) fn pass_over_first(&self) {
+    pub(crate) fn demote_first(&self) {
         self.addresses().rotate_left(1);
     }
 
-    /// `named` is a list of addresses with spaces between.
+    /// Moves the node that answered to the front, and learns the addresses in `named`, which are separated by
+    /// spaces.
     pub(crate) fn answered(&self, address: &str, named: &str) {
         let mut addresses = self.addresses();
         let place = addresses.iter().position(|known| known == address).unwrap_or_default();
         addresses.rotate_left(place);
-        if let Some(path) = &self.memory
+        if let Some(path) = &self.cache_file
             && add_new(&mut addresses, named)
         {
-            // Remembering is a convenience: the folder may well be read-only.
+            // The cache is only a convenience, and its folder may well be read-only.
             _ = remember(path, named);
         }
     }
 
     fn addresses(&self) -> MutexGuard<'_, Vec<String>> {
-        self.addresses.lock().expect("no replica panics")
+        self.addresses.lock().expect("no thread panics while it holds the lock")
     }
 }
 
-/// The list is needed most after a blackout, so a power cut must not leave it empty. Each process has a draft of
-/// its own, because several commands may run at once.
+/// The list is needed most after a blackout, so a power cut must not leave the file empty. Each process
+/// writes a temporary file of its own, because several commands may run at once.
 fn remember(path: &Path, named: &str) -> io::Result<()> {
     let draft = path.with_extension(std::process::id().to_string());
     let mut file = File::create(&draft)?;
@@ -58,7 +59,7 @@ fn remember(path: &Path, named: &str) -> io::Result<()> {
     fs::rename(&draft, path)
 }
 
-/// Returns whether any was new.
+/// Appends those of the addresses in `named` that are not known yet, and returns whether there were any.
 fn add_new(addresses: &mut Vec<String>, named: &str) -> bool {
     let known = addresses.len();
     for address in named.split_whitespace() {

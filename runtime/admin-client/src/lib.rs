@@ -1,5 +1,7 @@
-//! A blocking client. Every answer reflects every change that was made before it was asked for,
-//! through whichever node; the few that cannot say so.
+//! A blocking client of the admin API. It depends on neither the daemon nor Raft, so a control plane can link it.
+//!
+//! Reads are linearizable: a response reflects every change that was complete when the request was made, through
+//! whichever node. The few methods that work without a quorum, and so may be stale, say so.
 
 mod attachments;
 mod config;
@@ -29,15 +31,15 @@ use paddock_admin_types::{
 };
 
 /// Long enough for an election, and for voters to find each other after a restart.
-const PATIENCE: Duration = Duration::from_secs(20);
-/// How long a question that has a second-best answer waits for the best.
-const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
-/// How long one named node has to answer for itself.
-const NODE_PATIENCE: Duration = Duration::from_secs(3);
-const SHORTEST_POLL_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_POLL_PAUSE: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a request waits for a node with a quorum, if it can fall back on what any node last knew.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long to wait for a request that only one particular node can answer.
+const NODE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// It may be shared between threads.
+/// A client of one cluster. It may be shared between threads.
 pub struct Client {
     runtime: Runtime,
     transport: Transport,
@@ -49,13 +51,14 @@ pub struct Client {
 type Result<T> = std::result::Result<T, Problem>;
 
 impl Client {
-    /// From an `admin.toml`. Nothing is dialled yet.
+    /// Reads an `admin.toml` and the credential that it names. No connection is made until the first request.
     pub fn open(config: &Path) -> Result<Self> {
         let config = AdminConfig::load(config)?;
         let credential = Credential::load(&config.credential)
             .map_err(|error| Problem::from_error(Kind::Invalid, "bad_credential", &error))?;
-        // A thread of its own hangs up on abandoned requests between calls. A node that still had one
-        // open would carry it out when its quorum returned, after the caller was told that it failed.
+        // The runtime has a thread of its own, so that the connections of abandoned requests are closed even
+        // between calls. A node that still had one open would carry the request out when it regained its
+        // quorum, after the caller had been told that it failed.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         Ok(Self {
             runtime: runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?,
@@ -66,7 +69,7 @@ impl Client {
         })
     }
 
-    /// Where gateways usually serve NBD in this cluster.
+    /// The path at which this cluster's gateways serve NBD by default.
     pub fn socket(&self) -> &Path {
         &self.socket
     }
@@ -76,8 +79,8 @@ impl Client {
         self.current_or_last_known("/status", |status: &Status| (status.quorum, status.epoch))
     }
 
-    /// Waits until the cluster is settled, judging only by what was heard since the call began.
-    /// `watch` sees each status on the way.
+    /// Waits until the cluster is settled, judging only by heartbeats that were sent since the call began.
+    /// `watch` is called with each status that is not settled yet.
     pub fn wait(&self, timeout: Duration, watch: impl FnMut(&Status)) -> Result<Status> {
         self.wait_for(timeout, |status| status.settled, watch)
     }
@@ -92,7 +95,7 @@ impl Client {
         let began = Instant::now();
         loop {
             let waited = began.elapsed();
-            let request_timeout = timeout.saturating_sub(waited).clamp(QUORUM_PATIENCE, PATIENCE);
+            let request_timeout = timeout.saturating_sub(waited).clamp(QUORUM_TIMEOUT, REQUEST_TIMEOUT);
             let request = Request::get(format!("/status?waited_ms={}", waited.as_millis()));
             let obstacle = match self.ask::<Status>(&self.contacts, &request, request_timeout) {
                 Err(problem) if problem.kind == Kind::Unreachable => {
@@ -112,8 +115,8 @@ impl Client {
                     .because(obstacle)
                     .next("paddock status"));
             }
-            // Each look costs the cluster an entry in its log, so a long wait looks less often.
-            thread::sleep((waited / 20).clamp(SHORTEST_POLL_PAUSE, LONGEST_POLL_PAUSE));
+            // Each status request adds an entry to the cluster's log, so a long wait polls less often.
+            thread::sleep((waited / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
         }
     }
 
@@ -129,7 +132,8 @@ impl Client {
         self.send(&Request::new(Method::POST, "/disks").with(&NewDisk { name: name.to_owned(), size }))
     }
 
-    /// Far faster than one by one. If one is refused, others may have been created.
+    /// Creates the disks in batches, which is far faster than one at a time. If one is refused, others may
+    /// have been created.
     pub fn create_disks(&self, disks: &[NewDisk]) -> Result<()> {
         let create = |batch| self.send(&Request::new(Method::POST, "/disk-batches").with(&batch));
         disks.chunks(MAX_DISKS_PER_BATCH).try_for_each(create)
@@ -168,7 +172,7 @@ impl Client {
         self.send(&Request::new(Method::PATCH, format!("/nodes/{}", escaped(node))).with(change))
     }
 
-    /// The node's own record, which needs no quorum.
+    /// The epochs that this node has installed. It needs no quorum.
     pub fn epochs(&self, node: &str) -> Result<Vec<EpochRecord>> {
         self.epochs_of(&self.node_as_last_known(node)?)
     }
@@ -214,7 +218,7 @@ impl Client {
         self.send(&Request::new(Method::POST, "/tokens").with(token))
     }
 
-    /// With no serial, every token made until now.
+    /// Withdraws the token with this serial or, with `None`, every token made until now.
     pub fn withdraw_tokens(&self, serial: Option<u64>) -> Result<()> {
         let path = serial.map_or_else(|| "/tokens".to_owned(), |serial| format!("/tokens/{serial}"));
         self.send(&Request::new(Method::DELETE, path))
@@ -241,8 +245,8 @@ impl Client {
     /// told, since without a quorum there is no knowing which can reach the voters.
     pub fn force_quorum(&self) -> Result<()> {
         let request = Request::new(Method::POST, "/self/force-quorum");
-        let told = self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_PATIENCE));
-        if told.is_empty() { self.ask(&self.contacts, &request, NODE_PATIENCE) } else { Ok(()) }
+        let told = self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_TIMEOUT));
+        if told.is_empty() { self.ask(&self.contacts, &request, NODE_TIMEOUT) } else { Ok(()) }
     }
 
     fn node_as_last_known(&self, name: &str) -> Result<Node> {
@@ -250,24 +254,25 @@ impl Client {
         nodes.into_iter().find(|node| node.name == name).ok_or_else(|| Problem::no_such_node(name))
     }
 
+    /// Falls back, if no node has a quorum, on the most recent of the states that the nodes last knew.
     fn current_or_last_known<T: DeserializeOwned, K: Ord>(
         &self,
         path: &str,
-        newness: fn(&T) -> K,
+        recency: fn(&T) -> K,
     ) -> Result<T> {
-        match self.ask(&self.contacts, &Request::get(path), QUORUM_PATIENCE) {
+        match self.ask(&self.contacts, &Request::get(path), QUORUM_TIMEOUT) {
             Err(problem) if problem.kind == Kind::Unreachable => {
                 let request = Request::get(format!("{path}?last_known=true"));
                 let answers =
-                    self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_PATIENCE));
-                answers.iter().flat_map(|answer| parse(answer)).max_by_key(newness).ok_or(problem)
+                    self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_TIMEOUT));
+                answers.iter().flat_map(|answer| parse(answer)).max_by_key(recency).ok_or(problem)
             }
             answer => answer,
         }
     }
 
     fn ask_node<T: DeserializeOwned>(&self, node: &Node, request: &Request) -> Result<T> {
-        let answer = self.ask(&Contacts::new(vec![node.address.clone()], None), request, NODE_PATIENCE);
+        let answer = self.ask(&Contacts::new(vec![node.address.clone()], None), request, NODE_TIMEOUT);
         answer.map_err(|problem| match problem.kind {
             Kind::Unreachable => Problem { message: format!("{} did not answer", node.name), ..problem }
                 .next("paddock node list"),
@@ -276,7 +281,7 @@ impl Client {
     }
 
     fn send<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
-        self.ask(&self.contacts, request, PATIENCE)
+        self.ask(&self.contacts, request, REQUEST_TIMEOUT)
     }
 
     fn ask<T: DeserializeOwned>(

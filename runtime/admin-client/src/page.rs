@@ -1,3 +1,5 @@
+//! Requests on behalf of the web page.
+
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
@@ -8,11 +10,11 @@ use serde_json::Value;
 use crate::transport::Request;
 use crate::{Client, Result, parse};
 
-/// The page gives up on an answer after three seconds, and asks again.
-const OVERVIEW_PATIENCE: Duration = Duration::from_millis(2500);
+/// Just below the three seconds after which the page gives up on a request and repeats it.
+const OVERVIEW_TIMEOUT: Duration = Duration::from_millis(2500);
 
 impl Client {
-    /// Where this node, or else any, serves the web page. It needs no quorum.
+    /// Where the named node, or else any node, serves the web page. It needs no quorum.
     pub fn page(&self, node: Option<&str>) -> Result<WebPageAddress> {
         let request = Request::get("/self/page");
         match node {
@@ -21,7 +23,7 @@ impl Client {
         }
     }
 
-    /// Lets its bearer look at the web page of any node, until then.
+    /// Signs a token with which its bearer can view the web page of any node, until `expires`.
     pub fn web_token(&self, expires: SystemTime) -> Result<String> {
         self.credential
             .web_token(expires)
@@ -34,13 +36,14 @@ impl Client {
         self.contacts.in_order().iter().all(is_loopback)
     }
 
-    /// What the page shows. A node without a quorum may be only cut off, so the next call asks another.
+    /// The JSON that the page displays. A node that answers without a quorum may merely be cut off from the
+    /// rest, so the next call starts with another node.
     pub fn overview(&self) -> Result<Bytes> {
         let request = Request::get("/page/overview");
         let overview =
-            self.runtime.block_on(self.transport.ask(&self.contacts, &request, OVERVIEW_PATIENCE))?;
+            self.runtime.block_on(self.transport.ask(&self.contacts, &request, OVERVIEW_TIMEOUT))?;
         if parse::<Value>(&overview)?["status"]["quorum"] != true {
-            self.contacts.pass_over_first();
+            self.contacts.demote_first();
         }
         Ok(overview)
     }

@@ -1,3 +1,5 @@
+//! Requests for snapshots, clones and live migration.
+
 use http::Method;
 use paddock_admin_types::{Disk, MigrationTarget, Name};
 
@@ -5,7 +7,7 @@ use crate::transport::Request;
 use crate::{Client, Result, escaped};
 
 impl Client {
-    /// The snapshot may still be pending in the answer.
+    /// Requests a snapshot. The response may show it as still pending.
     pub fn snapshot(&self, disk: &str, name: &str) -> Result<Disk> {
         let path = format!("/disks/{}/snapshots", escaped(disk));
         self.send(&Request::new(Method::POST, path).with(&Name { name: name.to_owned() }))
@@ -26,12 +28,12 @@ impl Client {
         )
     }
 
-    /// Only starts the copying.
+    /// Starts to copy a clone's base into the clone, and returns without waiting for that to finish.
     pub fn flatten(&self, disk: &str) -> Result<Disk> {
         self.send(&Request::new(Method::DELETE, format!("/disks/{}/base", escaped(disk))))
     }
 
-    /// `None` calls a migration off.
+    /// Names the migration target. `None` cancels a migration.
     pub fn migrate(&self, disk: &str, gateway: Option<&str>) -> Result<Disk> {
         let path = format!("/disks/{}/migration-target", escaped(disk));
         self.send(

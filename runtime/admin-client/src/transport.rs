@@ -1,7 +1,8 @@
-//! Gets an answer from whichever node can give one.
+//! Gets a response from whichever node can give one.
 //!
-//! A node may be dead, frozen or cut off, and only the first of those says so. So no node is waited
-//! for: when one is late, the next is asked as well. Every request is safe to repeat.
+//! A node may be dead, frozen or cut off, and only a dead one refuses the connection. So requests are hedged: when
+//! one node is late, the next is asked as well, and the first answer wins. That is safe because all the copies of a
+//! request carry the same idempotency key.
 
 use std::error::Error;
 use std::time::Duration;
@@ -23,12 +24,12 @@ use tokio::time::{self, Instant, sleep_until};
 use crate::contacts::Contacts;
 
 /// How long a node has to answer before the next is asked too.
-const HEDGE_AFTER: Duration = Duration::from_millis(150);
-/// The pause after every node has been asked in vain.
-const ROUND_PAUSE: Duration = Duration::from_millis(200);
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
-/// How many nodes are asked when all are asked at once.
-const CROWD: usize = 24;
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// The delay before the next round, once every node has failed.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The most nodes that [`Transport::ask_all`] asks.
+const MAX_BROADCAST_NODES: usize = 24;
 
 pub(crate) struct Transport {
     http: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
@@ -38,18 +39,19 @@ pub(crate) struct Request {
     method: Method,
     path: String,
     body: Bytes,
-    key: u128,
+    idempotency_key: u128,
 }
 
-/// Why one node's answer is not the cluster's.
-enum Miss {
-    Silent(String),
-    Unable(Problem),
+/// Why one node could not answer for the cluster, so that another has to be asked.
+enum NodeFailure {
+    NoResponse(String),
+    /// The node responded, but lacks what the request needs, which is usually a quorum.
+    CannotServe(Problem),
 }
 
 impl Request {
     pub(crate) fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), body: Bytes::new(), key: rand::random() }
+        Self { method, path: path.into(), body: Bytes::new(), idempotency_key: rand::random() }
     }
 
     pub(crate) fn get(path: impl Into<String>) -> Self {
@@ -70,6 +72,7 @@ impl Transport {
         Self { http: builder.build(HttpsConnector::from((tcp, tls))) }
     }
 
+    /// Asks the nodes in turn, hedging and retrying, until one answers for the cluster or the time is up.
     pub(crate) async fn ask(
         &self,
         contacts: &Contacts,
@@ -82,28 +85,29 @@ impl Transport {
         let mut turns = (0..count).cycle();
         let mut is_being_asked = vec![false; count];
         let mut attempts = FuturesUnordered::new();
-        let (mut next_at, mut misses, mut best_miss) = (Instant::now(), 0, None);
+        let (mut next_at, mut failures, mut best_failure) = (Instant::now(), 0, None);
         loop {
             tokio::select! {
                 biased;
                 Some((index, outcome)) = attempts.next() => match outcome {
                     Ok(answer) => return answer,
-                    Err(miss) => {
+                    Err(failure) => {
                         is_being_asked[index] = false;
-                        misses += 1;
-                        next_at = Instant::now() + if misses % count == 0 { ROUND_PAUSE } else { Duration::ZERO };
-                        if matches!(miss, Miss::Unable(_)) || !matches!(best_miss, Some(Miss::Unable(_))) {
-                            best_miss = Some(miss);
+                        failures += 1;
+                        next_at = Instant::now() + if failures % count == 0 { RETRY_DELAY } else { Duration::ZERO };
+                        // A node's own explanation is more useful to report than a connection error.
+                        if matches!(failure, NodeFailure::CannotServe(_)) || !matches!(best_failure, Some(NodeFailure::CannotServe(_))) {
+                            best_failure = Some(failure);
                         }
                     }
                 },
-                () = sleep_until(deadline) => return Err(unanswered(best_miss)),
+                () = sleep_until(deadline) => return Err(unanswered(best_failure)),
                 () = sleep_until(next_at) => {
                     if let Some(index) = turns.by_ref().take(count).find(|&index| !is_being_asked[index]) {
                         is_being_asked[index] = true;
                         attempts.push(self.attempt(contacts, &addresses[index], request).map(move |outcome| (index, outcome)));
                     }
-                    next_at = Instant::now() + HEDGE_AFTER;
+                    next_at = Instant::now() + HEDGE_DELAY;
                 }
             }
         }
@@ -119,31 +123,34 @@ impl Transport {
         let addresses = contacts.in_order();
         let attempts = addresses
             .iter()
-            .take(CROWD)
+            .take(MAX_BROADCAST_NODES)
             .map(|address| time::timeout(timeout, self.attempt(contacts, address, request)));
         let outcomes = futures_util::future::join_all(attempts).await;
         outcomes.into_iter().flatten().flatten().flatten().collect()
     }
 
+    /// Asks one node. The inner result is the cluster's answer, which may be a refusal.
     async fn attempt(
         &self,
         contacts: &Contacts,
         address: &str,
         request: &Request,
-    ) -> Result<Result<Bytes, Problem>, Miss> {
-        let (head, body) = match time::timeout(ATTEMPT_LIMIT, self.exchange(address, request)).await {
+    ) -> Result<Result<Bytes, Problem>, NodeFailure> {
+        let (head, body) = match time::timeout(ATTEMPT_TIMEOUT, self.exchange(address, request)).await {
             Ok(Ok(response)) => response.into_parts(),
             Ok(Err(error)) if is_revoked(&*error) => {
                 let problem = Problem::new(Kind::Failed, "revoked", "this admin's credential was revoked");
                 return Ok(Err(problem.next("have another admin run `paddock token create --role admin`")));
             }
-            Ok(Err(error)) => return Err(Miss::Silent(format!("{address}: {}", root_cause(&*error)))),
-            Err(_) => return Err(Miss::Silent(format!("{address} is silent"))),
+            Ok(Err(error)) => {
+                return Err(NodeFailure::NoResponse(format!("{address}: {}", root_cause(&*error))));
+            }
+            Err(_) => return Err(NodeFailure::NoResponse(format!("{address} is silent"))),
         };
         let answer =
             if head.status.is_success() { Ok(body) } else { Err(refusal(address, head.status, &body)) };
         match answer {
-            Err(problem) if problem.kind == Kind::Unreachable => Err(Miss::Unable(problem)),
+            Err(problem) if problem.kind == Kind::Unreachable => Err(NodeFailure::CannotServe(problem)),
             answer => {
                 let named = head.headers.get(NODES_HEADER).and_then(|named| named.to_str().ok());
                 contacts.answered(address, named.unwrap_or_default());
@@ -161,7 +168,7 @@ impl Transport {
             .method(&request.method)
             .uri(format!("https://{address}/v1{}", request.path))
             .header(CONTENT_TYPE, "application/json")
-            .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.key))
+            .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.idempotency_key))
             .body(Full::new(request.body.clone()))?;
         let (head, body) = self.http.request(request).await?.into_parts();
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
@@ -175,17 +182,17 @@ fn refusal(address: &str, status: StatusCode, body: &[u8]) -> Problem {
     })
 }
 
-fn unanswered(best_miss: Option<Miss>) -> Problem {
+fn unanswered(best_failure: Option<NodeFailure>) -> Problem {
     let problem = Problem::new(Kind::Unreachable, "unreachable", "no node answered")
         .next("check that the nodes are running, and that PADDOCK_CONFIG names this cluster's admin.toml");
-    match best_miss {
-        Some(Miss::Unable(problem)) => problem,
-        Some(Miss::Silent(cause)) => problem.because(cause),
+    match best_failure {
+        Some(NodeFailure::CannotServe(problem)) => problem,
+        Some(NodeFailure::NoResponse(cause)) => problem.because(cause),
         None => problem,
     }
 }
 
-/// Every node would say the same, so there is no use in asking the next.
+/// Every node refuses a revoked credential, so there is no use in asking the next.
 fn is_revoked(error: &(dyn Error + 'static)) -> bool {
     let tls =
         root_cause(error).downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());

@@ -1,3 +1,5 @@
+//! Gateways, and what a hypervisor needs in order to open a disk through one.
+
 use std::path::Path;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -5,21 +7,23 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use super::Disk;
 
 super::json! {
-    /// A process through which the VMs of one host reach their disks. Every node is one too.
+    /// A process through which the VMs of one host reach their disks. Every node also runs a gateway.
     pub struct Gateway {
         pub name: String,
         pub running: bool,
         pub is_node: bool,
-        /// How many disks are attached to it.
+        /// How many disks are attached to this gateway.
         pub disks: usize,
-        /// The disks that were taken from it. It cannot open them until it is readmitted.
+        /// The disks that were taken from this host. It cannot open them until it is readmitted.
         pub barred_from: Vec<String>,
     }
 
+    /// A request to restrict a disk to one gateway.
     pub struct Attachment {
         /// A gateway's name, or a node's.
         pub gateway: String,
-        /// Where that gateway serves NBD, if not at /run/paddock/nbd.sock. It only shapes the answer.
+        /// Where that gateway serves NBD, if not at /run/paddock/nbd.sock. It is used only for the URI and
+        /// the hypervisor settings in the response.
         pub socket: Option<String>,
     }
 
@@ -36,7 +40,8 @@ super::json! {
 }
 
 impl Connection {
-    /// Both forms set a reconnect delay, without which a gateway's restart is an I/O error in the guest.
+    /// The QEMU and libvirt forms both set a reconnect delay. Without one, a restart of the gateway would be
+    /// an I/O error in the guest.
     pub fn new(disk: Disk, socket: &str) -> Self {
         let name = &disk.name;
         let option_path = socket.replace(',', ",,");

@@ -1,3 +1,5 @@
+//! Join tokens and revocations.
+
 super::json! {
     #[derive(Copy)]
     pub enum Role {
@@ -8,25 +10,30 @@ super::json! {
 
     pub struct NewToken {
         pub role: Role,
-        /// The one name that may join, even if it is in use. Without it, any number of unused names may.
+        /// The one name that may join with the token, even if that name is in use. If it is absent, any
+        /// number of hosts may join, each under an unused name.
         pub name: Option<String>,
+        /// How long hosts can join with the token.
         pub lasts_seconds: u32,
     }
 
     pub struct Token {
         /// A secret. `paddock join` reads it from standard input.
         pub token: String,
-        /// No secret. It names the token, and is the serial of every credential that the token obtains.
+        /// Identifies the token, and is not secret. Every credential that is obtained with the token gets the
+        /// same serial.
         #[serde(default)]
         pub serial: u64,
         /// In seconds since 1970.
         pub expires: u64,
     }
 
+    /// Shuts out one subject, which is a role and a name.
     pub struct Revocation {
         pub role: Role,
         pub name: String,
-        /// The highest serial that is revoked. Without it: every credential and token made until now.
+        /// The highest serial that is revoked. If it is absent, all of the subject's credentials and tokens
+        /// until now are revoked.
         pub through: Option<u64>,
     }
 }

@@ -1,33 +1,41 @@
+//! Disks, their snapshots and limits, and where their data is.
+
 super::json! {
     pub struct Disk {
         pub name: String,
         /// In bytes.
         pub size: u64,
-        /// The gateway that may write it.
+        /// The gateway that may write the disk.
         pub attached_to: Option<String>,
-        /// It is attached and detached only on request, and not by opening and closing it.
+        /// The disk is attached and detached only on an operator's request, and not when a client opens or
+        /// closes it.
         #[serde(default)]
         pub restricted: bool,
-        /// A client has it open, or it is held for one. It cannot be rolled back, removed or opened elsewhere.
+        /// A client has the disk open, or the disk is held for one. It cannot be rolled back to a snapshot,
+        /// removed, or opened on another host.
         #[serde(default)]
         pub in_use: bool,
         /// No client is connected, but one may reconnect, and the hold has not expired.
         pub held: bool,
-        /// The hosts that it was taken from. They cannot open it until they are readmitted.
+        /// The hosts from which the disk was taken. They cannot open it until they are readmitted.
         pub barred_hosts: Vec<String>,
+        /// The disk's fencing token. It grows with each attachment and each snapshot.
         pub generation: u64,
         pub limits: Limits,
         /// Oldest first.
         pub snapshots: Vec<Snapshot>,
-        /// A snapshot that waits for the disk to drain, or to be clean.
+        /// A snapshot that has been requested, and waits for the disk to be quiesced and clean.
         pub pending_snapshot: Option<String>,
         /// The snapshot that shows through where this disk is unwritten, as DISK@SNAPSHOT.
         pub clone_of: Option<String>,
+        /// The clone's base is being copied into it.
         pub flattening: bool,
         /// The space of a deleted snapshot is being freed.
         pub coalescing: bool,
-        /// A writer stopped without draining, and not every replica has been checked since.
+        /// A gateway stopped without quiescing the disk, and the consistency check of its replicas has not
+        /// finished.
         pub unclean: bool,
+        /// The migration target: a second gateway that may open the disk, and takes it over with its first write.
         pub migrating_to: Option<String>,
     }
 
@@ -35,7 +43,8 @@ super::json! {
         pub name: String,
         /// In bytes.
         pub size: u64,
-        /// A node has compared all replicas of the snapshot, so that it no longer rests on its gateway's word.
+        /// A node has compared all replicas of the snapshot. Until then, the only evidence that they agree is
+        /// the word of the gateway that sealed it.
         pub reconciled: bool,
     }
 
@@ -44,15 +53,15 @@ super::json! {
     }
 
     pub struct MigrationTarget {
-        /// Leave it out to call a migration off.
+        /// The gateway that may take the disk over. Leave it out to cancel a migration.
         pub gateway: Option<String>,
     }
 
-    /// How fast a disk may go. A rate that is absent or zero is no limit.
+    /// A disk's rate limits. A rate that is absent or zero is unlimited.
     pub struct Limits {
         pub operations_per_second: Option<u64>,
         pub bytes_per_second: Option<u64>,
-        /// The disk saves what it does not use, up to this many seconds' worth, and may spend it at full speed.
+        /// Unused allowance accumulates, up to this many seconds' worth, and may be spent at full speed.
         #[serde(default)]
         pub burst_seconds: u64,
     }
@@ -73,7 +82,7 @@ super::json! {
         pub epoch: u64,
         pub slot: u32,
         pub replicas: Vec<String>,
-        /// The node that is taking over from one of the replicas, if the slot is moving.
+        /// While the slot is moving, the node that will replace one of the replicas.
         pub incoming_replica: Option<String>,
     }
 }

@@ -1,4 +1,7 @@
-//! What travels over the API, and what `--json` prints. Fields are only ever added, and numbers are raw.
+//! The JSON types of the admin API. `paddock --json` prints the same types.
+//!
+//! Scripts depend on these shapes, so fields are only ever added, and numbers are raw: bytes and seconds, never
+//! text such as "50 GiB". The doc comments here are also the descriptions in the OpenAPI document.
 
 mod connection;
 mod credential;

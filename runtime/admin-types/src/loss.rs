@@ -1,5 +1,7 @@
+//! Data that the cluster can no longer serve, until an operator accepts the loss.
+
 super::json! {
-    /// What has too few trusted copies left, even if every node that is away comes back.
+    /// The slots that have too few trusted replicas left, even if every node that is away rejoins.
     pub struct Loss {
         pub slots: Vec<u32>,
         /// The disks that use those slots.

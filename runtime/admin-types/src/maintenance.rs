@@ -1,5 +1,7 @@
+//! Planned reboots: waves of nodes, and their maintenance reservations.
+
 super::json! {
-    /// Groups of nodes that are safe to stop, one group at a time.
+    /// The cluster's nodes, split into waves. The nodes of any one wave are safe to stop together.
     pub struct MaintenancePlan {
         pub waves: Vec<Vec<String>>,
     }
@@ -8,10 +10,11 @@ super::json! {
         pub nodes: Vec<String>,
     }
 
-    /// Leave to stop some nodes.
+    /// Permission to stop some nodes. While it lasts, the cluster refuses any other that would be unsafe
+    /// beside it.
     pub struct MaintenanceReservation {
         pub nodes: Vec<String>,
-        /// It ends by itself after this long.
+        /// The maintenance reservation expires after this long.
         pub lasts_seconds: u64,
         /// Replaces the cluster's grace period for these nodes, if it is longer.
         pub grace_seconds: Option<u64>,

@@ -1,3 +1,5 @@
+//! Nodes, the changes that an operator can make to them, and what each node reports about itself.
+
 super::json! {
     pub struct Node {
         pub name: String,
@@ -7,18 +9,18 @@ super::json! {
         pub address: String,
         pub state: NodeState,
         pub intent: Intent,
-        /// The epoch of its join or latest return.
+        /// The epoch in which the node joined, or last rejoined.
         pub rejoin_epoch: u64,
-        /// Only if it is one of the few that order events.
+        /// Absent unless the node is one of the voters.
         pub voter: Option<VoterState>,
-        /// How many slots it holds.
+        /// The number of slots of which the node is a replica.
         pub slots: u32,
-        /// As of its last heartbeat, like the capacity.
+        /// From the node's last heartbeat, as is the capacity.
         pub used_bytes: Option<u64>,
         pub capacity_bytes: Option<u64>,
-        /// Only while it is away.
+        /// Absent unless the node is away.
         pub grace_left_seconds: Option<u64>,
-        /// Only while it is reserved for maintenance.
+        /// Absent unless the node has a maintenance reservation.
         pub maintenance_reservation_left_seconds: Option<u64>,
     }
 
@@ -34,9 +36,9 @@ super::json! {
     #[derive(Copy)]
     pub enum Intent {
         Serve,
-        /// Hand every slot over, and stay a member.
+        /// Move all slots off the node, which stays a member.
         Drain,
-        /// Hand every slot over, then go out for good.
+        /// Move all slots off the node, and then take it out for good.
         Remove,
     }
 
@@ -44,7 +46,8 @@ super::json! {
     pub enum VoterState {
         Leading,
         Voting,
-        /// Restarted, and waiting to learn that its disk can do no harm.
+        /// In voter recovery: it has restarted, and may not vote until it has proof that its drive was not
+        /// rolled back.
         Waiting,
         Silent,
     }
@@ -55,17 +58,17 @@ super::json! {
         Zone(String),
     }
 
-    /// A node that is yet to join.
+    /// A node that has not joined yet.
     pub struct NewNode {
         pub name: String,
-        /// Without one, it is a zone of its own.
+        /// If it is absent, the node is a zone of its own.
         pub zone: Option<String>,
         pub weight: u32,
     }
 
     /// What a change will move, on top of what is moving already.
     pub struct Preview {
-        /// Copies of slots that change their replica.
+        /// How many copies of slots will move to another node.
         pub copies: u64,
         /// An estimate, from the space that the nodes use.
         pub bytes: u64,
@@ -73,34 +76,35 @@ super::json! {
         pub fits: bool,
     }
 
+    /// Where a node serves the web page.
     pub struct WebPageAddress {
         pub node: String,
         /// As `host:port`, for plain HTTP. Absent if the node has no metrics address.
         pub address: Option<String>,
     }
 
+    /// One epoch, as one node installed it.
     pub struct EpochRecord {
         pub epoch: u64,
         pub cause: String,
-        /// Covers the members, their states and every slot's replicas.
+        /// A hash of the members, their states and every slot's replicas. It is the same on all nodes.
         pub digest: String,
     }
 
-    /// One node's current pass over its store, or else its last.
+    /// The progress of one node's current scrub, or else the result of its last.
     pub struct Scrub {
         pub node: String,
-        /// Whether a pass that was asked for is still reading.
+        /// Whether a scrub that an operator started is still reading.
         pub running: bool,
         pub scrubbed_bytes: u64,
         pub damaged_blocks: u64,
-        /// Whether damage is still being repaired, or looked at again.
+        /// Whether damaged blocks are still being repaired or checked again.
         #[serde(default)]
         pub repairing: bool,
         /// Damaged blocks for which no good copy was found, up to 64.
         #[serde(default)]
         pub unrepaired_blocks: u64,
     }
-
 }
 
 impl VoterState {

@@ -1,3 +1,5 @@
+//! The one form in which the API and the command line report a failure.
+
 use std::fmt;
 
 super::json! {
@@ -15,14 +17,14 @@ super::json! {
     #[derive(Copy)]
     pub enum Kind {
         Failed,
-        /// The request makes no sense, whatever the cluster's state.
+        /// The request is wrong, whatever the state of the cluster.
         Invalid,
-        /// It would cost data or availability.
+        /// Carrying the request out would put data or availability at risk.
         Unsafe,
         /// No node that has a quorum answered. A change may or may not have been made.
         Unreachable,
         NotFound,
-        /// It exists already, or is in use.
+        /// What the request names exists already, or is in use.
         Conflict,
         TimedOut,
     }
@@ -48,7 +50,8 @@ impl Problem {
             .next("paddock node list")
     }
 
-    /// From an error that spells out its own `cause:` and `next:` lines, as Paddock's errors do.
+    /// Converts an error by splitting its text. Paddock's errors end with optional lines that begin with
+    /// `cause:` and `next:`, and those become the fields of the same names.
     pub fn from_error(kind: Kind, code: &str, error: &dyn fmt::Display) -> Self {
         let text = error.to_string();
         let split = |text: &str, label| match text.split_once(label) {
@@ -64,8 +67,13 @@ impl Problem {
 impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.message)?;
-        self.cause.iter().try_for_each(|cause| write!(f, "\n  cause: {cause}"))?;
-        self.next.iter().try_for_each(|next| write!(f, "\n  next:  {next}"))
+        if let Some(cause) = &self.cause {
+            write!(f, "\n  cause: {cause}")?;
+        }
+        if let Some(next) = &self.next {
+            write!(f, "\n  next:  {next}")?;
+        }
+        Ok(())
     }
 }
 

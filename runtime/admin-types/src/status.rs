@@ -1,3 +1,5 @@
+//! The cluster's health and its settings.
+
 use std::time::Duration;
 
 use super::VoterState;
@@ -10,30 +12,34 @@ super::json! {
         pub health: Health,
         /// The health in a sentence.
         pub verdict: String,
-        /// If not, all the rest is the last that one node knew, and may be out of date.
+        /// Whether the node that answered reaches a majority of the voters. If not, all other fields are the
+        /// last that it knew, and may be out of date.
         pub quorum: bool,
         pub nodes: NodeCounts,
         pub slots: SlotCounts,
         pub voters: Vec<VoterStatus>,
         pub disks: usize,
-        /// Of the nodes that were heard, like the capacity. Every copy counts.
+        /// Summed over the nodes whose heartbeats were received, as is the capacity. Every copy counts.
         pub used_bytes: u64,
         pub capacity_bytes: u64,
         /// An estimate of what recovery and rebalancing have yet to copy.
         pub bytes_to_move: u64,
-        /// At the present rate. Absent if nothing is left, or nothing is being copied.
+        /// How long that copying will take at the present rate. Absent if nothing is left, or nothing is
+        /// being copied.
         pub seconds_to_move: Option<u64>,
         /// Of all guests, over the last few seconds.
         pub operations_per_second: u64,
-        /// Likewise, by catch-up, repair and moves.
+        /// Copied between replicas over the last few seconds, by resyncs of every kind.
         pub copied_bytes_per_second: u64,
-        /// The part of that which returning nodes fetch of what they missed. The rest is bulk recovery.
+        /// The part of that rate with which rejoining nodes fetch the writes that they missed. The rest is
+        /// bulk recovery.
         pub catch_up_bytes_per_second: u64,
-        /// The gravest first.
+        /// The most serious first.
         pub exceptions: Vec<Exception>,
         /// Every member that is not out is up, every voter votes, and no slot is degraded, moving or stalled.
         pub settled: bool,
-        /// Every running node and gateway was heard within this time. Absent if one has not been heard at all.
+        /// The age of the oldest latest heartbeat among the running nodes and gateways. Absent if one of them
+        /// has sent none.
         pub heard_within_ms: Option<u64>,
     }
 
@@ -41,7 +47,7 @@ super::json! {
     pub enum Health {
         /// Every slot has three good copies.
         Ok,
-        /// That too, but something needs attention.
+        /// Every slot has three good copies, but something needs attention.
         Warning,
         /// Every disk works, some with a copy missing.
         Degraded,
@@ -66,7 +72,7 @@ super::json! {
         pub moving: usize,
         /// With too few copies to serve.
         pub stalled: usize,
-        /// Stalled, and the return of no absent node would help.
+        /// Stalled, and would stay so even if every absent node rejoined.
         pub lost: usize,
     }
 
@@ -103,7 +109,7 @@ super::json! {
     }
 }
 
-/// The codes about voters. The membership names all the others.
+/// The codes that concern the voters. `paddock_membership::Code` has all the others.
 impl Exception {
     pub const NO_QUORUM: &str = "NO_QUORUM";
     pub const AWAITING_FORCE_QUORUM: &str = "AWAITING_FORCE_QUORUM";
@@ -111,17 +117,20 @@ impl Exception {
 }
 
 impl Status {
-    /// Settled, except that slots may be moving.
+    /// Whether every member is up, every voter votes and no slot is degraded. Unlike `settled`, this allows
+    /// slots to be moving.
     pub fn is_fully_replicated(&self) -> bool {
         let absent = self.nodes.away + self.nodes.catching_up + self.slots.degraded;
         self.quorum && absent == 0 && self.voters.iter().all(|status| status.state.votes())
     }
 
+    /// Whether every running process has sent a heartbeat within the last `span`. A node that has just died
+    /// is still listed as up for a lease, so a caller that waits for a healthy cluster must check this too.
     pub fn was_heard_within(&self, span: Duration) -> bool {
         self.heard_within_ms.is_some_and(|age| Duration::from_millis(age) <= span)
     }
 
-    /// What a wait is waiting for, in a few words.
+    /// Why the cluster is not settled, in a few words.
     pub fn obstacle(&self) -> &str {
         self.exceptions.first().map_or("not every node has been heard yet", |exception| &exception.message)
     }

@@ -1,4 +1,4 @@
-//! The one key that signs a cluster's credentials and tokens.
+//! The cluster's certificate authority: the one key that signs its credentials and join tokens.
 
 use std::fmt;
 use std::path::Path;
@@ -20,12 +20,14 @@ use crate::{
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
-/// Long, because an expiry that nobody noticed stops disks, and a leak is met by revoking.
+/// Five years, because an expiry that nobody noticed would stop I/O. A leaked credential is dealt with by
+/// revoking it, not by waiting for it to expire.
 const CREDENTIAL_LIFETIME: Duration = DAY.saturating_mul(5 * 365);
-/// Certificates are dated back, so that a host whose clock is behind accepts them.
-const CLOCK_SLACK: Duration = DAY;
+/// Certificates are backdated by this much, so that a host whose clock is behind accepts them.
+const MAX_CLOCK_SKEW: Duration = DAY;
 
-/// Needed to enrol and renew, and for nothing else: a cluster serves without it.
+/// The signing key and its certificate. It is needed only to enrol hosts and to renew credentials, so a
+/// cluster serves I/O without it.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate: CertificateDer<'static>,
@@ -66,14 +68,14 @@ impl Authority {
         Fingerprint::of(&self.certificate)
     }
 
-    /// Makes a credential on the spot, key and all.
+    /// Makes a whole credential here, including its private key.
     pub fn issue(&self, role: Role, name: &str) -> Result<Credential, CredentialError> {
         let request = CertificateRequest::new()?;
         let grant = self.grant(role, name, Serial::now(), &request.public_key())?;
         request.complete(grant)
     }
 
-    /// Certifies a key that was made elsewhere.
+    /// Signs a certificate for a key that was made on another host.
     pub fn grant(
         &self,
         role: Role,
@@ -84,7 +86,8 @@ impl Authority {
         check_name(name)?;
         let mut params = params_for(name, CREDENTIAL_LIFETIME);
         params.distinguished_name.push(DnType::OrganizationalUnitName, role.name());
-        // X.509 wants each certificate to have its own number, so the time of issue goes in front.
+        // X.509 requires a unique serial number for each certificate, but renewals share their [`Serial`]. So
+        // the number is the time of issue followed by that serial.
         let number = [Serial::now().0.to_be_bytes(), serial.0.to_be_bytes()].concat();
         params.serial_number = Some(SerialNumber::from_slice(&number));
         params.use_authority_key_identifier_extension = true;
@@ -101,7 +104,8 @@ impl Authority {
         })
     }
 
-    /// Derived from the signing key, so that tokens need no secret and no record of their own.
+    /// The key that authenticates join tokens. It is derived from the signing key, so there is no second
+    /// secret to keep, and no record of the tokens that were issued.
     pub(crate) fn token_key(&self) -> hmac::Key {
         let master = hmac::Key::new(hmac::HMAC_SHA256, self.issuer.key().serialized_der());
         hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&master, b"paddock token 1").as_ref())
@@ -135,7 +139,7 @@ fn params_for(common_name: &str, lifetime: Duration) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, common_name);
-    params.not_before = (SystemTime::now() - CLOCK_SLACK).into();
+    params.not_before = (SystemTime::now() - MAX_CLOCK_SKEW).into();
     params.not_after = (SystemTime::now() + lifetime).into();
     params
 }

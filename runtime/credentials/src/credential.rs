@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::authority::new_key;
 use crate::{CredentialError, Fingerprint, Identity, secret, tls};
 
-/// All that a process needs to prove who it is, and to recognise the rest of its cluster.
+/// All that a process needs to prove its identity, and to authenticate the rest of its cluster.
 pub struct Credential {
     identity: Identity,
     key: PrivatePkcs8KeyDer<'static>,
@@ -26,7 +26,7 @@ pub struct Credential {
 /// A new key that waits for its certificate. The private half never leaves the host that made it.
 pub struct CertificateRequest(KeyPair);
 
-/// The authority's answer to an [`CertificateRequest`]. It holds no secret.
+/// The authority's answer to a [`CertificateRequest`]. It holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IssuedCertificate {
     pub(crate) certificate: Vec<u8>,
@@ -65,7 +65,7 @@ impl Credential {
         &self.identity
     }
 
-    /// The cluster that the credential belongs to.
+    /// The fingerprint of the authority, which identifies the cluster that the credential belongs to.
     pub fn authority(&self) -> Fingerprint {
         Fingerprint::of(&self.chain.cert[1])
     }

@@ -20,18 +20,18 @@ pub struct Identity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
-    /// Stores data, may hold a voter, and is a gateway too.
+    /// Stores data, may be a voter, and is a gateway too.
     Node,
     /// Attaches disks, reads and writes them, and nothing else.
     Gateway,
-    /// Uses the admin API, and no other lane.
+    /// Uses the admin API, and nothing else.
     Admin,
 }
 
-/// When the subject was invited, in microseconds since 1970.
+/// The time at which the subject's token or first credential was made, in microseconds since 1970.
 ///
-/// Renewal keeps it. So revoking a subject's serials up to now also covers every renewal that a thief has
-/// made, and every token that is still about.
+/// A renewed credential keeps its serial. So revoking a subject's serials up to the present also covers every
+/// renewal that a thief has made, and every join token that is still unused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial(pub u64);
 
@@ -57,7 +57,7 @@ impl Identity {
         self.role.subject(&self.name)
     }
 
-    /// `None` for an admin, who follows no events.
+    /// The process that this identity stands for. `None` for an admin, who does not follow the log.
     pub fn peer(&self) -> Option<Peer> {
         match self.role {
             Role::Node => Some(Peer::Node(NodeId::of(&self.name))),
@@ -114,7 +114,7 @@ pub(crate) fn since_1970(time: SystemTime) -> Duration {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
-/// A name that the cluster will accept, and that fits a certificate.
+/// Checks that the cluster will accept the name, and that it fits into a certificate's common name.
 pub fn check_name(name: &str) -> Result<(), CredentialError> {
     if is_plain_name(name) && name.len() <= 63 {
         Ok(())

@@ -1,8 +1,8 @@
-//! Who may do what: the cluster's [`Authority`], the [`Credential`]s that it issues, and the
-//! [`Token`]s with which a new host asks for one.
+//! The cluster's public key infrastructure: its [`Authority`], the [`Credential`]s that the authority issues, and
+//! the [`Token`]s with which a new host asks for one.
 //!
-//! A credential names one [`Identity`]. This crate proves identities; what each role may do is
-//! decided where the request arrives. Secrets touch the disk only through [`secret`].
+//! A credential names one [`Identity`]. This crate only authenticates: what each role may do is decided where a
+//! request arrives. Secrets are read from and written to files only through [`secret`].
 
 mod authority;
 mod credential;

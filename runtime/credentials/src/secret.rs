@@ -1,4 +1,4 @@
-//! Files that only their owner can open.
+//! Reading and writing files that hold secrets. Only the user who owns such a file may be able to open it.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -23,7 +23,7 @@ pub fn read(path: &Path) -> Result<String, CredentialError> {
     Ok(text)
 }
 
-/// Replaces the file in one durable step. It has mode 0600 from its first byte.
+/// Replaces the file atomically and durably. The new file has mode 0600 before anything is written to it.
 pub fn write(path: &Path, text: &str) -> Result<(), CredentialError> {
     let replace = || -> io::Result<()> {
         let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));

@@ -1,6 +1,6 @@
-//! TLS 1.3 settings that trust the cluster's authority and nothing else.
+//! TLS 1.3 configurations that trust the cluster's authority and nothing else.
 //!
-//! Sessions are never resumed, so every connection shows a certificate and meets the revocations.
+//! Sessions are never resumed, so every connection presents a certificate and is checked against the revocations.
 
 use std::fmt;
 use std::sync::Arc;
@@ -22,10 +22,11 @@ use rustls::{
 
 use crate::{Credential, Fingerprint, Identity};
 
-/// The host name in every node's certificate, and in no other. Addresses may change; roles do not.
+/// The host name in every node's certificate, and in no other. Checking it proves that the server is a node,
+/// without tying certificates to addresses, which may change.
 pub const NODE_HOST_NAME: &str = "node.paddock";
 
-/// Why a genuine credential is turned away. The peer learns it from a TLS alert.
+/// Why a validly signed credential is refused. The peer learns the reason from a TLS alert.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Denied {
     Revoked,
@@ -46,10 +47,10 @@ impl Credential {
         &self,
         admit: impl Fn(&Identity) -> Result<(), Denied> + Send + Sync + 'static,
     ) -> ServerConfig {
-        let genuine = WebPkiClientVerifier::builder_with_provider(Arc::clone(&self.roots), provider())
+        let standard = WebPkiClientVerifier::builder_with_provider(Arc::clone(&self.roots), provider())
             .build()
             .expect("a credential has an authority");
-        self.server_config_with(Arc::new(Gate { genuine, admit: Box::new(admit) }))
+        self.server_config_with(Arc::new(ClientVerifier { standard, admit: Box::new(admit) }))
     }
 
     /// Accepts anybody: a host that enrols has no credential yet.
@@ -86,7 +87,7 @@ pub fn provider() -> Arc<CryptoProvider> {
 
 fn client_builder(authority: Fingerprint) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let provider = provider();
-    let verifier = AnyNode { authority, algorithms: provider.signature_verification_algorithms };
+    let verifier = NodeVerifier { authority, algorithms: provider.signature_verification_algorithms };
     ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider speaks TLS 1.3")
@@ -94,14 +95,15 @@ fn client_builder(authority: Fingerprint) -> ConfigBuilder<ClientConfig, WantsCl
         .with_custom_certificate_verifier(Arc::new(verifier))
 }
 
-/// The usual checks of a server, with the root picked from its chain by fingerprint.
+/// The standard checks of a server certificate. The root is taken from the server's own chain and recognised
+/// by its fingerprint, because a host that enrols knows only that fingerprint.
 #[derive(Debug)]
-struct AnyNode {
+struct NodeVerifier {
     authority: Fingerprint,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-impl ServerCertVerifier for AnyNode {
+impl ServerCertVerifier for NodeVerifier {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
@@ -144,15 +146,15 @@ impl ServerCertVerifier for AnyNode {
 
 type Admit = dyn Fn(&Identity) -> Result<(), Denied> + Send + Sync;
 
-/// The usual checks of a client, and then the lane's own.
-struct Gate {
-    genuine: Arc<dyn ClientCertVerifier>,
+/// The standard checks of a client certificate, followed by the caller's check of its role and revocation.
+struct ClientVerifier {
+    standard: Arc<dyn ClientCertVerifier>,
     admit: Box<Admit>,
 }
 
-impl ClientCertVerifier for Gate {
+impl ClientCertVerifier for ClientVerifier {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        self.genuine.root_hint_subjects()
+        self.standard.root_hint_subjects()
     }
 
     fn verify_client_cert(
@@ -161,7 +163,7 @@ impl ClientCertVerifier for Gate {
         _chain: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let verified = self.genuine.verify_client_cert(certificate, &[], now)?;
+        let verified = self.standard.verify_client_cert(certificate, &[], now)?;
         let identity = Identity::of(certificate).map_err(|_| CertificateError::BadEncoding)?;
         match (self.admit)(&identity) {
             Ok(()) => Ok(verified),
@@ -185,16 +187,16 @@ impl ClientCertVerifier for Gate {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.genuine.verify_tls13_signature(message, certificate, signature)
+        self.standard.verify_tls13_signature(message, certificate, signature)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.genuine.supported_verify_schemes()
+        self.standard.supported_verify_schemes()
     }
 }
 
-impl fmt::Debug for Gate {
+impl fmt::Debug for ClientVerifier {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("Gate").finish_non_exhaustive()
+        f.debug_struct("ClientVerifier").finish_non_exhaustive()
     }
 }

@@ -1,4 +1,4 @@
-//! One line of text that lets a new host ask for a credential, until it expires.
+//! Join tokens: one line of text with which a new host can ask for a credential, until it expires.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -14,11 +14,12 @@ use crate::{Authority, Fingerprint, Role, Serial};
 
 const PREFIX: &str = "paddock1-";
 
-/// A secret: it has no `Display`, and its `Debug` leaves out the signature.
+/// A join token. It is a secret, so it has no `Display`, and its `Debug` leaves out the signature.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Token {
     pub invitation: Invitation,
-    /// The bearer shows the token only to a node that this authority has certified.
+    /// The joining host sends the token only to a node that this authority has certified, so an impostor
+    /// cannot collect it.
     pub authority: Fingerprint,
     signature: Vec<u8>,
 }
@@ -27,9 +28,10 @@ pub struct Token {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitation {
     pub role: Role,
-    /// The one name that may enrol, even if it is in use. Without it, any number of unused names may.
+    /// The one name that may enrol, even if it is in use. With `None`, any number of hosts may enrol, each
+    /// under an unused name.
     pub name: Option<String>,
-    /// Of every credential that the token obtains: when it was made.
+    /// When the token was made. Every credential that is obtained with it gets this serial.
     pub serial: Serial,
     pub expires: SystemTime,
     /// A node that keeps the authority.
@@ -47,11 +49,13 @@ pub enum TokenError {
 }
 
 impl Authority {
+    /// Signs a token that allows what the invitation says.
     pub fn invite(&self, invitation: Invitation) -> Token {
         let signature = hmac::sign(&self.token_key(), &encode(&invitation)).as_ref().to_vec();
         Token { invitation, authority: self.fingerprint(), signature }
     }
 
+    /// Returns what the token allows, if this authority signed it and it has not expired.
     pub fn verify_token<'a>(&self, token: &'a Token, now: SystemTime) -> Result<&'a Invitation, TokenError> {
         let signed = postcard::to_stdvec(&token.invitation).map_err(|_| TokenError::Malformed)?;
         hmac::verify(&self.token_key(), &signed, &token.signature).map_err(|_| TokenError::Forged)?;

@@ -1,7 +1,8 @@
-//! Leave to look at the web page, in a form that fits a link.
+//! Signed, expiring, URL-safe tokens for read-only access to the web page.
 //!
-//! An admin signs a token with its own key, so making one needs no node, and checking one needs no
-//! shared secret and no record. It opens nothing else, and ends with that admin's credential.
+//! An admin signs a web token with the key of its own credential. So making one needs no node, and checking one
+//! needs no shared secret and no record. A web token is good for nothing but the page, and stops working when that
+//! admin's credential expires or is revoked.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -42,11 +43,11 @@ pub enum WebTokenError {
 }
 
 impl Credential {
-    /// A secret, though only to what the web page shows.
+    /// Signs a web token. Whoever has it can see what the web page shows, until `expires`.
     pub fn web_token(&self, expires: SystemTime) -> Result<String, CredentialError> {
         let expires = since_1970(expires).as_secs();
         let signer = self.chain.key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256]);
-        let signature = signer.ok_or(CredentialError::NoIdentity)?.sign(&statement(expires))?;
+        let signature = signer.ok_or(CredentialError::NoIdentity)?.sign(&signed_message(expires))?;
         let token = WebToken { certificate: self.chain.cert[0].to_vec(), expires, signature };
         Ok(URL_SAFE_NO_PAD.encode(postcard::to_stdvec(&token).expect("a token is plain data")))
     }
@@ -58,7 +59,7 @@ impl Credential {
 }
 
 impl WebTokenVerifier {
-    /// The admin who made the token. Whether that admin is revoked is for the caller to check.
+    /// Returns the admin who signed the token. The caller must check that this admin has not been revoked.
     pub fn verify(&self, text: &str, now: SystemTime) -> Result<Identity, WebTokenError> {
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| WebTokenError::Malformed)?;
         let token: WebToken = postcard::from_bytes(&bytes).map_err(|_| WebTokenError::Malformed)?;
@@ -73,13 +74,14 @@ impl WebTokenVerifier {
         let (_, parsed) = X509Certificate::from_der(&certificate).ok()?;
         let key =
             UnparsedPublicKey::new(&ECDSA_P256_SHA256_ASN1, &parsed.public_key().subject_public_key.data);
-        key.verify(&statement(token.expires), &token.signature).ok()?;
+        key.verify(&signed_message(token.expires), &token.signature).ok()?;
         Identity::of(&certificate).ok()
     }
 }
 
-/// Nothing that TLS has the same key sign begins like this.
-fn statement(expires: u64) -> Vec<u8> {
+/// What the admin signs. TLS uses the same key, but none of the messages that it signs begins with this text,
+/// so a signature from one cannot be replayed in the other.
+fn signed_message(expires: u64) -> Vec<u8> {
     format!("paddock web token 1, until {expires}").into_bytes()
 }
 

@@ -1,7 +1,8 @@
-//! The file that holds what changed between two snapshots.
+//! The file format of incremental backups: a *diff* holds what changed between two snapshots of a disk.
 //!
-//! After the magic line come records: a length, a checksum, and the record in postcard's encoding. The
-//! first is a header and the last says so, so that a file that is damaged or cut short is never applied.
+//! The file is a magic line followed by records. Each record is a length and an XXH3 checksum, both 64 bits and
+//! little-endian, and then a [`Record`] in postcard's encoding. The first record is the header, and the last gives
+//! the number of records before it, so a file that is damaged or cut short is recognised before it is applied.
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -10,7 +11,7 @@ use paddock_types::is_plain_name;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The most that one record changes.
+/// The most bytes that one record changes.
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
 const MAGIC: &[u8] = b"paddock diff 2\n";
 
@@ -28,12 +29,14 @@ pub struct Header {
     pub source: String,
     pub from: String,
     pub to: String,
+    /// The size of the snapshot `to`, in bytes.
     pub size: u64,
     pub check: Check,
     pub digest: u128,
 }
 
-/// How much of the snapshot `from` the header's digest covers. A name proves nothing: every disk has a monday.
+/// How much of the snapshot `from` the header's digest covers. The digest proves that a diff is applied to
+/// the data that it was made from. The snapshot's name cannot, because many disks have one called monday.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Check {
     Whole,
@@ -42,15 +45,15 @@ pub enum Check {
 }
 
 impl Header {
-    /// A change that the gateway would refuse must be found before the first is applied, or the disk is left
-    /// neither old nor new.
-    fn has_room_for(&self, range: Range<u64>) -> bool {
+    /// Whether the change lies within the disk and has a valid length. One that the gateway would refuse must
+    /// be found before the first change is applied, or the disk would be left neither old nor new.
+    fn allows(&self, range: Range<u64>) -> bool {
         range.end <= self.size && (1..=MAX_RECORD_BYTES.into()).contains(&(range.end - range.start))
     }
 }
 
 impl Record<'_> {
-    /// The bytes that it changes.
+    /// The bytes of the disk that the record changes.
     pub fn range(&self) -> Range<u64> {
         match *self {
             Self::Data { offset, data } => offset..offset.saturating_add(data.len() as u64),
@@ -98,7 +101,8 @@ impl<W: Write> Writer<W> {
     }
 }
 
-/// The file has proved sound only once [`next_change`](Self::next_change) has returned `None`.
+/// Reads a diff. The whole file is known to be intact only once [`next_change`](Self::next_change) has
+/// returned `None`.
 pub struct Reader<R> {
     file: R,
     header: Header,
@@ -108,10 +112,10 @@ pub struct Reader<R> {
 
 impl<R: Read> Reader<R> {
     pub fn new(mut file: R) -> Result<Self, DiffError> {
-        if take(&mut file, MAGIC.len()).ok().as_deref() != Some(MAGIC) {
+        if read_bytes(&mut file, MAGIC.len()).ok().as_deref() != Some(MAGIC) {
             return Err(DiffError::Foreign);
         }
-        match postcard::from_bytes(&checked_body(&mut file)?) {
+        match postcard::from_bytes(&read_record(&mut file)?) {
             Ok(Record::Header(header)) if is_plain_name(&header.to) => {
                 Ok(Self { file, header, records: 1, body: Vec::new() })
             }
@@ -123,12 +127,12 @@ impl<R: Read> Reader<R> {
         &self.header
     }
 
-    /// Only ever data or zeroes.
+    /// The next [`Record::Data`] or [`Record::Zeroes`], or `None` at a valid end of the file.
     pub fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError> {
-        self.body = checked_body(&mut self.file)?;
+        self.body = read_record(&mut self.file)?;
         match postcard::from_bytes(&self.body) {
             Ok(change @ (Record::Data { .. } | Record::Zeroes { .. }))
-                if self.header.has_room_for(change.range()) =>
+                if self.header.allows(change.range()) =>
             {
                 self.records += 1;
                 Ok(Some(change))
@@ -139,18 +143,18 @@ impl<R: Read> Reader<R> {
     }
 }
 
-fn checked_body(file: &mut impl Read) -> Result<Vec<u8>, DiffError> {
-    let (length, checksum) = (number(file)?, number(file)?);
+fn read_record(file: &mut impl Read) -> Result<Vec<u8>, DiffError> {
+    let (length, checksum) = (read_u64(file)?, read_u64(file)?);
     let length = usize::try_from(length).ok().filter(|&length| length <= 2 * MAX_RECORD_BYTES as usize);
-    let body = take(file, length.ok_or(DiffError::Damaged)?)?;
+    let body = read_bytes(file, length.ok_or(DiffError::Damaged)?)?;
     if xxh3_64(&body) == checksum { Ok(body) } else { Err(DiffError::Damaged) }
 }
 
-fn number(file: &mut impl Read) -> Result<u64, DiffError> {
-    Ok(u64::from_le_bytes(take(file, size_of::<u64>())?.try_into().expect("as many as were asked for")))
+fn read_u64(file: &mut impl Read) -> Result<u64, DiffError> {
+    Ok(u64::from_le_bytes(read_bytes(file, size_of::<u64>())?.try_into().expect("as many as were asked for")))
 }
 
-fn take(file: &mut impl Read, bytes: usize) -> Result<Vec<u8>, DiffError> {
+fn read_bytes(file: &mut impl Read, bytes: usize) -> Result<Vec<u8>, DiffError> {
     let mut buffer = vec![0; bytes];
     match file.read_exact(&mut buffer) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(DiffError::Damaged),

@@ -1,11 +1,12 @@
-//! Byte queues that hold memory only while they hold bytes.
+//! Byte queues that own memory only while they are not empty.
 //!
-//! Thousands of connections thus share a few allocations, which stay in the processor's cache.
+//! An empty queue returns its memory to a pool of its thread. Thousands of connections thus share a few
+//! allocations, which stay in the processor's cache.
 
 use std::cell::RefCell;
 
 thread_local! {
-    static SPARE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+    static POOL: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
 }
 
 #[derive(Default)]
@@ -21,9 +22,9 @@ impl Buffer {
     }
 
     /// At least `length` bytes behind the queue, to be filled and then passed to [`Self::commit`].
-    pub(crate) fn room(&mut self, length: usize) -> &mut [u8] {
+    pub(crate) fn spare_capacity(&mut self, length: usize) -> &mut [u8] {
         if self.memory.is_empty() {
-            self.memory = SPARE.with_borrow_mut(Vec::pop).unwrap_or_default();
+            self.memory = POOL.with_borrow_mut(Vec::pop).unwrap_or_default();
         }
         if self.memory.len() - self.end < length && self.start >= self.end - self.start {
             self.memory.copy_within(self.start..self.end, 0);
@@ -40,14 +41,14 @@ impl Buffer {
     }
 
     pub(crate) fn push(&mut self, bytes: &[u8]) {
-        self.room(bytes.len())[..bytes.len()].copy_from_slice(bytes);
+        self.spare_capacity(bytes.len())[..bytes.len()].copy_from_slice(bytes);
         self.commit(bytes.len());
     }
 
     pub(crate) fn consume(&mut self, length: usize) {
         self.start += length;
         if self.start == self.end && !self.memory.is_empty() {
-            SPARE.with_borrow_mut(|spare| spare.push(std::mem::take(self).memory));
+            POOL.with_borrow_mut(|spare| spare.push(std::mem::take(self).memory));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A blocking client, for tests that follow one request at a time.
+//! A blocking client that has one request in flight at a time.
 
 use std::io::ErrorKind;
 use std::time::{Duration, Instant};
@@ -41,13 +41,13 @@ impl Client {
         self.call(Command::Zero, offset, length, &[]).map(drop)
     }
 
-    /// Goes on waiting for the request that was [`Error::TimedOut`].
+    /// Goes on waiting for the request that timed out. It must be answered before another can be sent.
     pub fn wait(&mut self) -> Result<Vec<u8>, Error> {
         self.drive(|client| client.answer.take())?.map_err(Error::Failed)
     }
 
     fn call(&mut self, command: Command, offset: u64, length: u32, data: &[u8]) -> Result<Vec<u8>, Error> {
-        assert_eq!(self.connection.in_flight().len(), 0, "a late request is still in flight");
+        assert_eq!(self.connection.in_flight().len(), 0, "a request that timed out is still in flight");
         let request = Request { command, offset, length, force_unit_access: false };
         self.connection.send(request, (), |payload| payload.copy_from_slice(data));
         self.wait()
@@ -58,11 +58,11 @@ impl Client {
         let mut events = Events::with_capacity(1);
         loop {
             let keep = |_, (), answer: Result<&[u8], Errno>| self.answer = Some(answer.map(Vec::from));
-            let health = self.connection.receive(true, keep).and_then(|()| self.connection.flush());
+            let progress = self.connection.receive(true, keep).and_then(|()| self.connection.flush());
             if let Some(outcome) = outcome(self) {
                 return Ok(outcome);
             }
-            health?;
+            progress?;
             let left =
                 deadline.checked_duration_since(Instant::now()).ok_or(Error::TimedOut(self.timeout))?;
             match self.poll.poll(&mut events, Some(left)) {

@@ -24,8 +24,8 @@ pub struct Connection<T> {
     socket: Box<dyn Socket>,
     handshake: Handshake,
     export: Option<Export>,
-    inbox: Buffer,
-    outbox: Buffer,
+    incoming: Buffer,
+    outgoing: Buffer,
     /// Keyed by the cookie on the wire.
     in_flight: Slab<(Request, T)>,
 }
@@ -65,8 +65,8 @@ impl<T> Connection<T> {
             socket,
             handshake: Handshake::new(&uri.export),
             export: None,
-            inbox: Buffer::default(),
-            outbox: Buffer::default(),
+            incoming: Buffer::default(),
+            outgoing: Buffer::default(),
             in_flight: Slab::new(),
         })
     }
@@ -90,7 +90,7 @@ impl<T> Connection<T> {
         let export = self.export.expect("requests follow the handshake");
         let payload_bytes = if request.command == Command::Write { request.length as usize } else { 0 };
         let length = REQUEST_BYTES + payload_bytes;
-        let (mut head, payload) = self.outbox.room(length)[..length].split_at_mut(REQUEST_BYTES);
+        let (mut head, payload) = self.outgoing.spare_capacity(length)[..length].split_at_mut(REQUEST_BYTES);
         head.put_u32(REQUEST_MAGIC);
         head.put_u16((request.force_unit_access && export.can_force_unit_access).into());
         head.put_u16(request.command as u16);
@@ -98,14 +98,14 @@ impl<T> Connection<T> {
         head.put_u64(request.offset);
         head.put_u32(request.length);
         fill(payload);
-        self.outbox.commit(length);
+        self.outgoing.commit(length);
     }
 
     /// Sends as much as the socket takes.
     pub fn flush(&mut self) -> Result<(), Error> {
-        while !self.outbox.bytes().is_empty() {
-            match self.socket.write(self.outbox.bytes()) {
-                Ok(sent) => self.outbox.consume(sent),
+        while !self.outgoing.bytes().is_empty() {
+            match self.socket.write(self.outgoing.bytes()) {
+                Ok(sent) => self.outgoing.consume(sent),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error.into()),
             }
@@ -115,43 +115,44 @@ impl<T> Connection<T> {
 
     /// Hands every answer that has arrived to `answered`, with the data if it is a read's.
     ///
-    /// `closed` says that the server has hung up, so that no further event will come.
+    /// Set `closed` if the server may have hung up. No further readiness event would come then, so the socket
+    /// is read until it reports its end.
     pub fn receive(
         &mut self,
         closed: bool,
         mut answered: impl FnMut(Request, T, Result<&[u8], Errno>),
     ) -> Result<(), Error> {
         loop {
-            let room = self.inbox.room(RECEIVE_BYTES);
-            let (received, drained) = match self.socket.read(room) {
+            let spare_capacity = self.incoming.spare_capacity(RECEIVE_BYTES);
+            let (received, is_exhausted) = match self.socket.read(spare_capacity) {
                 Ok(0) => return Err(Error::HungUp),
                 // A short read has emptied the socket, which saves a system call to find that out.
-                Ok(received) => (received, received < room.len() && !closed),
+                Ok(received) => (received, received < spare_capacity.len() && !closed),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => (0, true),
                 Err(error) => return Err(error.into()),
             };
-            self.inbox.commit(received);
+            self.incoming.commit(received);
             if self.export.is_none() {
-                self.export = self.handshake.advance(&mut self.inbox, &mut self.outbox)?;
+                self.export = self.handshake.advance(&mut self.incoming, &mut self.outgoing)?;
             }
             let mut used = 0;
             while let Some(length) = self.deliver(used, &mut answered)? {
                 used += length;
             }
-            self.inbox.consume(used);
-            if drained {
+            self.incoming.consume(used);
+            if is_exhausted {
                 return Ok(());
             }
         }
     }
 
-    /// Delivers the reply at `start` of the inbox if it is whole, and returns its length.
+    /// Delivers the reply at `start` of the received bytes if it is whole, and returns its length.
     fn deliver(
         &mut self,
         start: usize,
         answered: &mut impl FnMut(Request, T, Result<&[u8], Errno>),
     ) -> Result<Option<usize>, Error> {
-        let reply = self.export.and(self.inbox.bytes()[start..].split_at_checked(REPLY_BYTES));
+        let reply = self.export.and(self.incoming.bytes()[start..].split_at_checked(REPLY_BYTES));
         let Some((mut head, rest)) = reply else { return Ok(None) };
         if head.get_u32() != REPLY_MAGIC {
             return Err(Error::Protocol("a reply has the wrong magic number"));

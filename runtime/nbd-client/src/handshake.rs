@@ -27,58 +27,58 @@ pub(crate) struct Handshake {
 impl Handshake {
     /// For a connection with simple replies.
     pub(crate) fn new(name: &str) -> Self {
-        let go = [counted(name), vec![0, 0]].concat();
+        let go = [length_prefixed(name), vec![0, 0]].concat();
         Self { options: vec![(OPTION_GO, go)], greeted: false, export: None }
     }
 
     /// For a connection that asks for block status in one context, which takes structured replies.
     pub(crate) fn with_context(name: &str, context: &str) -> Self {
         let mut handshake = Self::new(name);
-        let contexts = [counted(name), vec![0, 0, 0, 1], counted(context)].concat();
+        let contexts = [length_prefixed(name), vec![0, 0, 0, 1], length_prefixed(context)].concat();
         handshake.options.extend([(OPTION_SET_META_CONTEXT, contexts), (OPTION_STRUCTURED_REPLY, vec![])]);
         handshake
     }
 
-    /// Goes as far as `inbox` allows. Returns the export once the server has opened it.
+    /// Goes as far as `incoming` allows. Returns the export once the server has opened it.
     pub(crate) fn advance(
         &mut self,
-        inbox: &mut Buffer,
-        outbox: &mut Buffer,
+        incoming: &mut Buffer,
+        outgoing: &mut Buffer,
     ) -> Result<Option<Export>, Error> {
         if !self.greeted {
-            let Some(greeting) = inbox.bytes().first_chunk::<18>() else { return Ok(None) };
+            let Some(greeting) = incoming.bytes().first_chunk::<18>() else { return Ok(None) };
             if !greeting.starts_with(GREETING) || greeting[17] & 1 == 0 {
                 return Err(Error::Protocol("its greeting is not fixed newstyle"));
             }
-            inbox.consume(18);
+            incoming.consume(18);
             self.greeted = true;
-            outbox.push(&FIXED_NEWSTYLE.to_be_bytes());
-            self.ask(outbox);
+            outgoing.push(&FIXED_NEWSTYLE.to_be_bytes());
+            self.ask(outgoing);
         }
         while let Some(&(option, _)) = self.options.last() {
-            let Some((reply, body)) = next_reply(inbox.bytes(), option)? else { return Ok(None) };
+            let Some((reply, body)) = next_reply(incoming.bytes(), option)? else { return Ok(None) };
             match reply {
                 REPLY_ACK => {
                     self.options.pop();
-                    self.ask(outbox);
+                    self.ask(outgoing);
                 }
                 REPLY_INFO => self.export = describe(body).or(self.export),
                 REPLY_META_CONTEXT => {}
                 _ => return Err(Error::Refused { reply, message: String::from_utf8_lossy(body).into() }),
             }
-            inbox.consume(REPLY_HEAD_BYTES + body.len());
+            incoming.consume(REPLY_HEAD_BYTES + body.len());
         }
         self.export.map(Some).ok_or(Error::Protocol("it gave no export size"))
     }
 
-    fn ask(&self, outbox: &mut Buffer) {
+    fn ask(&self, outgoing: &mut Buffer) {
         if let Some((option, data)) = self.options.last() {
-            outbox.push(&[b"IHAVEOPT", &option.to_be_bytes()[..], &counted(data)].concat());
+            outgoing.push(&[b"IHAVEOPT", &option.to_be_bytes()[..], &length_prefixed(data)].concat());
         }
     }
 }
 
-fn counted(bytes: impl AsRef<[u8]>) -> Vec<u8> {
+fn length_prefixed(bytes: impl AsRef<[u8]>) -> Vec<u8> {
     let length = u32::try_from(bytes.as_ref().len()).expect("names are short");
     [&length.to_be_bytes(), bytes.as_ref()].concat()
 }

@@ -1,4 +1,8 @@
-//! The client side of NBD: fixed newstyle handshake, simple replies, any number of requests in flight.
+//! The client side of the Network Block Device protocol, for any server.
+//!
+//! [`Connection`] never blocks and keeps any number of requests in flight. [`Client`] wraps it for callers that
+//! make one request at a time. [`Mapper`] asks which parts of an export hold data or have changed. All use the
+//! fixed newstyle handshake, without TLS.
 
 mod buffer;
 mod client;

@@ -1,5 +1,7 @@
-//! A blocking connection that only asks for block status. That takes structured replies, which the
-//! connections that carry data do without.
+//! A blocking connection that only asks for block status.
+//!
+//! Block status needs structured replies, which apply to a whole connection. Using a separate one lets the
+//! connections that carry data keep to simple replies.
 
 use std::io::{Read, Write};
 use std::ops::Range;
@@ -17,11 +19,11 @@ const COMMAND_BLOCK_STATUS: u16 = 7;
 const CHUNK_BLOCK_STATUS: u16 = 5;
 const CHUNK_HEAD_BYTES: usize = 20;
 const MAX_CHUNK_BYTES: usize = 32 << 20;
-const ASK_BYTES: u64 = 1 << 30;
+const MAX_QUERY_BYTES: u64 = 1 << 30;
 
 pub struct Mapper {
     socket: UnixStream,
-    /// Tells the extents that are wanted by their flags.
+    /// Decides from an extent's status flags whether it is one of those to find.
     is_wanted: fn(u32) -> bool,
 }
 
@@ -42,13 +44,13 @@ impl Mapper {
         };
         let mut socket = UnixStream::connect(socket)?;
         let mut handshake = Handshake::with_context(export, &context);
-        let (mut inbox, mut outbox) = (Buffer::default(), Buffer::default());
-        while handshake.advance(&mut inbox, &mut outbox)?.is_none() {
-            socket.write_all(outbox.bytes())?;
-            outbox.consume(outbox.bytes().len());
-            match socket.read(inbox.room(1024))? {
+        let (mut incoming, mut outgoing) = (Buffer::default(), Buffer::default());
+        while handshake.advance(&mut incoming, &mut outgoing)?.is_none() {
+            socket.write_all(outgoing.bytes())?;
+            outgoing.consume(outgoing.bytes().len());
+            match socket.read(incoming.spare_capacity(1024))? {
                 0 => return Err(Error::HungUp),
-                received => inbox.commit(received),
+                received => incoming.commit(received),
             }
         }
         Ok(Self { socket, is_wanted })
@@ -58,12 +60,15 @@ impl Mapper {
     pub fn ranges(&mut self, size: u64) -> Result<Vec<Range<u64>>, Error> {
         let (mut ranges, mut at) = (Vec::<Range<u64>>::new(), 0);
         while at < size {
-            let extents = self.ask(at, (size - at).min(ASK_BYTES).try_into().expect("bounded above"))?;
+            let extents =
+                self.ask(at, (size - at).min(MAX_QUERY_BYTES).try_into().expect("bounded above"))?;
             for mut extent in extents.chunks_exact(8) {
                 let range = at..size.min(at + u64::from(extent.get_u32()));
                 at = range.end;
+                if !(self.is_wanted)(extent.get_u32()) {
+                    continue;
+                }
                 match ranges.last_mut() {
-                    _ if !(self.is_wanted)(extent.get_u32()) => {}
                     Some(last) if last.end == range.start => last.end = range.end,
                     _ => ranges.push(range),
                 }

@@ -1,9 +1,9 @@
-// The last minutes, as this tab has seen them. Longer histories are Prometheus's to keep.
+// Charts of the last ten minutes, from the samples that this tab has taken. For longer histories, use Prometheus.
 
-import { clock, compact, latency, size } from "./words.js";
+import { clock, compact, latency, size } from "./format.js";
 
 const KEPT_SECONDS = 600;
-const SHORTEST_SECONDS = 60;
+const MIN_SECONDS_SHOWN = 60;
 /** A line is broken where the page heard nothing for this long. */
 const GAP_SECONDS = 10;
 const HEIGHT = 150;
@@ -72,7 +72,7 @@ function options({ format, isLogarithmic, steps, series }) {
     cursor: { y: false, drag: { x: false }, sync: { key: "time" } },
     legend: { markers: { width: 0, fill: (plot, index) => index && plot.series[index].stroke() } },
     scales: {
-      x: { range: (_, first, last) => [Math.min(first, last - SHORTEST_SECONDS), last] },
+      x: { range: (_, first, last) => [Math.min(first, last - MIN_SECONDS_SHOWN), last] },
       y: isLogarithmic ? logarithmic : { range: (_, __, high) => [0, Math.max(high * 1.1, 4)] },
     },
     axes: [

@@ -1,8 +1,8 @@
-// Zones as blocks of nodes. Elements are kept between refreshes, so that pointing and focus survive.
+// Zones as blocks of nodes. Elements are kept between refreshes, so that hovering and keyboard focus survive.
 
-import { count, element, groups, quiet, size } from "./words.js";
+import { count, element, groups, quiet, size } from "./format.js";
 
-/** Beyond this many, names no longer fit a screen. */
+/** With more nodes than this, their names no longer fit on a screen, and each is drawn as a square. */
 const NAMED_NODES = 60;
 
 const map = document.querySelector("#map");

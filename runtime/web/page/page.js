@@ -1,20 +1,20 @@
-// Joins the feed to the parts of the page.
+// The entry point: polls for the overview, and hands it to each part of the page.
 
 import { drawCharts, record } from "./charts.js";
-import { follow } from "./feed.js";
+import { poll } from "./poll.js";
 import { drawMap } from "./map.js";
 import { drawPanels } from "./panels.js";
-import { clock } from "./words.js";
+import { clock } from "./format.js";
 
 function show({ refusal, source, isStale = false }) {
-  document.querySelector("#door").hidden = !refusal;
-  document.querySelector("#door-reason").textContent = refusal ? `${refusal}.` : "";
+  document.querySelector("#refusal").hidden = !refusal;
+  document.querySelector("#refusal-reason").textContent = refusal ? `${refusal}.` : "";
   document.querySelector("#source").textContent = source ?? "";
   document.body.classList.toggle("stale", isStale);
   if (!isStale) document.querySelector("main").hidden = Boolean(refusal);
 }
 
-follow({
+poll({
   onOverview(overview) {
     show({ source: `${overview.from} · version ${overview.version} · ${clock(overview.time)}` });
     document.title = overview.status.health === "ok" ? "Paddock" : `Paddock: ${overview.status.health}`;

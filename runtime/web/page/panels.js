@@ -1,6 +1,6 @@
 // The parts that are words and bars: the verdict, what is under way, the epochs and the disks.
 
-import { clock, count, element, groups, number, quiet, size, span, sum, who } from "./words.js";
+import { clock, count, element, groups, number, quiet, size, span, sum, who } from "./format.js";
 
 /** The cluster logs the grace used in steps, so its figure can be this much too long. */
 const GRACE_STEP_SECONDS = 12;
@@ -53,7 +53,7 @@ function figures({ epoch, nodes, slots, voters, disks, used_bytes, capacity_byte
     figure("Slots with three copies", number(slots.in_use - slots.degraded), `of ${number(slots.in_use)}`),
     figure("Disks", number(disks)),
     figure("Space used", size(used_bytes), `of ${size(capacity_bytes)}`),
-    figure("Voters voting", voting, `of ${voters.length}`),
+    figure("Voters active", voting, `of ${voters.length}`),
     figure("Epoch", number(epoch)),
   ];
 }
@@ -67,7 +67,7 @@ function countdowns({ nodes, status }) {
   const away = nodes.filter((node) => node.state === "away");
   const end = ({ name, grace_left_seconds }) => {
     const [logged, guessed] = [now + grace_left_seconds, graceEnds.get(name)];
-    // Grace stands still without a quorum.
+    // The grace period does not run while there is no quorum.
     return status.quorum && guessed < logged && logged < guessed + GRACE_STEP_SECONDS ? guessed : logged;
   };
   graceEnds = new Map(away.map((node) => [node.name, end(node)]));
@@ -78,8 +78,8 @@ function countdowns({ nodes, status }) {
 }
 
 function catchUps(nodes) {
-  const returning = nodes.filter((node) => node.state === "catching_up");
-  return groups(returning, (node) => node.zone).map(([, inZone]) => {
+  const rejoining = nodes.filter((node) => node.state === "catching_up");
+  return groups(rejoining, (node) => node.zone).map(([, inZone]) => {
     const [behind, held] = [sum(inZone, (node) => node.slots_behind), sum(inZone, (node) => node.slots)];
     return bar("busy", 1 - behind / (held || 1), [who(inZone), quiet(" catching up")], `${count(behind, "slot")} left`);
   });
@@ -104,7 +104,7 @@ function busiest(disks) {
   return disks.map((disk) => bar("ok", disk.score / disks[0].score, withGateway(disk), `${number(disk.score)} a second`));
 }
 
-/** First those whose guests are waiting, for whatever reason; then those that lack copies. */
+/** First those whose guests are waiting, for whatever reason; then those that have too few replicas. */
 function stalled({ guests: { waiting }, status, stalled_disks }) {
   const lacking = status.exceptions.find(({ code }) => code === "DISKS_STALLED")?.names ?? [];
   const idle = lacking.filter((name) => !waiting.some((disk) => disk.name === name)).slice(0, 5);

@@ -1,6 +1,6 @@
-//! Serves the page on an admin's own machine, and fetches what it shows over mutual TLS.
+//! Serves the page on an admin's own machine, and fetches its data from the cluster over mutual TLS.
 //!
-//! A browser trusts no certificate of the cluster's, but it does trust loopback.
+//! A browser trusts none of the cluster's certificates, but it treats plain HTTP on loopback as secure.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -23,65 +23,66 @@ use tokio::time::{sleep, timeout};
 use crate::responses::{self, Content, JSON, bad_web_token, unavailable};
 
 const MAX_CONNECTIONS: usize = 64;
-const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Relay {
     runtime: Runtime,
     listener: TcpListener,
     address: SocketAddr,
-    desk: Arc<Desk>,
+    handler: Arc<Handler>,
 }
 
-struct Desk {
+struct Handler {
     fetch_overview: Box<dyn Fn() -> Result<Bytes, Problem> + Send + Sync>,
-    /// Keeps out the machine's other users, and other sites in the same browser.
+    /// A random secret that is part of the link. It keeps out the machine's other users, and other sites that
+    /// are open in the same browser.
     token: u128,
 }
 
 impl Relay {
-    /// Port 0 is any that is free.
+    /// Listens on a port of 127.0.0.1, or on any free port if `port` is 0. `fetch_overview` may block.
     pub fn bind(
         fetch_overview: impl Fn() -> Result<Bytes, Problem> + Send + Sync + 'static,
         port: u16,
     ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, port)))?;
-        let (address, desk) = (
+        let (address, handler) = (
             listener.local_addr()?,
-            Arc::new(Desk { fetch_overview: Box::new(fetch_overview), token: rand::random() }),
+            Arc::new(Handler { fetch_overview: Box::new(fetch_overview), token: rand::random() }),
         );
-        Ok(Self { runtime, listener, address, desk })
+        Ok(Self { runtime, listener, address, handler })
     }
 
     pub fn address(&self) -> SocketAddr {
         self.address
     }
 
-    /// A secret, though only to what the page shows, and only while this runs.
+    /// The URL to open. It includes the token, so whoever has it can view the page while this relay runs.
     pub fn link(&self) -> String {
-        format!("http://{}/#{:032x}", self.address, self.desk.token)
+        format!("http://{}/#{:032x}", self.address, self.handler.token)
     }
 
     pub fn serve_for(self, time: Duration) {
-        let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         let serving = async {
-            while let Ok(place) = Arc::clone(&places).acquire_owned().await {
+            while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
                 let Ok((stream, _)) = self.listener.accept().await else {
                     sleep(Duration::from_millis(100)).await;
                     continue;
                 };
-                let connection = timeout(CONNECTION_LIMIT, Arc::clone(&self.desk).serve(stream));
-                tokio::spawn(async move { (connection.await, drop(place)) });
+                let connection = timeout(CONNECTION_TIMEOUT, Arc::clone(&self.handler).serve(stream));
+                tokio::spawn(async move { (connection.await, drop(permit)) });
             }
         };
         _ = self.runtime.block_on(async { timeout(time, serving).await });
     }
 }
 
-impl Desk {
+impl Handler {
     async fn serve(self: Arc<Self>, stream: TcpStream) {
         let answer = |request: Request<_>| {
-            let found = Arc::clone(&self).find(request.into_parts().0);
+            let found = Arc::clone(&self).route(request.into_parts().0);
             async { io::Result::Ok(responses::respond(found.await).map(Full::new)) }
         };
         _ = http1::Builder::new()
@@ -90,7 +91,7 @@ impl Desk {
             .await;
     }
 
-    async fn find(self: Arc<Self>, request: Parts) -> Content {
+    async fn route(self: Arc<Self>, request: Parts) -> Content {
         if (&request.method, request.uri.path()) != (&Method::GET, "/overview") {
             return responses::public(&request);
         }

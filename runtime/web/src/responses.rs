@@ -1,4 +1,4 @@
-//! The page's files, and how any server of the page answers: a node, or an admin's relay.
+//! The page's files, and the HTTP responses that a node and a relay have in common.
 
 use bytes::Bytes;
 use http::header::{self, HeaderName, HeaderValue};
@@ -23,17 +23,17 @@ const FILES: &[(&str, &str, &[u8])] = files! {
     "page.css": CSS,
     "page.js": SCRIPT,
     "charts.js": SCRIPT,
-    "feed.js": SCRIPT,
+    "poll.js": SCRIPT,
     "map.js": SCRIPT,
     "panels.js": SCRIPT,
-    "words.js": SCRIPT,
+    "format.js": SCRIPT,
     "uplot/uPlot.min.css": CSS,
     "uplot/uPlot.iife.min.js": SCRIPT,
     "uplot/LICENSE": "text/plain",
 };
 
-/// A page whose node reboots turns to another, so other origins may ask. That lends them nothing,
-/// because a browser never adds the token by itself.
+/// When the node that served the page reboots, the page turns to another node, so cross-origin requests are
+/// allowed. That gives other sites nothing: the token is not a cookie, so a browser never adds it by itself.
 const HEADERS: [(HeaderName, &str); 6] = [
     (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
     (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
@@ -58,7 +58,7 @@ pub fn respond(content: Content) -> Response<Bytes> {
     response
 }
 
-/// All that needs neither a token nor the cluster.
+/// Answers the requests that need neither a token nor the cluster: the files, and CORS preflights.
 pub fn public(request: &Parts) -> Content {
     match request.method {
         Method::OPTIONS => Ok((JSON, Bytes::new())),

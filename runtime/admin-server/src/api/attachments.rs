@@ -1,4 +1,4 @@
-//! Giving a disk to one gateway, and taking it away.
+//! Restricting a disk to one gateway, and taking a disk from its owner.
 
 use std::time::Duration;
 
@@ -12,16 +12,18 @@ use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
-use super::cluster::{Cluster, Key, KeyHeader};
-use super::disks::{described, named};
-use super::{Answer, ApiError};
+use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
+use super::disks::{disk_response, find_disk};
+use super::{ApiError, JsonResult};
 
-/// A caller may be quicker than a gateway that it has just started, or whose VM it has just stopped.
-const GATEWAY_WAIT: Duration = Duration::from_secs(3);
+/// How long a request waits for the log to catch up with a gateway. A script may call just after it has
+/// started the gateway, or stopped the VM, and would otherwise be refused for a state that is about to
+/// change.
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Release {
+pub(super) struct DetachOptions {
     /// Let any gateway open the disk afterwards, as if it had never been attached.
     #[serde(default)]
     to_anyone: bool,
@@ -30,14 +32,14 @@ pub(super) struct Release {
 /// Attach a disk to one gateway until it is detached. No other can open it, or read its snapshots
 #[utoipa::path(
     post, path = "/disks/{name}/attach", operation_id = "attach_disk",
-    params(("name" = String, Path), KeyHeader), responses((status = OK, body = Connection))
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Connection))
 )]
 pub(super) async fn attach(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
-    key: Key,
+    key: IdempotencyKey,
     Json(Attachment { gateway, socket }): Json<Attachment>,
-) -> Answer<Connection> {
+) -> JsonResult<Connection> {
     let access = Access::Only(GatewayId::of(&gateway));
     let Json(disk) = set_access(&cluster, key.with(&gateway), &name, access).await?;
     Ok(Json(Connection::new(disk, socket.as_deref().unwrap_or(DEFAULT_SOCKET))))
@@ -46,35 +48,37 @@ pub(super) async fn attach(
 /// Detach a disk that no client has open. No gateway can open it until it is attached again
 #[utoipa::path(
     post, path = "/disks/{name}/detach", operation_id = "detach_disk",
-    params(("name" = String, Path), Release, KeyHeader), responses((status = OK, body = Disk))
+    params(("name" = String, Path), DetachOptions, IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn detach(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
-    Query(Release { to_anyone }): Query<Release>,
-    key: Key,
-) -> Answer<Disk> {
+    Query(DetachOptions { to_anyone }): Query<DetachOptions>,
+    key: IdempotencyKey,
+) -> JsonResult<Disk> {
     set_access(&cluster, key, &name, if to_anyone { Access::Anyone } else { Access::Nobody }).await
 }
 
-/// Take a disk from its host, even under a running VM, and bar that host from it. One that was attached by request is now detached
+/// Take a disk from its host, even under a running VM, and bar that host from it. A disk that was attached by request is left detached
 #[utoipa::path(
     delete, path = "/disks/{name}/attachment",
-    params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk))
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn take_over(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
-    key: Key,
-) -> Answer<Disk> {
-    let view = cluster.command(key, |view| Ok(Command::TakeOver { disk: named(view, &name)?.id })).await?;
-    described(&view, &name)
+    key: IdempotencyKey,
+) -> JsonResult<Disk> {
+    let view =
+        cluster.command(key, |view| Ok(Command::TakeOver { disk: find_disk(view, &name)?.id })).await?;
+    disk_response(&view, &name)
 }
 
-async fn set_access(cluster: &Cluster, key: Key, name: &str, access: Access) -> Answer<Disk> {
-    _ = timeout(GATEWAY_WAIT, until_ready(cluster, name, access)).await;
-    let view = cluster.command(key, |view| Ok(Command::SetAccess { disk: named(view, name)?.id, access }));
-    described(&*view.await?, name)
+async fn set_access(cluster: &Cluster, key: IdempotencyKey, name: &str, access: Access) -> JsonResult<Disk> {
+    _ = timeout(GATEWAY_TIMEOUT, until_ready(cluster, name, access)).await;
+    let view =
+        cluster.command(key, |view| Ok(Command::SetAccess { disk: find_disk(view, name)?.id, access }));
+    disk_response(&*view.await?, name)
 }
 
 async fn until_ready(cluster: &Cluster, name: &str, access: Access) -> Result<(), ApiError> {
@@ -85,8 +89,9 @@ async fn until_ready(cluster: &Cluster, name: &str, access: Access) -> Result<()
     Ok(())
 }
 
+/// Whether another host still has the disk open, or the gateway that is to get it has not registered yet.
 fn awaits_a_gateway(view: &View, name: &str, access: Access) -> Result<bool, ApiError> {
-    let owner = view.connected_owner(named(view, name)?);
+    let owner = view.connected_owner(find_disk(view, name)?);
     Ok(owner.is_some_and(|owner| !access.allows(GatewayId::of(&owner.name)))
         || matches!(access, Access::Only(to) if view.gateway(to).is_none()))
 }

@@ -1,4 +1,4 @@
-//! The cluster as one node can answer for it: current views, and commands that take effect once.
+//! The handlers' access to the cluster: linearizable reads of its state, and commands that take effect once.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -19,22 +19,22 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::ApiError;
 
-/// After this long a node admits that it has no quorum. It can be generous to slow disks, because the
-/// client asks others meanwhile.
-const ORDER_LIMIT: Duration = Duration::from_secs(8);
-/// How long a node that is asked what it last knew may take to fetch what the leader has.
-const FETCH_LIMIT: Duration = Duration::from_secs(1);
+/// After this long without a commit, a node answers that it has no quorum. The time can be generous to voters
+/// with slow drives, because the client asks other nodes meanwhile.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a request for the last known state waits for this node to fetch the entries that the leader has.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Cluster {
     pub(super) handle: Handle,
 }
 
-/// The state, and what the voters have heard.
-pub(crate) struct Survey {
+/// The replicated state, together with what the voters know from heartbeats.
+pub(crate) struct ClusterReport {
     pub(crate) view: Arc<View>,
     pub(crate) reports: Reports,
-    /// If not, the view is only the last that this node knew.
+    /// If false, `view` is only the last that this node knew, and may be stale.
     pub(super) has_quorum: bool,
     quorum_status: Arc<QuorumStatus>,
 }
@@ -47,16 +47,18 @@ pub(crate) struct Freshness {
     pub(crate) last_known: bool,
 }
 
-/// Names one wish of one client, however often it is sent.
+/// Identifies one request of one client, however often and to whichever nodes it is sent. It becomes the id
+/// of the proposal, and the state remembers the outcomes of recent ids.
 #[derive(Clone, Copy)]
-pub(super) struct Key(u128);
+pub(super) struct IdempotencyKey(u128);
 
-/// How [`Key`] appears in the API's description.
+/// How [`IdempotencyKey`] appears in the API's description.
 #[derive(IntoParams)]
 #[into_params(parameter_in = Header, names("Idempotency-Key"))]
-#[expect(dead_code, reason = "it is only described")]
-pub(super) struct KeyHeader(
-    /// Any unique text. A repeat among the cluster's last 4,096 commands has the first outcome.
+#[expect(dead_code, reason = "it is only used in the OpenAPI description")]
+pub(super) struct IdempotencyKeyHeader(
+    /// Any unique text. If one of the cluster's last 4,096 commands had the same key, its outcome is returned
+    /// and nothing is changed.
     Option<String>,
 );
 
@@ -65,18 +67,22 @@ impl Cluster {
         Self { handle }
     }
 
-    /// A view that holds every change made before this call. A cut-off node can never get one.
+    /// A view that includes every change committed before this call. It is obtained by committing a no-op
+    /// entry and applying the log up to it, so a node that is cut off can never return one.
     pub(super) async fn view(&self) -> Result<Arc<View>, ApiError> {
-        self.order(ProposalId(rand::random()), Event::Barrier).await??;
+        self.commit(ProposalId(rand::random()), Event::Barrier).await??;
         Ok(self.handle.view())
     }
 
-    pub(crate) async fn survey(&self, Freshness { last_known }: Freshness) -> Result<Survey, ApiError> {
+    pub(crate) async fn report(
+        &self,
+        Freshness { last_known }: Freshness,
+    ) -> Result<ClusterReport, ApiError> {
         if !last_known {
             self.view().await?;
         }
         let quorum_status = self.handle.quorum_status().await?;
-        let limit = if last_known { FETCH_LIMIT } else { ORDER_LIMIT };
+        let limit = if last_known { FETCH_TIMEOUT } else { COMMIT_TIMEOUT };
         let is_caught_up = timeout(limit, self.handle.view_at(quorum_status.position)).await.is_ok();
         if !is_caught_up && !last_known {
             return Err(no_quorum().into());
@@ -87,47 +93,52 @@ impl Cluster {
             .heard
             .iter()
             .map(|heard| (heard.peer, ReceivedReport { age: now - heard.at, report: heard.report }));
-        Ok(Survey { view: self.handle.view(), reports: reports.collect(), has_quorum, quorum_status })
+        Ok(ClusterReport { view: self.handle.view(), reports: reports.collect(), has_quorum, quorum_status })
     }
 
-    /// Orders the command that `word` makes from a current view, unless it was ordered already.
+    /// Commits the command that `make_command` builds from a current view, unless a command with this key was
+    /// committed already. Returns a view that includes the command.
     ///
-    /// Getting that view first also keeps a cut-off node from proposing, and so from having a
-    /// command ordered long after its client gave up.
+    /// Getting the view first also keeps a cut-off node from proposing. Its proposal could otherwise be
+    /// committed when the partition heals, long after the client gave up.
     pub(super) async fn command(
         &self,
-        key: Key,
-        word: impl FnOnce(&View) -> Result<Command, ApiError>,
+        key: IdempotencyKey,
+        make_command: impl FnOnce(&View) -> Result<Command, ApiError>,
     ) -> Result<Arc<View>, ApiError> {
         let view = self.view().await?;
         match view.outcome_of(ProposalId(key.0)) {
             Some(outcome) => outcome.clone()?,
-            None => self.order_command(key, word(&view)?).await?,
+            None => self.commit_command(key, make_command(&view)?).await?,
         }
         Ok(self.handle.view())
     }
 
-    pub(super) async fn order_command(&self, key: Key, command: Command) -> Result<(), ApiError> {
+    pub(super) async fn commit_command(&self, key: IdempotencyKey, command: Command) -> Result<(), ApiError> {
         let event = Event::Command(command);
-        // What the voters drop would be proposed again for as long as this process runs.
+        // The voters silently drop an event that is too large or of too new a format, and this process would
+        // then propose it again for as long as it runs. So such an event is refused here.
         self.handle.view().admits(&event)?;
         if !fits_an_entry(&event) {
-            return Err(
-                Problem::new(Kind::Invalid, "too_large", "the command is too large to be ordered").into()
-            );
+            return Err(Problem::new(
+                Kind::Invalid,
+                "too_large",
+                "the command is too large for an entry of the log",
+            )
+            .into());
         }
-        Ok(self.order(ProposalId(key.0), event).await??)
+        Ok(self.commit(ProposalId(key.0), event).await??)
     }
 
-    async fn order(&self, id: ProposalId, event: Event) -> Result<Outcome, ApiError> {
+    async fn commit(&self, id: ProposalId, event: Event) -> Result<Outcome, ApiError> {
         let (_, outcome) =
-            timeout(ORDER_LIMIT, self.handle.order(id, event)).await.map_err(|_| no_quorum())??;
+            timeout(COMMIT_TIMEOUT, self.handle.order(id, event)).await.map_err(|_| no_quorum())??;
         Ok(outcome)
     }
 }
 
-impl Survey {
-    pub(super) fn voter_of(&self, node: NodeId) -> Option<VoterState> {
+impl ClusterReport {
+    pub(super) fn voter_state(&self, node: NodeId) -> Option<VoterState> {
         let state =
             self.quorum_status.voters.iter().find(|(voter, _)| *voter == node).map(|&(_, state)| state);
         self.view.is_voter(node).then(|| match state {
@@ -140,13 +151,14 @@ impl Survey {
         })
     }
 
-    /// Whether no voter is waiting to be filled or moved.
+    /// Whether the set of voters is as the leader wants it, with none left to add or move.
     pub(super) fn voters_are_placed(&self) -> bool {
         self.quorum_status.leader.is_some() && !self.quorum_status.voters_moving
     }
 }
 
-/// For work that visits every slot or disk: the API's thread also answers the node's port.
+/// Runs work that visits every slot or disk on another thread. The API's own thread also accepts all
+/// connections to the node's port, and must not be held up.
 pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work)
         .await
@@ -159,14 +171,14 @@ fn no_quorum() -> Problem {
         .next("paddock status")
 }
 
-impl Key {
-    /// The same key with another body is another wish.
+impl IdempotencyKey {
+    /// Mixes the body into the key, so that a key that is reused with another body counts as another request.
     pub(super) fn with(self, body: &impl Serialize) -> Self {
         Self(xxh3_128(&serde_json::to_vec(&(self.0, body)).expect("the API's types are all JSON")))
     }
 }
 
-impl<S: Sync> FromRequestParts<S> for Key {
+impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {

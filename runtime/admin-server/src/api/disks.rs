@@ -1,3 +1,5 @@
+//! Creating, listing, resizing and removing disks, and accepting the loss of their data.
+
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -11,8 +13,8 @@ use paddock_types::{ObjectIndex, SlotId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::cluster::{Cluster, Key, KeyHeader, run_blocking};
-use super::{Answer, ApiError};
+use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::{ApiError, JsonResult};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -24,7 +26,7 @@ pub(super) struct Force {
 
 /// List every disk, in order of name
 #[utoipa::path(get, path = "/disks", operation_id = "list_disks", responses((status = OK, body = [Disk])))]
-pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Disk>> {
+pub(super) async fn list(State(cluster): State<Cluster>) -> JsonResult<Vec<Disk>> {
     let view = cluster.view().await?;
     Ok(Json(run_blocking(move || view.disks().map(|disk| describe(&view, disk)).collect()).await))
 }
@@ -32,25 +34,25 @@ pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Disk>> {
 /// Create a thin disk
 #[utoipa::path(
     post, path = "/disks", operation_id = "create_disk",
-    params(KeyHeader), responses((status = OK, body = Disk))
+    params(IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn create(
     State(cluster): State<Cluster>,
-    key: Key,
+    key: IdempotencyKey,
     Json(new): Json<NewDisk>,
-) -> Answer<Disk> {
+) -> JsonResult<Disk> {
     let view = cluster.command(key.with(&new), |_| Ok(creation(&new))).await?;
-    described(&view, &new.name)
+    disk_response(&view, &new.name)
 }
 
 /// Create up to 1,000 disks. If one is refused, others may have been created
 #[utoipa::path(
     post, path = "/disk-batches", operation_id = "create_disks",
-    params(KeyHeader), responses((status = OK))
+    params(IdempotencyKeyHeader), responses((status = OK))
 )]
 pub(super) async fn create_many(
     State(cluster): State<Cluster>,
-    key: Key,
+    key: IdempotencyKey,
     Json(disks): Json<Vec<NewDisk>>,
 ) -> Result<(), ApiError> {
     if disks.len() > MAX_DISKS_PER_BATCH {
@@ -62,7 +64,7 @@ pub(super) async fn create_many(
         .into());
     }
     cluster.view().await?;
-    try_join_all(disks.iter().map(|new| cluster.order_command(key.with(new), creation(new)))).await.map(drop)
+    try_join_all(disks.iter().map(|new| cluster.commit_command(key.with(new), creation(new)))).await.map(drop)
 }
 
 /// Show a disk
@@ -70,57 +72,61 @@ pub(super) async fn create_many(
     get, path = "/disks/{name}", operation_id = "show_disk",
     params(("name" = String, Path)), responses((status = OK, body = Disk))
 )]
-pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String>) -> Answer<Disk> {
-    described(&*cluster.view().await?, &name)
+pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String>) -> JsonResult<Disk> {
+    disk_response(&*cluster.view().await?, &name)
 }
 
 /// Make a disk larger
 #[utoipa::path(
     patch, path = "/disks/{name}", operation_id = "grow_disk",
-    params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk))
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn grow(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
-    key: Key,
+    key: IdempotencyKey,
     Json(DiskSize { size }): Json<DiskSize>,
-) -> Answer<Disk> {
-    let view =
-        cluster.command(key.with(&size), |view| Ok(Command::GrowDisk { disk: named(view, &name)?.id, size }));
-    described(&*view.await?, &name)
+) -> JsonResult<Disk> {
+    let view = cluster
+        .command(key.with(&size), |view| Ok(Command::GrowDisk { disk: find_disk(view, &name)?.id, size }));
+    disk_response(&*view.await?, &name)
 }
 
 /// Replace a disk's limits, also while it is in use
-#[utoipa::path(put, path = "/disks/{name}/limits", operation_id = "limit_disk", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
+#[utoipa::path(
+    put, path = "/disks/{name}/limits", operation_id = "limit_disk",
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
+)]
 pub(super) async fn limit(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
-    key: Key,
+    key: IdempotencyKey,
     Json(wanted): Json<Limits>,
-) -> Answer<Disk> {
+) -> JsonResult<Disk> {
     let limits = membership::Limits {
         operations_per_second: wanted.operations_per_second.and_then(NonZeroU64::new),
         bytes_per_second: wanted.bytes_per_second.and_then(NonZeroU64::new),
         burst: Duration::from_secs(wanted.burst_seconds),
     };
-    let view = cluster
-        .command(key.with(&wanted), |view| Ok(Command::LimitDisk { disk: named(view, &name)?.id, limits }));
-    described(&*view.await?, &name)
+    let view = cluster.command(key.with(&wanted), |view| {
+        Ok(Command::LimitDisk { disk: find_disk(view, &name)?.id, limits })
+    });
+    disk_response(&*view.await?, &name)
 }
 
 /// Delete a disk and free its space
 #[utoipa::path(
     delete, path = "/disks/{name}", operation_id = "remove_disk",
-    params(("name" = String, Path), Force, KeyHeader), responses((status = OK))
+    params(("name" = String, Path), Force, IdempotencyKeyHeader), responses((status = OK))
 )]
 pub(super) async fn remove(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
     Query(Force { force }): Query<Force>,
-    key: Key,
+    key: IdempotencyKey,
 ) -> Result<(), ApiError> {
     cluster
-        .command(key, |view| Ok(Command::RemoveDisk { disk: named(view, &name)?.id, force }))
+        .command(key, |view| Ok(Command::RemoveDisk { disk: find_disk(view, &name)?.id, force }))
         .await
         .map(drop)
 }
@@ -133,9 +139,9 @@ pub(super) async fn remove(
 pub(super) async fn locate(
     State(cluster): State<Cluster>,
     Path((name, offset)): Path<(String, u64)>,
-) -> Answer<Location> {
+) -> JsonResult<Location> {
     let view = cluster.view().await?;
-    let disk = named(&view, &name)?;
+    let disk = find_disk(&view, &name)?;
     if offset >= disk.size {
         let message = format!("{name} has {} bytes, so none is at offset {offset}", disk.size);
         return Err(Problem::new(Kind::Invalid, "bad_offset", message).into());
@@ -150,9 +156,9 @@ pub(super) async fn locate(
     }))
 }
 
-/// Show what has too few trusted copies left
+/// Show the slots that have too few trusted replicas left, and their disks
 #[utoipa::path(get, path = "/loss", responses((status = OK, body = Loss)))]
-pub(super) async fn loss(State(cluster): State<Cluster>) -> Answer<Loss> {
+pub(super) async fn loss(State(cluster): State<Cluster>) -> JsonResult<Loss> {
     let view = cluster.view().await?;
     let find = move || {
         let slots = view.lost_slots();
@@ -162,11 +168,11 @@ pub(super) async fn loss(State(cluster): State<Cluster>) -> Answer<Loss> {
     Ok(Json(run_blocking(find).await))
 }
 
-/// Give up on the missing copies of those of these slots that are still lost
-#[utoipa::path(post, path = "/loss/accept", params(KeyHeader), responses((status = OK)))]
+/// Accept the loss of data in these slots. A slot that has recovered meanwhile is left alone
+#[utoipa::path(post, path = "/loss/accept", params(IdempotencyKeyHeader), responses((status = OK)))]
 pub(super) async fn accept_loss(
     State(cluster): State<Cluster>,
-    key: Key,
+    key: IdempotencyKey,
     Json(loss): Json<Loss>,
 ) -> Result<(), ApiError> {
     let slots = loss.slots.iter().copied().map(SlotId).collect();
@@ -177,7 +183,7 @@ fn creation(new: &NewDisk) -> Command {
     Command::CreateDisk { name: new.name.clone(), size: new.size }
 }
 
-pub(super) fn named<'a>(view: &'a View, name: &str) -> Result<&'a membership::Disk, Problem> {
+pub(super) fn find_disk<'a>(view: &'a View, name: &str) -> Result<&'a membership::Disk, Problem> {
     let unknown = || Problem::new(Kind::NotFound, "no_such_disk", format!("there is no disk named {name}"));
     view.disk_named(name).ok_or_else(|| match name.split_once('@') {
         Some((disk, _)) => {
@@ -187,8 +193,8 @@ pub(super) fn named<'a>(view: &'a View, name: &str) -> Result<&'a membership::Di
     })
 }
 
-pub(super) fn described(view: &View, name: &str) -> Answer<Disk> {
-    Ok(Json(describe(view, named(view, name)?)))
+pub(super) fn disk_response(view: &View, name: &str) -> JsonResult<Disk> {
+    Ok(Json(describe(view, find_disk(view, name)?)))
 }
 
 fn describe(view: &View, disk: &membership::Disk) -> Disk {

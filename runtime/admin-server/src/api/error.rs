@@ -1,4 +1,4 @@
-//! Whatever goes wrong leaves as a [`Problem`].
+//! Turns every failure into an HTTP response whose body is a [`Problem`].
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -76,7 +76,8 @@ impl From<Unavailable> for ApiError {
     }
 }
 
-/// The router refuses unknown paths and malformed requests by itself, in plain text.
+/// Axum rejects unknown paths and malformed requests by itself, in plain text. This wraps those responses in
+/// a [`Problem`] too.
 pub(super) async fn explain_rejection(response: Response) -> Response {
     let status = response.status();
     if status.is_success()
@@ -90,6 +91,7 @@ pub(super) async fn explain_rejection(response: Response) -> Response {
     (status, Json(problem)).into_response()
 }
 
+/// Adds `Problem` as the default response of every operation.
 pub(super) fn describe_refusals(description: &mut OpenApi) {
     let content = Content::new(Some(Ref::from_schema_name("Problem")));
     let refusal =

@@ -11,8 +11,8 @@ use paddock_types::GatewayId;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::Answer;
-use super::cluster::{Cluster, Key, KeyHeader, run_blocking};
+use super::JsonResult;
+use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -23,7 +23,7 @@ pub(super) struct Readmission {
 
 /// List every gateway that has enrolled or run, in order of name
 #[utoipa::path(get, path = "/gateways", operation_id = "list_gateways", responses((status = OK, body = [Gateway])))]
-pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Gateway>> {
+pub(super) async fn list(State(cluster): State<Cluster>) -> JsonResult<Vec<Gateway>> {
     let view = cluster.view().await?;
     Ok(Json(run_blocking(move || gateways_in(&view)).await))
 }
@@ -33,46 +33,47 @@ pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Gateway>>
     get, path = "/gateways/{name}", operation_id = "show_gateway",
     params(("name" = String, Path)), responses((status = OK, body = Gateway))
 )]
-pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String>) -> Answer<Gateway> {
+pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String>) -> JsonResult<Gateway> {
     let view = cluster.view().await?;
-    run_blocking(move || described(&view, &name)).await
+    run_blocking(move || gateway_response(&view, &name)).await
 }
 
 /// Take every disk from a host, even under running VMs, and bar the host from them
 #[utoipa::path(
     post, path = "/gateways/{name}/evict", operation_id = "evict_gateway",
-    params(("name" = String, Path), KeyHeader), responses((status = OK, body = Gateway))
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Gateway))
 )]
 pub(super) async fn evict(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
-    key: Key,
-) -> Answer<Gateway> {
-    let view = cluster.command(key, |view| Ok(Command::Evict { host: named(view, &name)? })).await?;
-    run_blocking(move || described(&view, &name)).await
+    key: IdempotencyKey,
+) -> JsonResult<Gateway> {
+    let view = cluster.command(key, |view| Ok(Command::Evict { host: find_gateway(view, &name)? })).await?;
+    run_blocking(move || gateway_response(&view, &name)).await
 }
 
 /// Let a host open the disks that were taken from it. The VMs that used them there must have been stopped
 #[utoipa::path(
     post, path = "/gateways/{name}/readmit", operation_id = "readmit_gateway",
-    params(("name" = String, Path), Readmission, KeyHeader), responses((status = OK, body = Gateway))
+    params(("name" = String, Path), Readmission, IdempotencyKeyHeader), responses((status = OK, body = Gateway))
 )]
 pub(super) async fn readmit(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
     Query(Readmission { disk }): Query<Readmission>,
-    key: Key,
-) -> Answer<Gateway> {
-    let view = cluster.command(key, |view| Ok(Command::Readmit { host: named(view, &name)?, disk })).await?;
-    run_blocking(move || described(&view, &name)).await
+    key: IdempotencyKey,
+) -> JsonResult<Gateway> {
+    let view =
+        cluster.command(key, |view| Ok(Command::Readmit { host: find_gateway(view, &name)?, disk })).await?;
+    run_blocking(move || gateway_response(&view, &name)).await
 }
 
-fn named(view: &View, name: &str) -> Result<GatewayId, Problem> {
+fn find_gateway(view: &View, name: &str) -> Result<GatewayId, Problem> {
     let host = GatewayId::of(name);
     view.gateway(host).map(|_| host).ok_or_else(|| unknown(name))
 }
 
-fn described(view: &View, name: &str) -> Answer<Gateway> {
+fn gateway_response(view: &View, name: &str) -> JsonResult<Gateway> {
     let gateway = gateways_in(view).into_iter().find(|gateway| gateway.name == name);
     Ok(Json(gateway.ok_or_else(|| unknown(name))?))
 }

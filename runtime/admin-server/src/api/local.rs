@@ -1,4 +1,4 @@
-//! What concerns the answering node alone, and so needs no quorum.
+//! The `/self` routes. They concern only the node that answers, and so need no quorum.
 
 use std::net::SocketAddr;
 
@@ -7,12 +7,12 @@ use axum::extract::State;
 use paddock_admin_types::WebPageAddress;
 use paddock_admin_types::{EpochRecord, Scrub};
 
-use super::Answer;
+use super::JsonResult;
 use super::cluster::Cluster;
 
 /// List the latest epochs that this node has installed, consecutively
 #[utoipa::path(get, path = "/self/epochs", responses((status = OK, body = [EpochRecord])))]
-pub(super) async fn epochs(State(cluster): State<Cluster>) -> Answer<Vec<EpochRecord>> {
+pub(super) async fn epochs(State(cluster): State<Cluster>) -> JsonResult<Vec<EpochRecord>> {
     // Epoch 0 is the empty cluster, which only its founder has seen.
     let records = cluster.handle.epochs().await?.into_iter().filter(|record| record.epoch.0 > 0);
     let describe = |record: paddock_membership::EpochRecord| EpochRecord {
@@ -29,19 +29,19 @@ pub(super) async fn force_quorum(State(cluster): State<Cluster>) {
     cluster.handle.force_quorum();
 }
 
-/// Show how this node's scrub is getting on
+/// Show the progress of this node's scrub
 #[utoipa::path(get, path = "/self/scrub", responses((status = OK, body = Scrub)))]
-pub(super) async fn scrub(State(cluster): State<Cluster>) -> Answer<Scrub> {
+pub(super) async fn scrub(State(cluster): State<Cluster>) -> JsonResult<Scrub> {
     scrub_progress(&cluster, false).await
 }
 
 /// Check all of this node's store now, and repair what is damaged
 #[utoipa::path(post, path = "/self/scrub", responses((status = OK, body = Scrub)))]
-pub(super) async fn start_scrub(State(cluster): State<Cluster>) -> Answer<Scrub> {
+pub(super) async fn start_scrub(State(cluster): State<Cluster>) -> JsonResult<Scrub> {
     scrub_progress(&cluster, true).await
 }
 
-async fn scrub_progress(Cluster { handle }: &Cluster, start: bool) -> Answer<Scrub> {
+async fn scrub_progress(Cluster { handle }: &Cluster, start: bool) -> JsonResult<Scrub> {
     let progress = handle.scrub(start).await?;
     Ok(Json(Scrub {
         node: handle.name().to_owned(),

@@ -1,3 +1,5 @@
+//! Planning waves of reboots, and maintenance reservations for the nodes of a wave.
+
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -8,55 +10,60 @@ use paddock_membership::{Command, Member, View};
 use paddock_types::{NodeId, Peer};
 use tokio::time::{sleep, timeout};
 
-use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey};
-use super::{Answer, ApiError, nodes};
+use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader};
+use super::{ApiError, JsonResult, nodes};
 
-const VOTER_PATIENCE: Duration = Duration::from_secs(5);
-/// A client gives up soon after this.
-const LONGEST_HEARING: Duration = Duration::from_secs(14);
-const POLL_PAUSE: Duration = Duration::from_millis(50);
+const VOTER_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Caps the wait for heartbeats in a cluster with a long lease, so that the refusal arrives before the client
+/// times out.
+const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Split the cluster into waves that are safe to stop, one at a time
 #[utoipa::path(get, path = "/maintenance/plan", responses((status = OK, body = MaintenancePlan)))]
-pub(super) async fn plan(State(cluster): State<Cluster>) -> Answer<MaintenancePlan> {
+pub(super) async fn plan(State(cluster): State<Cluster>) -> JsonResult<MaintenancePlan> {
     let view = cluster.view().await?;
     let names = |wave: Vec<NodeId>| wave.into_iter().map(|node| view.name_of(node)).collect();
     Ok(Json(MaintenancePlan { waves: view.waves().into_iter().map(names).collect() }))
 }
 
-/// Check that nodes are safe to stop and reserve them, in one step
-#[utoipa::path(post, path = "/maintenance/begin", params(KeyHeader), responses((status = OK)))]
+/// Check that nodes are safe to stop, and reserve them for maintenance, in one step
+#[utoipa::path(post, path = "/maintenance/begin", params(IdempotencyKeyHeader), responses((status = OK)))]
 pub(super) async fn begin(
     State(cluster): State<Cluster>,
-    key: Key,
-    Json(wish): Json<MaintenanceReservation>,
+    key: IdempotencyKey,
+    Json(request): Json<MaintenanceReservation>,
 ) -> Result<(), ApiError> {
     let (lasts, grace) =
-        (Duration::from_secs(wish.lasts_seconds), wish.grace_seconds.map(Duration::from_secs));
-    let begin =
-        |view: &View| Ok(Command::BeginMaintenance { nodes: all_named(view, &wish.nodes)?, lasts, grace });
-    hear_other_zones(&cluster, &wish.nodes).await?;
-    cluster.command(key.with(&wish), begin).await?;
-    // Stopping the wave is safe either way, but smoother once its voters have moved.
-    let _ = timeout(VOTER_PATIENCE, voters_placed(&cluster)).await;
+        (Duration::from_secs(request.lasts_seconds), request.grace_seconds.map(Duration::from_secs));
+    let begin = |view: &View| {
+        Ok(Command::BeginMaintenance { nodes: find_nodes(view, &request.nodes)?, lasts, grace })
+    };
+    await_heartbeats_from_other_zones(&cluster, &request.nodes).await?;
+    cluster.command(key.with(&request), begin).await?;
+    // The reservation makes the leader move the voters out of the wave. Stopping the wave is safe before that
+    // has happened, but may cost an election.
+    let _ = timeout(VOTER_MOVE_TIMEOUT, await_voters_placed(&cluster)).await;
     Ok(())
 }
 
-/// The state calls a node `Up` for a lease after it died, so those that must stay have to be heard anew.
-async fn hear_other_zones(cluster: &Cluster, names: &[String]) -> Result<(), ApiError> {
+/// The state lists a node as `Up` for a lease after it has died. Stopping a zone in that time would leave
+/// some slots with one replica. So every node in the other zones must send a heartbeat after the request
+/// began.
+async fn await_heartbeats_from_other_zones(cluster: &Cluster, names: &[String]) -> Result<(), ApiError> {
     let began = Instant::now();
     let view = cluster.view().await?;
-    let wave = all_named(&view, names)?;
+    let wave = find_nodes(&view, names)?;
     let zones: BTreeSet<_> = wave.iter().filter_map(|&node| Some(&view.member(node)?.zone)).collect();
     loop {
         let waited = began.elapsed();
-        let Survey { view, reports, .. } = cluster.survey(Freshness { last_known: true }).await?;
+        let ClusterReport { view, reports, .. } = cluster.report(Freshness { last_known: true }).await?;
         let is_heard = |node| reports.get(&Peer::Node(node)).is_some_and(|heard| heard.age <= waited);
         let is_missed = |(node, member): &(NodeId, &Member)| {
             member.state.is_present() && !zones.contains(&member.zone) && !is_heard(*node)
         };
         let Some((_, silent)) = view.members().find(is_missed) else { return Ok(()) };
-        if waited > view.settings().lease.min(LONGEST_HEARING) {
+        if waited > view.settings().lease.min(MAX_HEARTBEAT_WAIT) {
             return Err(Problem::new(
                 Kind::Unsafe,
                 "unsafe_to_stop",
@@ -66,28 +73,28 @@ async fn hear_other_zones(cluster: &Cluster, names: &[String]) -> Result<(), Api
             .next("paddock wait")
             .into());
         }
-        sleep(POLL_PAUSE).await;
+        sleep(POLL_INTERVAL).await;
     }
 }
 
-async fn voters_placed(cluster: &Cluster) {
-    while !cluster.survey(Freshness { last_known: true }).await.is_ok_and(|survey| survey.voters_are_placed())
+async fn await_voters_placed(cluster: &Cluster) {
+    while !cluster.report(Freshness { last_known: true }).await.is_ok_and(|report| report.voters_are_placed())
     {
-        sleep(POLL_PAUSE).await;
+        sleep(POLL_INTERVAL).await;
     }
 }
 
-/// Give up the reservation of nodes
-#[utoipa::path(post, path = "/maintenance/end", params(KeyHeader), responses((status = OK)))]
+/// End the maintenance reservation of nodes
+#[utoipa::path(post, path = "/maintenance/end", params(IdempotencyKeyHeader), responses((status = OK)))]
 pub(super) async fn end(
     State(cluster): State<Cluster>,
-    key: Key,
+    key: IdempotencyKey,
     Json(wave): Json<Wave>,
 ) -> Result<(), ApiError> {
-    let end = |view: &View| Ok(Command::EndMaintenance { nodes: all_named(view, &wave.nodes)? });
+    let end = |view: &View| Ok(Command::EndMaintenance { nodes: find_nodes(view, &wave.nodes)? });
     cluster.command(key.with(&wave), end).await.map(drop)
 }
 
-fn all_named(view: &View, names: &[String]) -> Result<Vec<NodeId>, Problem> {
-    names.iter().map(|name| nodes::named(view, name)).collect()
+fn find_nodes(view: &View, names: &[String]) -> Result<Vec<NodeId>, Problem> {
+    names.iter().map(|name| nodes::find_node(view, name)).collect()
 }

@@ -1,4 +1,6 @@
-//! Routes, and the connections that reach them.
+//! The HTTP server of the admin API: its routes, its middleware and its OpenAPI description.
+//!
+//! The doc comment of each handler is its summary in that description.
 
 mod attachments;
 mod cluster;
@@ -29,33 +31,34 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use cluster::{Cluster, Freshness, Survey, run_blocking};
+pub(crate) use cluster::{Cluster, ClusterReport, Freshness, run_blocking};
 pub(crate) use error::ApiError;
 pub(crate) use nodes::nodes_in;
 pub use status::exception_codes;
 pub(crate) use status::status_in;
 
-const IDLE_LIMIT: Duration = Duration::from_secs(120);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
-type Answer<T> = Result<Json<T>, ApiError>;
+type JsonResult<T> = Result<Json<T>, ApiError>;
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Paddock", version = "1"), components(schemas(Problem)))]
 struct Description;
 
-/// Serves until it is dropped. The `unlisted` routes are for admins too, but are no part of the API.
+/// Serves until the future is dropped. The `unlisted` routes also need an admin credential, but are left out
+/// of the OpenAPI description.
 pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted: Router<Cluster>) {
     let router = Router::from(routes())
         .merge(unlisted)
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
         .layer(middleware::map_response(error::explain_rejection))
-        .layer(middleware::map_response_with_state(handle.clone(), name_nodes))
+        .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header))
         .with_state(Cluster::new(handle));
     loop {
         let (stream, admin) = listener.accept().await;
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin), router.clone()));
         let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT);
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
         tokio::spawn(http.serve_connection(TokioIo::new(stream), service));
     }
 }
@@ -64,7 +67,7 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
 pub fn description() -> utoipa::openapi::OpenApi {
     let mut description = routes().into_openapi();
     description.info.description = Some(
-        "Served on every node's port, over mutual TLS, to replicas of an admin credential. \
+        "Served on every node's port, over mutual TLS, to clients with an admin credential. \
          Every refusal is a Problem. After a 503, repeat the request at another node."
             .to_owned(),
     );
@@ -115,7 +118,8 @@ fn routes() -> OpenApiRouter<Cluster> {
     OpenApiRouter::with_openapi(Description::openapi()).nest("/v1", version_1)
 }
 
-/// A connection can outlive its credential.
+/// The TLS handshake checks for revocation only once, and a connection may outlive its credential. So every
+/// request is checked again.
 async fn refuse_revoked(
     State(handle): State<Handle>,
     Extension(admin): Extension<Identity>,
@@ -130,8 +134,9 @@ async fn refuse_revoked(
     Ok(next.run(request).await)
 }
 
-/// Tells the client where else to ask. The voters are few, spread over the zones, and kept alive.
-async fn name_nodes(State(handle): State<Handle>, response: Response) -> impl IntoResponse {
+/// Tells the client where else to ask. The voters suit that purpose: they are few, they are spread over the
+/// zones, and the cluster replaces those that fail.
+async fn add_nodes_header(State(handle): State<Handle>, response: Response) -> impl IntoResponse {
     let view = handle.view();
     let addresses: Vec<&str> =
         view.voters().filter_map(|voter| Some(view.member(voter)?.address.as_str())).collect();

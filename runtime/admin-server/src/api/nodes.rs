@@ -1,3 +1,5 @@
+//! Listing nodes, changing them, and previewing how much data a change would move.
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use paddock_admin_types::{Intent, Kind, NewNode, Node, NodeChange, NodeState, Preview, Problem};
@@ -5,8 +7,8 @@ use paddock_membership::words::natural;
 use paddock_membership::{self as membership, Command, Member, MemberState, View};
 use paddock_types::{NodeId, Peer};
 
-use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, run_blocking};
-use super::{Answer, ApiError};
+use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::{ApiError, JsonResult};
 
 /// List every node, in order of name
 #[utoipa::path(
@@ -16,13 +18,13 @@ use super::{Answer, ApiError};
 pub(super) async fn list(
     State(cluster): State<Cluster>,
     Query(freshness): Query<Freshness>,
-) -> Answer<Vec<Node>> {
-    Ok(Json(nodes_in(&cluster.survey(freshness).await?)))
+) -> JsonResult<Vec<Node>> {
+    Ok(Json(nodes_in(&cluster.report(freshness).await?)))
 }
 
-pub(crate) fn nodes_in(survey: &Survey) -> Vec<Node> {
+pub(crate) fn nodes_in(report: &ClusterReport) -> Vec<Node> {
     let mut nodes: Vec<Node> =
-        survey.view.members().map(|(node, member)| describe(survey, node, member)).collect();
+        report.view.members().map(|(node, member)| describe(report, node, member)).collect();
     nodes.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
     nodes
 }
@@ -30,15 +32,15 @@ pub(crate) fn nodes_in(survey: &Survey) -> Vec<Node> {
 /// Drain or remove a node, or change its weight or zone
 #[utoipa::path(
     patch, path = "/nodes/{name}", operation_id = "change_node",
-    params(("name" = String, Path), KeyHeader), responses((status = OK))
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK))
 )]
 pub(super) async fn change(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
-    key: Key,
+    key: IdempotencyKey,
     Json(change): Json<NodeChange>,
 ) -> Result<(), ApiError> {
-    cluster.command(key.with(&change), |view| Ok(command(named(view, &name)?, change))).await.map(drop)
+    cluster.command(key.with(&change), |view| Ok(command(find_node(view, &name)?, change))).await.map(drop)
 }
 
 /// Show how much a change would move, without making it
@@ -50,11 +52,11 @@ pub(super) async fn preview(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
     Json(change): Json<NodeChange>,
-) -> Answer<Preview> {
-    let survey = cluster.survey(Freshness::default()).await?;
-    let command = command(named(&survey.view, &name)?, change);
+) -> JsonResult<Preview> {
+    let report = cluster.report(Freshness::default()).await?;
+    let command = command(find_node(&report.view, &name)?, change);
     let preview =
-        run_blocking(move || membership::Preview::of(&survey.view, &survey.reports, &command)).await?;
+        run_blocking(move || membership::Preview::of(&report.view, &report.reports, &command)).await?;
     Ok(Json(describe_preview(preview)))
 }
 
@@ -63,14 +65,14 @@ pub(super) async fn preview(
 pub(super) async fn preview_join(
     State(cluster): State<Cluster>,
     Json(node): Json<NewNode>,
-) -> Answer<Preview> {
-    let Survey { view, reports, .. } = cluster.survey(Freshness::default()).await?;
+) -> JsonResult<Preview> {
+    let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
     let NewNode { name, zone, weight } = node;
     if view.member_named(&name).is_some() {
         let problem =
             Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
         return Err(problem
-            .next("choose another name; to give that one a new disk, paddock node replace-drive")
+            .next("choose another name; to give that one a new drive, paddock node replace-drive")
             .into());
     }
     let zone = zone.unwrap_or_default();
@@ -84,7 +86,7 @@ pub(super) fn describe_preview(preview: membership::Preview) -> Preview {
     Preview { copies, bytes, fits }
 }
 
-pub(super) fn named(view: &View, name: &str) -> Result<NodeId, Problem> {
+pub(super) fn find_node(view: &View, name: &str) -> Result<NodeId, Problem> {
     view.member_named(name).map(|(node, _)| node).ok_or_else(|| Problem::no_such_node(name))
 }
 
@@ -103,8 +105,8 @@ fn command(node: NodeId, change: NodeChange) -> Command {
     }
 }
 
-fn describe(survey: &Survey, node: NodeId, member: &Member) -> Node {
-    let store = survey.reports.get(&Peer::Node(node)).and_then(|heard| heard.report.store);
+fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
+    let store = report.reports.get(&Peer::Node(node)).and_then(|heard| heard.report.store);
     Node {
         name: member.name.clone(),
         zone: member.zone.clone(),
@@ -122,12 +124,12 @@ fn describe(survey: &Survey, node: NodeId, member: &Member) -> Node {
             membership::Intent::Remove => Intent::Remove,
         },
         rejoin_epoch: member.rejoin_epoch.0,
-        voter: survey.voter_of(node),
-        slots: survey.view.slot_count(node),
+        voter: report.voter_state(node),
+        slots: report.view.slot_count(node),
         used_bytes: store.map(|store| store.used_bytes),
         capacity_bytes: store.map(|store| store.capacity_bytes),
         grace_left_seconds: (member.state == MemberState::Away)
-            .then(|| survey.view.grace_left(member).as_secs()),
+            .then(|| report.view.grace_left(member).as_secs()),
         maintenance_reservation_left_seconds: member
             .maintenance
             .map(|held| held.lasts.saturating_sub(held.elapsed).as_secs()),

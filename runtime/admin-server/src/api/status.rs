@@ -1,4 +1,7 @@
-//! The cluster's health, to which this adds what the membership cannot know: how the voters are doing.
+//! The cluster's status and settings.
+//!
+//! Most of the status comes from `paddock_membership::Health`. This module adds the state of the voters, which is
+//! not part of the replicated state.
 
 use std::time::Duration;
 
@@ -13,8 +16,8 @@ use paddock_membership::{self as membership, Code, Command, Level, View};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::Answer;
-use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, run_blocking};
+use super::JsonResult;
+use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::nodes::describe_preview;
 
 #[derive(Deserialize, IntoParams)]
@@ -36,24 +39,27 @@ pub(super) async fn show(
     State(cluster): State<Cluster>,
     Query(freshness): Query<Freshness>,
     Query(waiting): Query<Waiting>,
-) -> Answer<Status> {
-    let survey = cluster.survey(freshness).await?;
-    Ok(Json(run_blocking(move || status_in(&survey, Duration::from_millis(waiting.waited_ms))).await))
+) -> JsonResult<Status> {
+    let report = cluster.report(freshness).await?;
+    Ok(Json(run_blocking(move || status_in(&report, Duration::from_millis(waiting.waited_ms))).await))
 }
 
 /// Show the cluster's settings
 #[utoipa::path(get, path = "/settings", responses((status = OK, body = Settings)))]
-pub(super) async fn settings(State(cluster): State<Cluster>) -> Answer<Settings> {
+pub(super) async fn settings(State(cluster): State<Cluster>) -> JsonResult<Settings> {
     Ok(Json(settings_in(&*cluster.view().await?)))
 }
 
 /// Change one setting
-#[utoipa::path(patch, path = "/settings", params(KeyHeader), responses((status = OK, body = Settings)))]
+#[utoipa::path(
+    patch, path = "/settings",
+    params(IdempotencyKeyHeader), responses((status = OK, body = Settings))
+)]
 pub(super) async fn change_settings(
     State(cluster): State<Cluster>,
-    key: Key,
+    key: IdempotencyKey,
     Json(change): Json<SettingsChange>,
-) -> Answer<Settings> {
+) -> JsonResult<Settings> {
     Ok(Json(settings_in(&*cluster.command(key.with(&change), |_| Ok(command(&change))).await?)))
 }
 
@@ -62,8 +68,8 @@ pub(super) async fn change_settings(
 pub(super) async fn preview_settings(
     State(cluster): State<Cluster>,
     Json(change): Json<SettingsChange>,
-) -> Answer<Preview> {
-    let Survey { view, reports, .. } = cluster.survey(Freshness::default()).await?;
+) -> JsonResult<Preview> {
+    let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
     let preview = run_blocking(move || membership::Preview::of(&view, &reports, &command(&change))).await?;
     Ok(Json(describe_preview(preview)))
 }
@@ -88,17 +94,18 @@ fn settings_in(view: &View) -> Settings {
     }
 }
 
-pub(crate) fn status_in(survey: &Survey, waited: Duration) -> Status {
-    let health = membership::Health::after_waiting(&survey.view, &survey.reports, waited);
-    let status = |node| Some(VoterStatus { node: survey.view.name_of(node), state: survey.voter_of(node)? });
-    let mut voters: Vec<VoterStatus> = survey.view.voters().filter_map(status).collect();
+pub(crate) fn status_in(report: &ClusterReport, waited: Duration) -> Status {
+    let health = membership::Health::after_waiting(&report.view, &report.reports, waited);
+    let status =
+        |node| Some(VoterStatus { node: report.view.name_of(node), state: report.voter_state(node)? });
+    let mut voters: Vec<VoterStatus> = report.view.voters().filter_map(status).collect();
     voters.sort_by(|a, b| natural(&a.node).cmp(&natural(&b.node)));
-    let of_voters = voter_exception(&voters, survey);
+    let of_voters = voter_exception(&voters, report);
     let settled = of_voters.is_none() && health.is_settled(Duration::MAX);
 
     let mut exceptions: Vec<Exception> =
         health.exceptions.iter().map(|each| exception(each, &health)).collect();
-    let (level, verdict) = if survey.has_quorum {
+    let (level, verdict) = if report.has_quorum {
         exceptions.extend(of_voters);
         (health.level, health.verdict.clone())
     } else {
@@ -112,7 +119,7 @@ pub(crate) fn status_in(survey: &Survey, waited: Duration) -> Status {
     let membership::SlotCounts { in_use, degraded, moving, stalled, lost } = health.slots;
     Status {
         epoch: health.epoch.0,
-        format: survey.view.format().0,
+        format: report.view.format().0,
         health: match level {
             Level::Ok => Health::Ok,
             Level::Warning => Health::Warning,
@@ -120,7 +127,7 @@ pub(crate) fn status_in(survey: &Survey, waited: Duration) -> Status {
             Level::Stalled => Health::Stalled,
         },
         verdict,
-        quorum: survey.has_quorum,
+        quorum: report.has_quorum,
         nodes: NodeCounts { up, away, catching_up, out },
         slots: SlotCounts { in_use, degraded, moving, stalled, lost },
         voters,
@@ -154,20 +161,23 @@ fn exception(exception: &membership::Exception, health: &membership::Health) -> 
     }
 }
 
-fn voter_exception(voters: &[VoterStatus], survey: &Survey) -> Option<Exception> {
+fn voter_exception(voters: &[VoterStatus], report: &ClusterReport) -> Option<Exception> {
     let names = |voter| -> Vec<String> {
         voters.iter().filter(|status| status.state == voter).map(|status| status.node.clone()).collect()
     };
     let (silent, waiting) = (names(VoterState::Silent), names(VoterState::Waiting));
     let absent = [silent.as_slice(), &waiting].concat();
-    let tally = format!("{} of {} voters vote", voters.len() - absent.len(), voters.len());
+    let mut message = format!("{} of {} voters vote", voters.len() - absent.len(), voters.len());
     let reasons = [("silent", &silent), ("restarted, and unable to prove that its log is current", &waiting)];
-    let reasons = reasons.into_iter().filter(|(_, nodes)| !nodes.is_empty());
-    let message = reasons.fold(tally, |text, (reason, nodes)| format!("{text}; {reason}: {}", list(nodes)));
+    for (reason, nodes) in reasons {
+        if !nodes.is_empty() {
+            message += &format!("; {reason}: {}", list(nodes));
+        }
+    }
 
-    let (code, next) = if survey.has_quorum && absent.is_empty() && survey.voters_are_placed() {
+    let (code, next) = if report.has_quorum && absent.is_empty() && report.voters_are_placed() {
         return None;
-    } else if survey.has_quorum {
+    } else if report.has_quorum {
         (Exception::VOTERS_HEALING, "start the nodes that are down; the cluster moves its voters by itself")
     } else if !waiting.is_empty() && 2 * silent.len() < voters.len() {
         (

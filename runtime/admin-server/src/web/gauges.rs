@@ -1,7 +1,7 @@
-//! The whole cluster as Prometheus metrics. Anybody may read them, so they name no node and no disk.
+//! The whole cluster as Prometheus metrics. They need no credential, so they name no node and no disk.
 //!
-//! They have a path of their own because they cost the voters a quorum status: a few nodes are asked for
-//! them, where every process is asked for its own.
+//! They are at `/metrics/cluster`, apart from the process's own, because collecting them costs a request to the
+//! voters. Prometheus is meant to scrape them from a few nodes, while it scrapes `/metrics` from every process.
 
 use std::fmt;
 use std::time::Duration;
@@ -27,7 +27,7 @@ impl Collector for Overview {
         let mut out = Exposition(encoder);
         let status = &self.status;
         out.gauge("quorum", "Whether this node reaches a majority of the voters", u64::from(status.quorum))?;
-        // What a cut-off node last knew would only contradict the others.
+        // The stale figures of a node that is cut off would contradict those of the other nodes.
         if !status.quorum {
             return Ok(());
         }
@@ -53,10 +53,10 @@ fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
     out.gauge("used_bytes", "Space holding data on running nodes, counting every copy", status.used_bytes)?;
     out.gauge("capacity_bytes", "The most data that the running nodes hold", status.capacity_bytes)?;
     out.gauge("to_move_bytes", "What moves and rebuilds have yet to copy, estimated", status.bytes_to_move)?;
-    out.gauge("voters", "Nodes that order events", voters.len() as u64)?;
+    out.gauge("voters", "Nodes that are members of Raft", voters.len() as u64)?;
     out.gauge(
         "voters_voting",
-        "Voters that vote",
+        "Voters that are running and may vote",
         voters.iter().filter(|it| it.state.votes()).count() as u64,
     )?;
     let widen = |(label, count): (&'static str, usize)| (label, count as u64);

@@ -1,6 +1,4 @@
-//! The web page. A node serves it to its own host, and an admin's relay to the admin's.
-//!
-//! Neither a token nor what the page shows ever crosses a network unencrypted.
+//! What a node serves on its metrics port: the web page, the data that it shows, and the cluster's metrics.
 
 mod gauges;
 mod overview;

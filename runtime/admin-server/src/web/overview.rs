@@ -1,4 +1,4 @@
-//! All that the web page shows, in one answer. Only the page reads it, so it is no part of the API.
+//! Everything that the web page shows, as one JSON value. Only the page reads it, so its shape may change freely.
 
 use std::time::{Duration, SystemTime};
 
@@ -8,11 +8,12 @@ use paddock_membership::{EpochRecord, Ranking, Rate, Report, Traffic, View};
 use paddock_types::{NodeId, Peer};
 use serde::Serialize;
 
-use crate::api::{self, Survey};
+use crate::api::{self, ClusterReport};
 
-const EPOCHS: usize = 40;
-/// At 40,000 disks a list of the stalled would be most of the answer.
-const NAMES: usize = 20;
+const MAX_EPOCHS: usize = 40;
+/// The most names listed for one exception. With 40,000 disks, a full list of the stalled ones would be most
+/// of the response.
+const MAX_NAMES: usize = 20;
 
 #[derive(Debug, Serialize)]
 pub(super) struct Overview {
@@ -60,17 +61,19 @@ pub(super) struct RankedDisk {
 struct Epoch {
     epoch: u64,
     cause: String,
-    /// Only if the node that answers saw it begin.
+    /// Absent if the epoch began before the node that answers was started.
     time: Option<f64>,
 }
 
 impl Overview {
-    pub(super) fn of(handle: &Handle, survey: &Survey, epochs: &[EpochRecord]) -> Self {
-        let mut status = api::status_in(survey, Duration::ZERO);
+    pub(super) fn of(handle: &Handle, report: &ClusterReport, epochs: &[EpochRecord]) -> Self {
+        let mut status = api::status_in(report, Duration::ZERO);
         let stalled =
             status.exceptions.iter().find(|it| it.code == paddock_membership::Code::DisksStalled.name());
         let stalled_disks = stalled.map_or(0, |exception| exception.names.len());
-        status.exceptions.iter_mut().for_each(|exception| exception.names.truncate(NAMES));
+        for exception in &mut status.exceptions {
+            exception.names.truncate(MAX_NAMES);
+        }
         let epoch = |record: &EpochRecord| Epoch {
             epoch: record.epoch.0,
             cause: record.cause.clone(),
@@ -82,28 +85,28 @@ impl Overview {
             time: seconds(SystemTime::now()),
             status,
             stalled_disks,
-            nodes: api::nodes_in(survey).into_iter().map(|node| NodeOverview::of(survey, node)).collect(),
-            guests: Guests::of(survey),
-            epochs: epochs.iter().rev().take(EPOCHS).map(epoch).collect(),
+            nodes: api::nodes_in(report).into_iter().map(|node| NodeOverview::of(report, node)).collect(),
+            guests: Guests::of(report),
+            epochs: epochs.iter().rev().take(MAX_EPOCHS).map(epoch).collect(),
         }
     }
 }
 
 impl NodeOverview {
-    fn of(survey: &Survey, node: Node) -> Self {
+    fn of(report: &ClusterReport, node: Node) -> Self {
         let id = NodeId::of(&node.name);
         let store =
-            survey.reports.get(&Peer::Node(id)).and_then(|heard| heard.report.store).unwrap_or_default();
-        let grace = survey.view.member(id).map(|member| survey.view.grace_of(member));
+            report.reports.get(&Peer::Node(id)).and_then(|heard| heard.report.store).unwrap_or_default();
+        let grace = report.view.member(id).map(|member| report.view.grace_of(member));
         Self { node, grace_seconds: grace.unwrap_or_default().as_secs(), slots_behind: store.slots_behind }
     }
 }
 
 impl Guests {
-    fn of(survey: &Survey) -> Self {
-        // The voters remember the last words of a gateway that has died.
-        let recent = survey.reports.values().filter(|heard| heard.age < survey.view.settings().lease);
-        let traffic = recent.map(|heard| heard.report).filter_map(|report: Report| report.gateway.traffic);
+    fn of(report: &ClusterReport) -> Self {
+        // The voters keep the last heartbeat of a gateway that has died. Its traffic must not count.
+        let recent = report.reports.values().filter(|heard| heard.age < report.view.settings().lease);
+        let traffic = recent.map(|heard| heard.report).filter_map(|sent: Report| sent.gateway.traffic);
         let Traffic { reads, writes, latencies, busiest, waiting } =
             traffic.reduce(Traffic::plus).unwrap_or_default();
         Self {
@@ -111,8 +114,8 @@ impl Guests {
             writes,
             latency_seconds: [0.5, 0.99, 0.999]
                 .map(|share| latencies.quantile(share).as_ref().map(Duration::as_secs_f64)),
-            busiest: named(&survey.view, &busiest),
-            waiting: named(&survey.view, &waiting),
+            busiest: named(&report.view, &busiest),
+            waiting: named(&report.view, &waiting),
         }
     }
 }

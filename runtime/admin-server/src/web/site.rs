@@ -1,8 +1,8 @@
-//! What a node serves on its metrics port besides its own metrics: the web page, and the metrics of
-//! the whole cluster.
+//! The routes of a node's metrics port, other than the process's own metrics.
 //!
-//! Nothing here changes anything or orders an event. The page's files are public, the names and
-//! states that it shows need a token, and however many ask, the voters are asked at a bounded rate.
+//! The port is plain HTTP and open to anybody, so nothing here changes anything or adds an entry to the log. The
+//! page's files are public. The names and states that the page shows need a web token. Responses are cached, so
+//! that the load on the voters is bounded however many clients ask.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -22,22 +22,23 @@ use super::{gauges, overview};
 use crate::api::{ApiError, Cluster, Freshness, run_blocking};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const SHORTEST_REUSE: Duration = Duration::from_millis(500);
-/// A reading visits every slot. Reusing it for this many times what that took leaves the core to the store.
-const REUSE_FACTOR: u32 = 10;
+const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
+/// Building the overview visits every slot. It is cached for this many times as long as that took, so that it
+/// never uses more than about a tenth of a core.
+const CACHE_TIME_FACTOR: u32 = 10;
 
 #[derive(Clone)]
 struct Site {
     handle: Handle,
-    latest: Arc<Mutex<Option<Reading>>>,
+    latest: Arc<Mutex<Option<CachedOverview>>>,
 }
 
-/// The cluster at one moment, ready to be sent.
+/// The cluster at one moment, encoded for the page and for Prometheus.
 #[derive(Clone)]
-struct Reading {
+struct CachedOverview {
     overview: Bytes,
     metrics: Bytes,
-    good_until: Instant,
+    expires: Instant,
 }
 
 /// Starts serving on the metrics port, and returns the route by which an admin's relay gets the overview.
@@ -46,28 +47,29 @@ pub(crate) fn open(handle: &Handle) -> Router<Cluster> {
     let relayed = site.clone();
     handle.serve_pages(move |request, origin| {
         let site = site.clone();
-        Box::pin(async move { responses::respond(site.find(&request, origin).await) })
+        Box::pin(async move { responses::respond(site.route(&request, origin).await) })
     });
-    let overview = async move || relayed.read().await.map(|reading| reading.overview);
+    let overview = async move || relayed.read().await.map(|cached| cached.overview);
     Router::new().route("/v1/page/overview", get(overview))
 }
 
 impl Site {
-    async fn find(&self, request: &Parts, origin: Origin) -> Content {
+    async fn route(&self, request: &Parts, origin: Origin) -> Content {
         match (&request.method, request.uri.path()) {
             (&Method::GET, "/metrics/cluster") => {
                 Ok((OPEN_METRICS, self.read().await.map_err(|error| unavailable(error.0))?.metrics))
             }
             (&Method::GET, "/overview") => {
-                self.admit(request, origin)?;
+                self.authorize(request, origin)?;
                 Ok((JSON, self.read().await.map_err(|error| unavailable(error.0))?.overview))
             }
             _ => responses::public(request),
         }
     }
 
-    /// The port is plain HTTP. A token that was overheard on a network is of no use from there.
-    fn admit(&self, request: &Parts, origin: Origin) -> Result<(), (StatusCode, Problem)> {
+    /// The port is plain HTTP, so only requests from this host are served. A token that was overheard on the
+    /// network is then of no use from there.
+    fn authorize(&self, request: &Parts, origin: Origin) -> Result<(), (StatusCode, Problem)> {
         if origin == Origin::Network {
             return Err(bad_web_token("this page is not shown over a network without encryption"));
         }
@@ -83,30 +85,32 @@ impl Site {
         }
     }
 
-    /// In a task of its own, so that a caller who hangs up cannot make the work start over.
-    async fn read(&self) -> Result<Reading, ApiError> {
+    /// Returns the cached overview, or builds a new one. That runs in a task of its own, so that clients who
+    /// hang up cannot cancel the work and make it start over.
+    async fn read(&self) -> Result<CachedOverview, ApiError> {
         let mut latest = Arc::clone(&self.latest).lock_owned().await;
-        if let Some(reading) = latest.as_ref().filter(|reading| Instant::now() < reading.good_until) {
-            return Ok(reading.clone());
+        if let Some(cached) = latest.as_ref().filter(|cached| Instant::now() < cached.expires) {
+            return Ok(cached.clone());
         }
         let handle = self.handle.clone();
-        let task = tokio::spawn(async move { Ok(latest.insert(Reading::take(handle).await?).clone()) });
+        let task =
+            tokio::spawn(async move { Ok(latest.insert(CachedOverview::build(handle).await?).clone()) });
         task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 }
 
-impl Reading {
-    async fn take(handle: Handle) -> Result<Self, ApiError> {
-        let survey = Cluster::new(handle.clone()).survey(Freshness { last_known: true }).await?;
+impl CachedOverview {
+    async fn build(handle: Handle) -> Result<Self, ApiError> {
+        let report = Cluster::new(handle.clone()).report(Freshness { last_known: true }).await?;
         let epochs = handle.epochs().await?;
         Ok(run_blocking(move || {
             let began = Instant::now();
-            let overview = overview::Overview::of(&handle, &survey, &epochs);
+            let overview = overview::Overview::of(&handle, &report, &epochs);
             let (overview, metrics) = (to_json(&overview), gauges::page(overview).into());
             Self {
                 overview,
                 metrics,
-                good_until: Instant::now() + SHORTEST_REUSE.max(began.elapsed() * REUSE_FACTOR),
+                expires: Instant::now() + MIN_CACHE_TIME.max(began.elapsed() * CACHE_TIME_FACTOR),
             }
         })
         .await)

@@ -2,10 +2,11 @@
 // rebooting, so when it has no answer, or no quorum, the others are tried on the same port. A relay
 // does that by itself.
 
-const PAUSE_MS = 1000;
-const PATIENCE_MS = 3000;
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 3000;
 
-/** A fragment is never sent to a server. It leaves the address bar, and stays for this tab. */
+/** The web token arrives in the URL's fragment, which browsers never send to a server. It is moved from the
+    address bar into this tab's storage. */
 function takeToken() {
   if (location.hash) {
     sessionStorage.setItem("token", location.hash.slice(1));
@@ -18,7 +19,7 @@ async function ask(base) {
   if (!isSecureContext) return { refusal: "this page is not shown over a network without encryption" };
   const headers = { authorization: `Bearer ${takeToken()}` };
   try {
-    const response = await fetch(new URL("overview", base), { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    const response = await fetch(new URL("overview", base), { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (response.status === 401) return { refusal: (await response.json()).message };
     return response.ok ? { overview: await response.json() } : {};
   } catch {
@@ -28,16 +29,16 @@ async function ask(base) {
 
 const hostOf = (node) => node.address.replace(/:\d+$/, "");
 
-/** Behind a tunnel or a proxy the page stays there, so that the token never travels outside it.
-    Without one, the nodes that it can turn to are all on this machine. */
-function another({ nodes }) {
+/** Where to ask next. Behind a tunnel or a proxy the page keeps its origin, so that the token never travels
+    unencrypted. Otherwise the cluster runs on this machine, and any node that is up will do. */
+function nextOrigin({ nodes }) {
   const running = nodes.filter((node) => node.state === "up");
   const isDirect = location.protocol === "http:" && nodes.some((node) => hostOf(node) === location.hostname);
   if (!isDirect || !running.length) return location.href;
   return `http://${hostOf(running[Math.floor(Math.random() * running.length)])}:${location.port}/`;
 }
 
-export async function follow({ onOverview, onRefusal, onSilence }) {
+export async function poll({ onOverview, onRefusal, onSilence }) {
   let [base, latest] = [location.href, null];
   for (;;) {
     const { overview, refusal } = await ask(base);
@@ -45,7 +46,7 @@ export async function follow({ onOverview, onRefusal, onSilence }) {
     if (refusal && base === location.href) onRefusal(refusal);
     else if (overview && !isOlder) onOverview((latest = overview));
     else onSilence(latest);
-    if (latest && !overview?.status.quorum) base = base === location.href ? another(latest) : location.href;
-    await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+    if (latest && !overview?.status.quorum) base = base === location.href ? nextOrigin(latest) : location.href;
+    await new Promise((resume) => setTimeout(resume, POLL_INTERVAL_MS));
   }
 }
