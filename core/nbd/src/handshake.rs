@@ -1,4 +1,6 @@
-//! The fixed newstyle handshake. Where TLS is required, nothing is revealed before it has started.
+//! NBD's "fixed newstyle" handshake, in which the client sends options and the server answers each.
+//!
+//! Where TLS is required, nothing is revealed before TLS has started, not even the names of the exports.
 
 use bytes::{Buf, BufMut, BytesMut};
 
@@ -17,17 +19,18 @@ const OLD_PADDING_BYTES: usize = 124;
 /// One connection, from the greeting until it has opened an export.
 ///
 /// Send [`unsent`](Self::unsent), pass what arrives to [`receive`](Self::receive), and call
-/// [`poll`](Self::poll). Each [`Question`] must be answered before the next poll.
+/// [`poll`](Self::poll). Each [`Query`] must be answered before the next poll.
 #[derive(Debug)]
 pub struct Handshake {
     security: Security,
     input: BytesMut,
     output: BytesMut,
+    /// `None` until the client has answered the greeting.
     client_flags: Option<u16>,
     /// The code of the option being answered.
     option: u32,
     structured_replies: bool,
-    /// The metadata context that the client chose, after the export that it chose it for.
+    /// An export's name, and the metadata context that the client chose for that export.
     context: Option<(String, String)>,
 }
 
@@ -39,9 +42,9 @@ pub enum Security {
     TlsStarted,
 }
 
-/// What the handshake cannot settle by itself.
+/// An option that the handshake cannot answer by itself, and so passes to its caller.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Question {
+pub enum Query {
     /// Answer with [`Handshake::list`].
     List,
     /// Answer with [`Handshake::describe`] or [`Handshake::refuse`], and attach nothing.
@@ -54,7 +57,7 @@ pub enum Question {
     Abort,
 }
 
-/// Why a client cannot have an export. It is shown the message.
+/// Why a client cannot have an export. The client is shown the message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("{0}")]
@@ -96,11 +99,11 @@ impl Handshake {
         }
     }
 
-    /// Answers the options that have arrived, up to the first that raises a question.
-    pub fn poll(&mut self) -> Result<Option<Question>, Violation> {
+    /// Answers the options that have arrived, up to the first that the caller must answer.
+    pub fn poll(&mut self) -> Result<Option<Query>, Violation> {
         while let Some(body) = self.next_option()? {
-            if let Some(question) = self.consider(ClientOption::decode(self.option, &body))? {
-                return Ok(Some(question));
+            if let Some(query) = self.handle_option(ClientOption::decode(self.option, &body))? {
+                return Ok(Some(query));
             }
         }
         Ok(None)
@@ -121,7 +124,8 @@ impl Handshake {
         self.reply(rep::ACK, &[]);
     }
 
-    /// The handshake goes on, so that the client may try another name.
+    /// The handshake goes on, so that the client may try another name. It fails if the client used the old
+    /// `EXPORT_NAME` option, which has no error reply.
     pub fn refuse(&mut self, refusal: Refusal) -> Result<(), Violation> {
         match refusal {
             _ if self.option == opt::EXPORT_NAME => return Err(Violation::Refused(refusal)),
@@ -131,7 +135,8 @@ impl Handshake {
         Ok(())
     }
 
-    /// Ends the handshake. Also returns whatever the client sent ahead, which is the transmission's.
+    /// Ends the handshake. Also returns any bytes that the client has sent already, which the caller must
+    /// pass to the transmission.
     pub fn open(mut self, name: &str, export: Export) -> (Transmission, Vec<u8>) {
         if self.option == opt::EXPORT_NAME {
             self.output.put_u64(export.size);
@@ -148,9 +153,21 @@ impl Handshake {
         (Transmission::after(&self.output, terms), self.input.to_vec())
     }
 
-    /// The point since which the client wants block status to show changes, if it asked for that.
+    /// The name of the dirty bitmap that the client chose for this export, if it chose one. Block status must then
+    /// show the changes since the snapshot of that name.
     pub fn changes_since(&self, export: &str) -> Option<&str> {
         self.context_of(export)?.strip_prefix(dirty_bitmap::PREFIX)
+    }
+
+    /// Panics if the negotiated state is inconsistent.
+    pub fn check_invariants(&self) {
+        if self.context.is_some() {
+            assert!(self.structured_replies, "block status cannot be sent without structured replies");
+        }
+        if self.structured_replies {
+            assert!(self.client_flags.is_some(), "an option was accepted before the client's flags");
+            assert_ne!(self.security, Security::TlsRequired, "an option was accepted before TLS had started");
+        }
     }
 
     fn context_of(&self, export: &str) -> Option<&str> {
@@ -180,27 +197,27 @@ impl Handshake {
         Ok(Some(self.input.split_to(length as usize)))
     }
 
-    fn consider(&mut self, option: Option<ClientOption>) -> Result<Option<Question>, Violation> {
+    fn handle_option(&mut self, option: Option<ClientOption>) -> Result<Option<Query>, Violation> {
         const USE_TLS: &str = "this address needs TLS with a client certificate: use an nbds:// URI";
         if self.option == opt::SET_META_CONTEXT {
-            // Even a failed choice replaces the one before.
+            // The specification has even a failed choice replace the one before.
             self.context = None;
         }
         match option {
             Some(ClientOption::StartTls) => return self.start_tls(),
             Some(ClientOption::Abort) => {
                 self.reply(rep::ACK, &[]);
-                return Ok(Some(Question::Abort));
+                return Ok(Some(Query::Abort));
             }
             _ if self.security == Security::TlsRequired && self.option != opt::STARTTLS => {
                 self.reject_or_hang_up(rep::ERR_TLS_REQD, USE_TLS)?;
             }
             None => self.reject_or_hang_up(rep::ERR_INVALID, "the option is malformed")?,
             Some(ClientOption::Unknown) => self.reject(rep::ERR_UNSUP, "the option is not supported"),
-            Some(ClientOption::List) => return Ok(Some(Question::List)),
-            Some(ClientOption::Info(name)) => return Ok(Some(Question::Describe(name))),
+            Some(ClientOption::List) => return Ok(Some(Query::List)),
+            Some(ClientOption::Info(name)) => return Ok(Some(Query::Describe(name))),
             Some(ClientOption::Go(name) | ClientOption::ExportName(name)) => {
-                return Ok(Some(Question::Open(name)));
+                return Ok(Some(Query::Open(name)));
             }
             Some(ClientOption::StructuredReply) => {
                 self.structured_replies = true;
@@ -220,16 +237,17 @@ impl Handshake {
         Ok(None)
     }
 
-    fn start_tls(&mut self) -> Result<Option<Question>, Violation> {
+    fn start_tls(&mut self) -> Result<Option<Query>, Violation> {
         match self.security {
             Security::Plain => self.reject(rep::ERR_POLICY, "TLS is not set up on this address"),
             Security::TlsStarted => self.reject(rep::ERR_INVALID, "TLS has started already"),
-            // Anyone on the path could have added these bytes, and they would pass as the client's.
+            // Anyone on the network path could have injected these bytes, and after the TLS handshake they would
+            // be taken for the authenticated client's.
             Security::TlsRequired if !self.input.is_empty() => return Err(Violation::TextAfterStartTls),
             Security::TlsRequired => {
                 self.security = Security::TlsStarted;
                 self.reply(rep::ACK, &[]);
-                return Ok(Some(Question::StartTls));
+                return Ok(Some(Query::StartTls));
             }
         }
         Ok(None)
@@ -242,7 +260,7 @@ impl Handshake {
         self.reply(rep::ACK, &[]);
     }
 
-    /// Every write is durable when it is answered, so a flush holds across all connections.
+    /// Every write is durable when it is answered, so a flush covers all connections (`CAN_MULTI_CONN`).
     fn flags_of(&self, export: Export) -> u16 {
         use export_flag::*;
         let writing = SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
@@ -269,7 +287,9 @@ impl Handshake {
         self.output.put_u32(self.option);
         self.output.put_u32(kind);
         self.output.put_u32(length_of(parts));
-        parts.iter().for_each(|part| self.output.put_slice(part));
+        for part in parts {
+            self.output.put_slice(part);
+        }
     }
 }
 

@@ -12,7 +12,7 @@ mod reply;
 mod request;
 mod transmission;
 
-pub use handshake::{Handshake, Question, Refusal, Security};
+pub use handshake::{Handshake, Query, Refusal, Security};
 pub use reply::{Answer, Extent, Failure};
 pub use request::Command;
 pub use transmission::{Step, Tag, Transmission};
@@ -27,7 +27,7 @@ pub struct Export {
     pub read_only: bool,
 }
 
-/// What a handshake settled.
+/// What the handshake has negotiated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
     pub export: Export,
@@ -45,7 +45,7 @@ pub enum Map {
     Changes,
 }
 
-/// A mistake after which the stream cannot be followed or answered, so the server hangs up.
+/// A client's breach of the protocol, after which the stream cannot be followed or answered, so the server hangs up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
     #[error("the client's flags {0:#x} are not those of the fixed newstyle handshake")]

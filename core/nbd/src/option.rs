@@ -36,8 +36,8 @@ impl ClientOption {
             opt::ABORT => return Some(Self::Abort),
             opt::LIST => Self::List,
             opt::STARTTLS => Self::StartTls,
-            opt::INFO => Self::Info(name_before_wishes(body)?),
-            opt::GO => Self::Go(name_before_wishes(body)?),
+            opt::INFO => Self::Info(name_before_info_requests(body)?),
+            opt::GO => Self::Go(name_before_info_requests(body)?),
             opt::STRUCTURED_REPLY => Self::StructuredReply,
             opt::LIST_META_CONTEXT => {
                 let (_, queries) = (string(body)?, strings(body)?);
@@ -56,11 +56,12 @@ impl ClientOption {
     }
 }
 
-/// The client's list of wanted facts is skipped: it gets the same ones whatever it asks for.
-fn name_before_wishes(body: &mut &[u8]) -> Option<String> {
+/// Decodes the body of `INFO` or `GO`. The client's information requests are skipped, since the server sends the
+/// same information whatever is asked for.
+fn name_before_info_requests(body: &mut &[u8]) -> Option<String> {
     let name = string(body)?;
-    let wishes = body.try_get_u16().ok()?;
-    body.split_off(..usize::from(wishes) * size_of::<u16>())?;
+    let info_requests = body.try_get_u16().ok()?;
+    body.split_off(..usize::from(info_requests) * size_of::<u16>())?;
     Some(name)
 }
 

@@ -1,4 +1,4 @@
-//! Replies, simple and structured. Each is one piece, so that they may leave in any order.
+//! Replies, simple and structured. Each request gets exactly one chunk, so replies may be sent in any order.
 
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
@@ -25,8 +25,10 @@ pub struct Extent {
     pub zero: bool,
 }
 
-/// Why a request failed. There is no "shutting down": a client replays its requests after a
-/// hang-up, but passes an error on to its guest.
+/// Why a request failed.
+///
+/// `ESHUTDOWN` is left out on purpose. A client passes an error on to its guest, whereas after a hang-up it
+/// reconnects and sends its requests again, so a gateway that stops only hangs up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     #[error("the command is unknown, or was not negotiated")]
@@ -69,7 +71,7 @@ pub(crate) fn encode(outbox: &mut Outbox, request: &Header, terms: Terms, result
         Ok(Answer::Done) => put_simple(head, request, 0),
         Ok(Answer::Data(pieces)) => {
             let length: usize = pieces.iter().map(Bytes::len).sum();
-            // Invariant: the client counts on this, and would take any excess for the next reply.
+            // The client would take any excess for the start of the next reply.
             assert_eq!(length, request.length as usize, "a read returned another length than was asked for");
             if structured {
                 put_chunk(head, request, chunk::OFFSET_DATA, size_of::<u64>() + length);
@@ -77,7 +79,9 @@ pub(crate) fn encode(outbox: &mut Outbox, request: &Header, terms: Terms, result
             } else {
                 put_simple(head, request, 0);
             }
-            pieces.into_iter().for_each(|piece| outbox.append(piece));
+            for piece in pieces {
+                outbox.append(piece);
+            }
         }
         Ok(Answer::Extents(extents)) => {
             put_chunk(head, request, chunk::BLOCK_STATUS, size_of::<u32>() * (1 + 2 * extents.len()));

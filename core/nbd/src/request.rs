@@ -7,10 +7,10 @@ use crate::numbers::{cmd, cmd_flag, magic};
 use crate::{Failure, MAX_PAYLOAD_BYTES, Terms, Violation};
 
 pub(crate) const HEADER_BYTES: usize = 28;
-/// A zeroing that may leave no hole is written out in pieces of this size, one after another.
-pub(crate) const FILL_BYTES: u32 = 4 << 20;
-/// The protocol lets a block status cover less than was asked. A client that wants one extent asks
-/// about the whole disk again and again, so looking far ahead for it would take quadratic time.
+/// Zeroing with the `NO_HOLE` flag must allocate, so zeroes are written as data, in parts of this size.
+pub(crate) const ZEROES_PART_BYTES: u32 = 4 << 20;
+/// The protocol lets a block status cover less than was asked. A client that wants only one extent (`REQ_ONE`) asks
+/// about the whole rest of the disk again and again, so looking far ahead for it would take quadratic time.
 const ONE_EXTENT_HORIZON_BYTES: u32 = 32 << 20;
 const STATUS_HORIZON_BYTES: u32 = 256 << 20;
 
@@ -40,14 +40,18 @@ pub(crate) enum Plan {
     Read,
     Write,
     Zero,
-    Fill,
-    Status { length: u32, one_extent: bool },
+    /// Zeroing that must not leave a hole.
+    WriteZeroes,
+    Status {
+        length: u32,
+        one_extent: bool,
+    },
     Flush,
     Fail(Failure),
 }
 
 impl Header {
-    /// `None` for the client's goodbye.
+    /// `None` for `NBD_CMD_DISC`, with which the client ends the connection.
     pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> Result<Option<Self>, Violation> {
         let mut bytes = &bytes[..];
         if bytes.get_u32() != magic::REQUEST {
@@ -78,7 +82,7 @@ impl Header {
     pub(crate) fn cost(&self, plan: Plan) -> RequestCost {
         match plan {
             Plan::Read | Plan::Write => RequestCost::of_data(self.length),
-            Plan::Fill => RequestCost::of_data(self.length.min(FILL_BYTES)),
+            Plan::WriteZeroes => RequestCost::of_data(self.length.min(ZEROES_PART_BYTES)),
             Plan::Zero => RequestCost::of_range(self.length),
             Plan::Status { length, .. } => RequestCost::of_range(length),
             Plan::Flush | Plan::Fail(_) => RequestCost::NO_IO,
@@ -92,7 +96,7 @@ impl Header {
             cmd::WRITE => (Plan::Write, 0),
             cmd::FLUSH => (Plan::Flush, 0),
             cmd::TRIM => (Plan::Zero, 0),
-            cmd::WRITE_ZEROES if self.has(NO_HOLE) => (Plan::Fill, NO_HOLE | FAST_ZERO),
+            cmd::WRITE_ZEROES if self.has(NO_HOLE) => (Plan::WriteZeroes, NO_HOLE | FAST_ZERO),
             cmd::WRITE_ZEROES => (Plan::Zero, FAST_ZERO),
             cmd::BLOCK_STATUS if terms.block_status.is_some() => {
                 let one_extent = self.has(REQ_ONE);
@@ -109,12 +113,12 @@ impl Header {
         let past_end = self.offset.checked_add(self.length.into()).is_none_or(|end| end > terms.export.size);
         match plan {
             Plan::Flush => Ok(plan),
-            Plan::Write | Plan::Zero | Plan::Fill if terms.export.read_only => Err(Failure::ReadOnly),
+            Plan::Write | Plan::Zero | Plan::WriteZeroes if terms.export.read_only => Err(Failure::ReadOnly),
             _ if past_end && stores => Err(Failure::WritePastEnd),
             _ if past_end => Err(Failure::PastEnd),
             _ if self.length == 0 => Err(Failure::BadLength),
             Plan::Read if self.length > MAX_PAYLOAD_BYTES => Err(Failure::BadLength),
-            Plan::Fill if self.has(cmd_flag::FAST_ZERO) => Err(Failure::NotFast),
+            Plan::WriteZeroes if self.has(cmd_flag::FAST_ZERO) => Err(Failure::NotFast),
             _ => Ok(plan),
         }
     }

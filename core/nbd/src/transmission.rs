@@ -1,4 +1,6 @@
-//! Requests in, replies out, in any order. No request takes memory until the caller has admitted it.
+//! NBD's transmission phase: decodes requests, and encodes their replies in the order of their completion.
+//!
+//! No request takes memory until the caller has admitted it, so the caller decides how much a client can tie up.
 
 use std::mem;
 use std::sync::LazyLock;
@@ -8,10 +10,10 @@ use paddock_types::RequestCost;
 use slab::Slab;
 
 use crate::outbox::Outbox;
-use crate::request::{FILL_BYTES, HEADER_BYTES, Header, Plan};
+use crate::request::{HEADER_BYTES, Header, Plan, ZEROES_PART_BYTES};
 use crate::{Answer, Command, Failure, Terms, Violation, reply};
 
-static ZEROES: LazyLock<Bytes> = LazyLock::new(|| vec![0; FILL_BYTES as usize].into());
+static ZEROES: LazyLock<Bytes> = LazyLock::new(|| vec![0; ZEROES_PART_BYTES as usize].into());
 
 /// One connection, after its handshake.
 ///
@@ -33,11 +35,11 @@ pub struct Tag(pub usize);
 pub enum Step {
     Command(Tag, Command),
     /// The input is used up.
-    Starved,
+    NeedsInput,
     /// The next request was not admitted. Keep the rest of the input, and try again later.
     Deferred,
-    /// The client has said goodbye. Hang up once the transmission is idle.
-    Goodbye,
+    /// The client has sent `NBD_CMD_DISC`. Hang up once the transmission is idle.
+    Disconnect,
 }
 
 #[derive(Debug)]
@@ -46,6 +48,7 @@ enum Stage {
         bytes: [u8; HEADER_BYTES],
         filled: usize,
     },
+    /// The header is complete, and the request waits to be admitted.
     Admission(Request),
     /// The payload gets an allocation of its own. A slice of the receive buffer would save copying its
     /// start, but would pin the whole buffer for as long as a stalled disk keeps the write.
@@ -54,7 +57,7 @@ enum Stage {
         data: Vec<u8>,
         missing: usize,
     },
-    /// The payload of a write that has failed already.
+    /// Discards the payload of an invalid write. Requests that have no payload pass through this stage too.
     Skip {
         request: Request,
         missing: usize,
@@ -66,8 +69,8 @@ enum Stage {
 struct Request {
     header: Header,
     plan: Plan,
-    /// How much of a fill has been handed out.
-    filled: u32,
+    /// For [`Plan::WriteZeroes`], how much of the range has been handed out as commands.
+    zeroed_bytes: u32,
 }
 
 impl Stage {
@@ -99,10 +102,10 @@ impl Transmission {
                     bytes[*filled..][..part.len()].copy_from_slice(part);
                     *filled += part.len();
                     if *filled < HEADER_BYTES {
-                        return Ok(Step::Starved);
+                        return Ok(Step::NeedsInput);
                     }
                     let request =
-                        |header: Header| Request { header, plan: header.plan(self.terms), filled: 0 };
+                        |header: Header| Request { header, plan: header.plan(self.terms), zeroed_bytes: 0 };
                     self.stage = Header::decode(bytes)?.map(request).map_or(Stage::Ended, Stage::Admission);
                     continue;
                 }
@@ -116,18 +119,18 @@ impl Transmission {
                     put_at(data, request.header.payload_bytes() - *missing, part);
                     *missing -= part.len();
                     if *missing > 0 {
-                        return Ok(Step::Starved);
+                        return Ok(Step::NeedsInput);
                     }
                     (*request, mem::take(data))
                 }
                 Stage::Skip { request, missing } => {
                     *missing -= take(input, *missing).len();
                     if *missing > 0 {
-                        return Ok(Step::Starved);
+                        return Ok(Step::NeedsInput);
                     }
                     (*request, Vec::new())
                 }
-                Stage::Ended => return Ok(Step::Goodbye),
+                Stage::Ended => return Ok(Step::Disconnect),
             };
             self.stage = Stage::START;
             if let Some(step) = self.start(request, data) {
@@ -137,7 +140,7 @@ impl Transmission {
     }
 
     /// The missing part of the write that is arriving, so that it can be received in place.
-    /// Report how much was to [`payload_received`](Self::payload_received).
+    /// Report how many bytes were received to [`payload_received`](Self::payload_received).
     pub fn payload_buffer(&mut self) -> &mut [u8] {
         let Stage::Payload { request, data, missing } = &mut self.stage else { return &mut [] };
         let length = request.header.payload_bytes();
@@ -155,7 +158,9 @@ impl Transmission {
     pub fn complete(&mut self, tag: Tag, mut result: Result<Answer, Failure>) -> Option<Command> {
         let request = &mut self.in_flight[tag.0];
         match (request.plan, &mut result) {
-            (Plan::Fill, Ok(_)) if request.filled < request.header.length => return Some(request.fill_on()),
+            (Plan::WriteZeroes, Ok(_)) if request.zeroed_bytes < request.header.length => {
+                return Some(request.next_zeroes());
+            }
             (Plan::Status { one_extent: true, .. }, Ok(Answer::Extents(extents))) => {
                 let zero = extents[0].zero;
                 extents[0].length = extents.iter().take_while(|it| it.zero == zero).map(|it| it.length).sum();
@@ -188,13 +193,47 @@ impl Transmission {
         self.in_flight.is_empty() && self.unsent().next().is_none()
     }
 
+    /// Panics if the decoder, the commands in flight and the queued replies are inconsistent.
+    pub fn check_invariants(&self) {
+        match &self.stage {
+            Stage::Header { filled, .. } => assert!(*filled <= HEADER_BYTES),
+            Stage::Payload { request, data, missing } => {
+                let length = request.header.payload_bytes();
+                assert_eq!(request.plan, Plan::Write, "only a valid write keeps its payload");
+                assert!(data.len() + missing == length || data.len() == length, "a payload has a gap");
+            }
+            Stage::Skip { request, missing } => {
+                assert_ne!(request.plan, Plan::Write, "a valid write's payload is being discarded");
+                assert!(*missing <= request.header.payload_bytes());
+            }
+            Stage::Admission(_) | Stage::Ended => {}
+        }
+        for (_, Request { header, plan, zeroed_bytes }) in &self.in_flight {
+            assert!(
+                !matches!(plan, Plan::Flush | Plan::Fail(_)),
+                "a request that needs no disk is in flight"
+            );
+            assert!(
+                header.offset + u64::from(header.length) <= self.terms.export.size,
+                "a range is past the end"
+            );
+            assert_eq!(
+                *zeroed_bytes > 0,
+                *plan == Plan::WriteZeroes,
+                "only zeroing without a hole is done in parts"
+            );
+            assert!(*zeroed_bytes <= header.length);
+        }
+        self.outbox.check_invariants();
+    }
+
     fn start(&mut self, mut request: Request, data: Vec<u8>) -> Option<Step> {
         let Header { offset, length, .. } = request.header;
         let command = match request.plan {
             Plan::Read => Command::Read { offset, length },
             Plan::Write => Command::Write { offset, data: data.into() },
             Plan::Zero => Command::Zero { offset, length },
-            Plan::Fill => request.fill_on(),
+            Plan::WriteZeroes => request.next_zeroes(),
             Plan::Status { length, .. } => Command::Status { offset, length },
             Plan::Flush => {
                 self.reply(request, Ok(Answer::Done));
@@ -227,10 +266,10 @@ impl Request {
         }
     }
 
-    fn fill_on(&mut self) -> Command {
-        let offset = self.header.offset + u64::from(self.filled);
-        let length = FILL_BYTES.min(self.header.length - self.filled);
-        self.filled += length;
+    fn next_zeroes(&mut self) -> Command {
+        let offset = self.header.offset + u64::from(self.zeroed_bytes);
+        let length = ZEROES_PART_BYTES.min(self.header.length - self.zeroed_bytes);
+        self.zeroed_bytes += length;
         Command::Write { offset, data: ZEROES.slice(..length as usize) }
     }
 }
@@ -241,10 +280,11 @@ fn take<'a>(input: &mut &'a [u8], at_most: usize) -> &'a [u8] {
     part
 }
 
-/// `data` ends at `at`, unless it was given its full length to be received into.
+/// Puts `part` at offset `at`. `data` ends there, unless [`Transmission::payload_buffer`] has extended it to its
+/// full length.
 fn put_at(data: &mut Vec<u8>, at: usize, part: &[u8]) {
     match data.get_mut(at..at + part.len()) {
-        Some(room) => room.copy_from_slice(part),
+        Some(place) => place.copy_from_slice(part),
         None => data.extend_from_slice(part),
     }
 }

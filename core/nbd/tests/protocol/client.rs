@@ -2,7 +2,7 @@
 
 use bytes::{Buf, BufMut};
 use paddock_nbd::{
-    Command, Export, Handshake, Map, Question, Security, Step, Tag, Terms, Transmission, Violation,
+    Command, Export, Handshake, Map, Query, Security, Step, Tag, Terms, Transmission, Violation,
 };
 
 pub(crate) const DISK: Export = Export { size: 1 << 33, read_only: false };
@@ -31,7 +31,7 @@ pub(crate) fn option(code: u32, body: &[u8]) -> Vec<u8> {
     [b"IHAVEOPT", &code.to_be_bytes()[..], &counted(body)].concat()
 }
 
-pub(crate) fn ask(handshake: &mut Handshake, code: u32, body: &[u8]) -> Result<Option<Question>, Violation> {
+pub(crate) fn ask(handshake: &mut Handshake, code: u32, body: &[u8]) -> Result<Option<Query>, Violation> {
     handshake.receive(&option(code, body));
     handshake.poll()
 }

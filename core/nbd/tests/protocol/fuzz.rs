@@ -19,14 +19,15 @@ fn no_handshake_panics_or_opens_a_disk_without_the_tls_it_requires() {
         'stream: for piece in stream.chunks(rng.random_range(1..40)) {
             handshake.receive(piece);
             loop {
-                let Ok(question) = handshake.poll() else { break 'stream };
-                match question {
+                let Ok(query) = handshake.poll() else { break 'stream };
+                handshake.check_invariants();
+                match query {
                     None => break,
-                    Some(Question::Abort) => break 'stream,
-                    Some(Question::StartTls) => secure = true,
-                    Some(question) => {
-                        assert!(secure, "seed {seed}: {question:?} before TLS");
-                        opened += u32::from(matches!(question, Question::Open(_)));
+                    Some(Query::Abort) => break 'stream,
+                    Some(Query::StartTls) => secure = true,
+                    Some(query) => {
+                        assert!(secure, "seed {seed}: {query:?} before TLS");
+                        opened += u32::from(matches!(query, Query::Open(_)));
                         if handshake.refuse(Refusal::NotFound("é".repeat(3000))).is_err() {
                             break 'stream;
                         }
@@ -56,7 +57,7 @@ fn a_stream_of_requests_means_the_same_however_it_is_cut_or_held_up() {
 /// Returns the commands and the bytes sent, having checked that all admitted memory came back.
 fn serve(terms: Terms, mut stream: &[u8], longest_piece: usize, rng: &mut StdRng) -> (Vec<Command>, Vec<u8>) {
     let mut transmission = Transmission::new(terms);
-    let (mut commands, mut sent, mut held, mut last_demand) = (Vec::new(), Vec::new(), 0, 0);
+    let (mut commands, mut sent, mut held, mut last_cost) = (Vec::new(), Vec::new(), 0, 0);
     loop {
         let in_place = transmission.payload_buffer().len().min(stream.len()).min(rng.random_range(0..8));
         if in_place > 0 {
@@ -65,22 +66,23 @@ fn serve(terms: Terms, mut stream: &[u8], longest_piece: usize, rng: &mut StdRng
         }
         let mut piece = &stream[..stream.len().min(rng.random_range(1..=longest_piece))];
         let offered = piece.len();
-        let step = transmission.decode(&mut piece, |demand| {
+        let step = transmission.decode(&mut piece, |cost| {
             let admitted = rng.random();
             if admitted {
-                (held, last_demand) = (held + demand.memory_bytes, demand.memory_bytes);
+                (held, last_cost) = (held + cost.memory_bytes, cost.memory_bytes);
             }
             admitted
         });
+        transmission.check_invariants();
         stream = &stream[offered - piece.len()..];
         match step {
             Ok(Step::Command(tag, command)) => {
                 assert_eq!(transmission.complete(tag, Err(Failure::NoSpace)), None);
                 commands.push(inside_the_disk(command));
             }
-            Ok(Step::Starved) if stream.is_empty() => break,
-            Ok(Step::Starved | Step::Deferred) => {}
-            Ok(Step::Goodbye) | Err(_) => break,
+            Ok(Step::NeedsInput) if stream.is_empty() => break,
+            Ok(Step::NeedsInput | Step::Deferred) => {}
+            Ok(Step::Disconnect) | Err(_) => break,
         }
     }
     while !transmission.is_idle() {
@@ -88,8 +90,9 @@ fn serve(terms: Terms, mut stream: &[u8], longest_piece: usize, rng: &mut StdRng
         let length = rng.random_range(1..=piece.len());
         sent.extend_from_slice(&piece[..length]);
         held -= transmission.sent(length);
+        transmission.check_invariants();
     }
-    assert!(held == 0 || held == last_demand, "only a write that was cut short may still hold memory");
+    assert!(held == 0 || held == last_cost, "only a write that was cut short may still hold memory");
     (commands, sent)
 }
 

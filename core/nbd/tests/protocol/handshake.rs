@@ -1,4 +1,4 @@
-use paddock_nbd::{Question, Refusal, Security, Violation};
+use paddock_nbd::{Query, Refusal, Security, Violation};
 
 use crate::client::*;
 
@@ -10,7 +10,7 @@ fn an_unknown_or_malformed_option_is_refused_and_the_next_is_still_understood() 
     let mut handshake = greeted(Security::Plain, 3);
     assert_eq!(ask(&mut handshake, 999, b"anything"), Ok(None));
     assert_eq!(ask(&mut handshake, 7, &counted(b"no count follows")), Ok(None));
-    assert_eq!(ask(&mut handshake, 3, b""), Ok(Some(Question::List)));
+    assert_eq!(ask(&mut handshake, 3, b""), Ok(Some(Query::List)));
     handshake.list(["web-1"]);
 
     let replies = option_replies(&mut handshake);
@@ -21,7 +21,7 @@ fn an_unknown_or_malformed_option_is_refused_and_the_next_is_still_understood() 
 #[test]
 fn info_gives_the_size_and_a_minimum_block_of_one_byte() {
     let mut handshake = greeted(Security::Plain, 3);
-    assert_eq!(ask(&mut handshake, 6, &named("web-1")), Ok(Some(Question::Describe("web-1".into()))));
+    assert_eq!(ask(&mut handshake, 6, &named("web-1")), Ok(Some(Query::Describe("web-1".into()))));
     handshake.describe(DISK);
 
     let export = vec![0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0b1001, 0b0110_1101];
@@ -35,14 +35,14 @@ fn a_refusal_carries_its_message_and_the_client_may_try_again() {
     ask(&mut handshake, 7, &named("web-1")).unwrap();
     handshake.refuse(Refusal::Denied("in use by g2".into())).unwrap();
     assert_eq!(option_replies(&mut handshake), [(ERROR | 2, b"in use by g2".to_vec())]);
-    assert_eq!(ask(&mut handshake, 7, &named("web-2")), Ok(Some(Question::Open("web-2".into()))));
+    assert_eq!(ask(&mut handshake, 7, &named("web-2")), Ok(Some(Query::Open("web-2".into()))));
 }
 
 #[test]
 fn an_old_client_gets_its_padding_unless_it_opts_out() {
     for (flags, length) in [(1, 134), (3, 10)] {
         let mut handshake = greeted(Security::Plain, flags);
-        assert_eq!(ask(&mut handshake, 1, b"web-1"), Ok(Some(Question::Open("web-1".into()))));
+        assert_eq!(ask(&mut handshake, 1, b"web-1"), Ok(Some(Query::Open("web-1".into()))));
         let reply = received(&mut handshake.open("web-1", DISK).0);
         assert_eq!((reply.len(), &reply[..8]), (length, &DISK.size.to_be_bytes()[..]));
     }
@@ -67,8 +67,8 @@ fn nothing_is_revealed_before_tls_where_it_is_required() {
         assert_eq!(ask(&mut handshake, code, &body), Ok(None));
         assert_eq!(option_replies(&mut handshake)[0].0, ERROR | 5);
     }
-    assert_eq!(ask(&mut handshake, 5, b""), Ok(Some(Question::StartTls)));
-    assert_eq!(ask(&mut handshake, 3, b""), Ok(Some(Question::List)));
+    assert_eq!(ask(&mut handshake, 5, b""), Ok(Some(Query::StartTls)));
+    assert_eq!(ask(&mut handshake, 3, b""), Ok(Some(Query::List)));
 
     let old_way = ask(&mut greeted(Security::TlsRequired, 3), 1, b"web-1");
     assert!(matches!(old_way, Err(Violation::Refused(_))));

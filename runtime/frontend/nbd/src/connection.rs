@@ -107,7 +107,7 @@ impl Connection {
                 step => {
                     self.input = match step {
                         Step::Deferred => Input::Deferred,
-                        Step::Goodbye => Input::Ended,
+                        Step::Disconnect => Input::Ended,
                         _ => Input::Socket,
                     };
                     if self.transmission.missing_payload_bytes() > 0 {

@@ -14,7 +14,7 @@ use paddock_client::{
     WorkerPool,
 };
 use paddock_event_loop::Mailbox;
-use paddock_nbd::{Handshake, Question, Refusal, Security};
+use paddock_nbd::{Handshake, Query, Refusal, Security};
 use rustls::ServerConfig;
 
 use crate::connection::Connection;
@@ -32,7 +32,7 @@ pub(crate) struct Negotiation {
     handshake: Handshake,
     tls: Option<Arc<ServerConfig>>,
     /// The option to answer next. It waits until earlier answers have been sent, and perhaps for the read barrier.
-    question: Option<Question>,
+    query: Option<Query>,
     arrived: Instant,
     /// If the client chose a dirty bitmap, the generation of the snapshot since which it wants the changes.
     since: Option<Generation>,
@@ -57,7 +57,7 @@ impl Negotiation {
         server: Arc<Mailbox<ToServer>>,
     ) -> Self {
         let handshake = Handshake::new(if tls.is_some() { Security::TlsRequired } else { Security::Plain });
-        Self { socket, handshake, tls, question: None, arrived: Instant::now(), since: None, server }
+        Self { socket, handshake, tls, query: None, arrived: Instant::now(), since: None, server }
     }
 
     pub(crate) fn is_overdue(&self, now: Instant) -> bool {
@@ -79,18 +79,18 @@ impl Negotiation {
         if !self.send()? {
             return Ok(if self.socket.is_congested() { Progress::AwaitsSocket } else { Progress::Runnable });
         }
-        if let Some(question) = self.question.take() {
-            if needs_current_view(&question, &pool.view())
+        if let Some(query) = self.query.take() {
+            if needs_current_view(&query, &pool.view())
                 && !barrier.has_passed(self.arrived)
                 && now < self.arrived + BARRIER_TIMEOUT
             {
-                self.question = Some(question);
+                self.query = Some(query);
                 return Ok(Progress::AwaitsBarrier);
             }
-            return self.answer(&question, &pool.view());
+            return self.answer(&query, &pool.view());
         }
-        self.question = self.handshake.poll().map_err(Disconnect::protocol)?;
-        if self.question.is_none() && self.unsent_bytes() == 0 {
+        self.query = self.handshake.poll().map_err(Disconnect::protocol)?;
+        if self.query.is_none() && self.unsent_bytes() == 0 {
             if !self.socket.is_readable() {
                 return Ok(Progress::AwaitsSocket);
             }
@@ -120,15 +120,15 @@ impl Negotiation {
         Ok(Progress::Opens(name.to_owned()))
     }
 
-    fn answer(&mut self, question: &Question, view: &View) -> Result<Progress, Disconnect> {
-        match question {
-            Question::Abort => return Err(Disconnect::Left),
-            Question::StartTls => {
+    fn answer(&mut self, query: &Query, view: &View) -> Result<Progress, Disconnect> {
+        match query {
+            Query::Abort => return Err(Disconnect::Left),
+            Query::StartTls => {
                 self.socket.start_tls(self.tls.clone().expect("TLS is offered only if set up"))?
             }
-            Question::List => self.handshake.list(view.disks().map(|disk| disk.name.as_str())),
-            Question::Describe(name) | Question::Open(name) => match Export::of(view, name) {
-                Some(_) if matches!(question, Question::Open(_)) => return self.open(name, view),
+            Query::List => self.handshake.list(view.disks().map(|disk| disk.name.as_str())),
+            Query::Describe(name) | Query::Open(name) => match Export::of(view, name) {
+                Some(_) if matches!(query, Query::Open(_)) => return self.open(name, view),
                 Some(export) => self.handshake.describe(as_nbd(export)),
                 None => self
                     .handshake
@@ -172,11 +172,11 @@ impl PendingClient for Negotiation {
 
 /// Whether a stale view could give a wrong answer. For opening a disk that the view knows it cannot, because the
 /// attachment itself goes through the log.
-fn needs_current_view(question: &Question, view: &View) -> bool {
-    match question {
-        Question::List | Question::Describe(_) => true,
-        Question::Open(name) => Export::of(view, name).is_none(),
-        Question::StartTls | Question::Abort => false,
+fn needs_current_view(query: &Query, view: &View) -> bool {
+    match query {
+        Query::List | Query::Describe(_) => true,
+        Query::Open(name) => Export::of(view, name).is_none(),
+        Query::StartTls | Query::Abort => false,
     }
 }
 

@@ -5,8 +5,8 @@
 
 use bytes::{BufMut, Bytes};
 use paddock_nbd::{
-    Answer, Command, Export, Extent, Failure, Handshake, MAX_PAYLOAD_BYTES, Question, Refusal, Security,
-    Step, Transmission,
+    Answer, Command, Export, Extent, Failure, Handshake, MAX_PAYLOAD_BYTES, Query, Refusal, Security, Step,
+    Transmission,
 };
 
 use crate::Reached;
@@ -39,21 +39,19 @@ fn shake_hands(
         let (first, second) = option.split_at(input.below(option.len().min(256)));
         for piece in [first, second] {
             handshake.receive(piece);
-            while let Some(question) = handshake.poll().ok()? {
-                assert!(
-                    is_secure || matches!(question, Question::StartTls | Question::Abort),
-                    "{question:?}"
-                );
-                match question {
-                    Question::Abort => return None,
-                    Question::StartTls => {
+            while let Some(query) = handshake.poll().ok()? {
+                handshake.check_invariants();
+                assert!(is_secure || matches!(query, Query::StartTls | Query::Abort), "{query:?}");
+                match query {
+                    Query::Abort => return None,
+                    Query::StartTls => {
                         is_secure = true;
                         reached.insert("TLS is started");
                     }
-                    Question::List => handshake.list(["vm"]),
-                    Question::Describe(name) if name == "vm" => handshake.describe(export),
-                    Question::Open(name) if name == "vm" => return Some(handshake.open(&name, export)),
-                    Question::Describe(name) | Question::Open(name) => {
+                    Query::List => handshake.list(["vm"]),
+                    Query::Describe(name) if name == "vm" => handshake.describe(export),
+                    Query::Open(name) if name == "vm" => return Some(handshake.open(&name, export)),
+                    Query::Describe(name) | Query::Open(name) => {
                         handshake.refuse(Refusal::NotFound(format!("there is no disk named {name}"))).ok()?;
                     }
                 }
@@ -101,23 +99,24 @@ fn transmit(
     export: Export,
     reached: &mut Reached,
 ) {
-    let (mut held_bytes, mut last_demand, mut in_flight) = (0, 0, Vec::new());
+    let (mut held_bytes, mut last_cost, mut in_flight) = (0, 0, Vec::new());
     while !input.is_empty() {
         stream.extend(request(input));
         let offered = if input.one_in(4) { input.below(stream.len().min(256)) } else { stream.len() };
         let mut rest = &stream[..offered];
         loop {
-            let step = it.decode(&mut rest, |demand| {
+            let step = it.decode(&mut rest, |cost| {
                 let is_admitted = !input.one_in(8);
                 if is_admitted {
-                    (held_bytes, last_demand) = (held_bytes + demand.memory_bytes, demand.memory_bytes);
+                    (held_bytes, last_cost) = (held_bytes + cost.memory_bytes, cost.memory_bytes);
                 }
                 is_admitted
             });
+            it.check_invariants();
             match step {
                 Ok(Step::Command(tag, command)) => in_flight.push((tag, command)),
-                Ok(Step::Starved | Step::Deferred) => break,
-                Ok(Step::Goodbye) | Err(_) => return,
+                Ok(Step::NeedsInput | Step::Deferred) => break,
+                Ok(Step::Disconnect) | Err(_) => return,
             }
         }
         stream.drain(..offered - rest.len());
@@ -128,12 +127,10 @@ fn transmit(
             in_flight.extend(it.complete(tag, result).map(|next| (tag, next)));
         }
         held_bytes -= it.sent(it.unsent().map(<[u8]>::len).sum());
+        it.check_invariants();
     }
     // Only a write whose payload has not all come may still hold some.
-    assert!(
-        held_bytes == 0 || held_bytes == last_demand || !in_flight.is_empty(),
-        "memory was not given back"
-    );
+    assert!(held_bytes == 0 || held_bytes == last_cost || !in_flight.is_empty(), "memory was not given back");
 }
 
 fn request(input: &mut Input<'_>) -> Vec<u8> {
