@@ -1,7 +1,8 @@
 //! A request's descriptor chain, copied out of the guest's memory once.
 //!
-//! The guest can rewrite its descriptors at any time and can link up to 65,535 of them. Working from a
-//! bounded copy means that a request costs a known amount, and is answered as it was when it was admitted.
+//! The guest can rewrite its descriptors at any time, and can link up to 65,535 of them. Working from a copy of
+//! bounded length means that a request's cost is known, and that the request which is answered is the one that was
+//! checked and admitted.
 
 use smallvec::SmallVec;
 use virtio_queue::DescriptorChain;
@@ -10,9 +11,11 @@ use vm_memory::{Bytes, GuestAddress, GuestMemory, Permissions};
 use crate::{Memory, QueueError};
 
 pub(crate) struct Chain {
+    /// The index of the first descriptor, by which the guest knows the request.
     pub(crate) head: u16,
-    /// What the guest sends, and where the answer goes.
+    /// What the guest sends.
     pub(crate) readable: Buffers,
+    /// Where the answer goes.
     pub(crate) writable: Buffers,
 }
 
@@ -31,7 +34,7 @@ impl Chain {
     ) -> Result<Self, QueueError> {
         let (head, mut readable, mut writable) =
             (chain.head_index(), Buffers::new(memory), Buffers::new(memory));
-        // The library ends a chain that loops, or leads nowhere, without saying so.
+        // `virtio-queue` silently ends a chain that loops or leads nowhere. Only the last descriptor's flag shows it.
         let mut is_complete = false;
         for descriptor in chain.take(max_descriptors) {
             let buffers = if descriptor.is_write_only() { &mut writable } else { &mut readable };
@@ -80,22 +83,25 @@ impl Buffers {
     pub(crate) fn write<P: AsRef<[u8]>>(&self, offset: u64, pieces: &[P]) -> Result<usize, QueueError> {
         let total_bytes = pieces.iter().map(|piece| piece.as_ref().len()).sum();
         // One pass over both lists, since each can be long.
-        let (mut ranges, mut room) = (self.ranges(offset, total_bytes), (GuestAddress(0), 0));
+        let mut ranges = self.ranges(offset, total_bytes);
+        let (mut address, mut free_bytes) = (GuestAddress(0), 0);
         for mut piece in pieces.iter().map(AsRef::as_ref) {
             while !piece.is_empty() {
-                if room.1 == 0 {
-                    let (address, length) = ranges.next().ok_or(QueueError::ShortRequest)?;
-                    room = (address, length as usize);
+                if free_bytes == 0 {
+                    let (start, length) = ranges.next().ok_or(QueueError::ShortRequest)?;
+                    (address, free_bytes) = (start, length as usize);
                 }
-                let (part, rest) = piece.split_at(piece.len().min(room.1));
-                self.memory.write_slice(part, room.0).map_err(|_| QueueError::OutsideMemory)?;
-                (piece, room) = (rest, (GuestAddress(room.0.0 + part.len() as u64), room.1 - part.len()));
+                let (part, rest) = piece.split_at(piece.len().min(free_bytes));
+                self.memory.write_slice(part, address).map_err(|_| QueueError::OutsideMemory)?;
+                address.0 += part.len() as u64;
+                free_bytes -= part.len();
+                piece = rest;
             }
         }
         Ok(total_bytes)
     }
 
-    /// Where so many bytes from `offset` on lie in the guest's memory. No range is empty.
+    /// Where the `bytes` bytes from `offset` on lie in the guest's memory. No range is empty.
     pub(crate) fn ranges(&self, offset: u64, bytes: usize) -> impl Iterator<Item = (GuestAddress, u32)> {
         let (mut to_skip, mut wanted) = (offset, bytes as u64);
         self.segments.iter().filter_map(move |&(GuestAddress(start), length)| {

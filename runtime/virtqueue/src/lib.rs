@@ -15,6 +15,7 @@ pub use request::{MAX_ZERO_SECTORS, PART_BYTES, Request, SECTOR_BYTES};
 pub use ring::{MAX_SEGMENTS, Ring};
 use vm_memory::GuestMemoryMmap;
 
+/// A guest's memory, as it is mapped into this process.
 pub type Memory = Arc<GuestMemoryMmap>;
 
 /// A guest has broken the rules of a queue.
@@ -26,6 +27,6 @@ pub enum QueueError {
     EndlessChain { max_descriptors: usize },
     #[error("a descriptor points outside the guest's memory")]
     OutsideMemory,
-    #[error("a request lacks its header, or room for its status")]
+    #[error("a request lacks its header, or space for its status")]
     ShortRequest,
 }

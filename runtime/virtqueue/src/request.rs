@@ -1,6 +1,7 @@
 //! One virtio-blk request, read from a guest's memory and answered there.
 //!
-//! The guest can change that memory at any time, so each byte is read once and nothing is trusted twice.
+//! The guest can change that memory at any time. So each byte is read only once, and a value that was checked is
+//! never fetched again.
 
 use paddock_gateway::{Export, Io, IoError, Outcome};
 use paddock_types::{MAX_REQUEST_BYTES, RequestCost};
@@ -16,23 +17,23 @@ pub const MAX_ZERO_SECTORS: u32 = 1 << 21;
 /// A larger read or write is done in parts of this size, one after another, because the worker serves
 /// nobody else while it copies.
 pub const PART_BYTES: u32 = 2 << 20;
-/// A type, a priority and a sector.
+/// The size of a request's header: a type, a priority and a sector.
 const HEADER_BYTES: u64 = 16;
-/// A sector, a count of sectors and flags.
+/// The size of the range of a discard or a zeroing: a sector, a count of sectors and flags.
 const RANGE_BYTES: u64 = 16;
-/// What each descriptor is charged, as if it were data. Following one takes about as long as copying this much.
+/// Each descriptor is charged as this much data, since following one takes about as long as copying so much.
 const DESCRIPTOR_BYTES: usize = 256;
 
 pub struct Request {
     chain: Chain,
-    wish: Wish,
+    op: BlkOp,
     /// How much of a read or a write has been done.
     done_bytes: u32,
 }
 
 /// What a request asks for.
 #[derive(Clone, Copy, Debug)]
-enum Wish {
+enum BlkOp {
     Read {
         offset: u64,
         length: u32,
@@ -45,22 +46,23 @@ enum Wish {
         offset: u64,
         length: u32,
     },
+    /// The device's serial number.
     Serial,
-    /// Needs nothing done but this status.
-    Settled(u32),
+    /// The request needs no I/O, and is answered with this status.
+    Status(u32),
 }
 
 /// What a request needs next.
 pub(crate) enum Progress {
     /// Submit this, and pass its result to [`Request::proceed`].
     Submit(Io),
-    /// The answer is in the guest's memory, and has so many bytes.
+    /// The answer is in the guest's memory, and is this many bytes long.
     Answered(u32),
 }
 
 impl Request {
     pub(crate) fn new(chain: Chain, export: Export) -> Result<Self, QueueError> {
-        Ok(Self { wish: Wish::of(&chain, export)?, chain, done_bytes: 0 })
+        Ok(Self { op: BlkOp::of(&chain, export)?, chain, done_bytes: 0 })
     }
 
     pub(crate) fn head(&self) -> u16 {
@@ -68,12 +70,12 @@ impl Request {
     }
 
     pub fn cost(&self) -> RequestCost {
-        let mut cost = match self.wish {
-            Wish::Read { length, .. } | Wish::Write { length, .. } => {
+        let mut cost = match self.op {
+            BlkOp::Read { length, .. } | BlkOp::Write { length, .. } => {
                 RequestCost::of_data(length.min(PART_BYTES))
             }
-            Wish::Zero { length, .. } => RequestCost::of_range(length),
-            Wish::Serial | Wish::Settled(_) => RequestCost::NO_IO,
+            BlkOp::Zero { length, .. } => RequestCost::of_range(length),
+            BlkOp::Serial | BlkOp::Status(_) => RequestCost::NO_IO,
         };
         cost.memory_bytes += self.chain.descriptors() * DESCRIPTOR_BYTES;
         cost
@@ -81,16 +83,18 @@ impl Request {
 
     /// `name` is the disk's, which the guest sees as its serial number.
     pub(crate) fn begin(&self, name: &str, log: &DirtyLog) -> Result<Progress, QueueError> {
-        match self.wish {
-            Wish::Read { offset, length } | Wish::Write { offset, length } => self.part(offset, length, log),
-            Wish::Zero { offset, length } => Ok(Progress::Submit(Io::Zero { offset, length })),
-            Wish::Serial => {
+        match self.op {
+            BlkOp::Read { offset, length } | BlkOp::Write { offset, length } => {
+                self.part(offset, length, log)
+            }
+            BlkOp::Zero { offset, length } => Ok(Progress::Submit(Io::Zero { offset, length })),
+            BlkOp::Serial => {
                 let mut serial = name.as_bytes().to_vec();
                 serial.resize(VIRTIO_BLK_ID_BYTES as usize, 0);
                 self.put(0, &[serial], log)?;
                 self.answer(VIRTIO_BLK_S_OK, VIRTIO_BLK_ID_BYTES, log)
             }
-            Wish::Settled(status) => self.answer(status, 0, log),
+            BlkOp::Status(status) => self.answer(status, 0, log),
         }
     }
 
@@ -103,7 +107,7 @@ impl Request {
         if let Outcome::Data(pieces) = outcome {
             self.put(self.done_bytes.into(), &pieces, log)?;
         }
-        let (Wish::Read { offset, length } | Wish::Write { offset, length }) = self.wish else {
+        let (BlkOp::Read { offset, length } | BlkOp::Write { offset, length }) = self.op else {
             return self.answer(VIRTIO_BLK_S_OK, 0, log);
         };
         self.done_bytes = length.min(self.done_bytes + PART_BYTES);
@@ -112,7 +116,7 @@ impl Request {
 
     /// The next part of a read or a write of this range, or its answer if none is left.
     fn part(&self, offset: u64, length: u32, log: &DirtyLog) -> Result<Progress, QueueError> {
-        let is_read = matches!(self.wish, Wish::Read { .. });
+        let is_read = matches!(self.op, BlkOp::Read { .. });
         if self.done_bytes == length {
             return self.answer(VIRTIO_BLK_S_OK, if is_read { length } else { 0 }, log);
         }
@@ -132,44 +136,46 @@ impl Request {
         Ok(Progress::Answered(data_bytes + 1))
     }
 
-    /// Logs only what it writes. A guest can offer gigabytes of room for an answer of one byte.
+    /// Writes part of the answer, and marks only the written pages as dirty. Marking all the writable buffers would
+    /// take unbounded time, since a guest can offer gigabytes for an answer of one byte.
     fn put<P: AsRef<[u8]>>(&self, offset: u64, pieces: &[P], log: &DirtyLog) -> Result<(), QueueError> {
         let bytes = self.chain.writable.write(offset, pieces)?;
-        log.watermark(self.chain.writable.ranges(offset, bytes));
+        log.mark(self.chain.writable.ranges(offset, bytes));
         Ok(())
     }
 }
 
-impl Wish {
+impl BlkOp {
+    /// Parses a request. An invalid one gets an error status; only a chain too short for any answer is an error.
     fn of(chain: &Chain, export: Export) -> Result<Self, QueueError> {
-        let room_bytes = chain.writable.bytes().checked_sub(1).ok_or(QueueError::ShortRequest)?;
+        let writable_bytes = chain.writable.bytes().checked_sub(1).ok_or(QueueError::ShortRequest)?;
         let [[kind, _priority], sector] = read_words(chain, 0)?;
         let sent_bytes = chain.readable.bytes() - HEADER_BYTES;
-        let place = |sector: [[u8; 4]; 2], bytes: u64, limit: u64| {
+        let checked_range = |sector: [[u8; 4]; 2], bytes: u64, limit: u64| {
             let sector = u64::from_le_bytes(sector.as_flattened().try_into().expect("two words"));
             let offset = sector.checked_mul(SECTOR_BYTES)?;
             let fits = (1..=limit).contains(&bytes) && offset.checked_add(bytes)? <= export.size;
             Some((offset, u32::try_from(bytes).ok().filter(|_| fits)?))
         };
-        let data = |bytes: u64| place(sector, bytes, MAX_REQUEST_BYTES.into());
-        let wish = match u32::from_le_bytes(kind) {
-            VIRTIO_BLK_T_IN => data(room_bytes).map(|(offset, length)| Self::Read { offset, length }),
+        let data = |bytes: u64| checked_range(sector, bytes, MAX_REQUEST_BYTES.into());
+        let op = match u32::from_le_bytes(kind) {
+            VIRTIO_BLK_T_IN => data(writable_bytes).map(|(offset, length)| Self::Read { offset, length }),
             // The core would refuse these too, but only after the data had been copied.
             VIRTIO_BLK_T_OUT | VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES if export.read_only => None,
             VIRTIO_BLK_T_OUT => data(sent_bytes).map(|(offset, length)| Self::Write { offset, length }),
             VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES if sent_bytes == RANGE_BYTES => {
                 let [sector, [sectors, _flags]] = read_words(chain, HEADER_BYTES)?;
                 let bytes = u64::from(u32::from_le_bytes(sectors)) * SECTOR_BYTES;
-                let range = place(sector, bytes, u64::from(MAX_ZERO_SECTORS) * SECTOR_BYTES);
+                let range = checked_range(sector, bytes, u64::from(MAX_ZERO_SECTORS) * SECTOR_BYTES);
                 range.map(|(offset, length)| Self::Zero { offset, length })
             }
             VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES => None,
-            // Every write is durable when it is answered.
-            VIRTIO_BLK_T_FLUSH => Some(Self::Settled(VIRTIO_BLK_S_OK)),
-            VIRTIO_BLK_T_GET_ID => (room_bytes >= VIRTIO_BLK_ID_BYTES.into()).then_some(Self::Serial),
-            _ => Some(Self::Settled(VIRTIO_BLK_S_UNSUPP)),
+            // Every write is durable when it is answered, so there is nothing to flush.
+            VIRTIO_BLK_T_FLUSH => Some(Self::Status(VIRTIO_BLK_S_OK)),
+            VIRTIO_BLK_T_GET_ID => (writable_bytes >= VIRTIO_BLK_ID_BYTES.into()).then_some(Self::Serial),
+            _ => Some(Self::Status(VIRTIO_BLK_S_UNSUPP)),
         };
-        Ok(wish.unwrap_or(Self::Settled(VIRTIO_BLK_S_IOERR)))
+        Ok(op.unwrap_or(Self::Status(VIRTIO_BLK_S_IOERR)))
     }
 }
 

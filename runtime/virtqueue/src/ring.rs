@@ -1,7 +1,8 @@
-//! One virtqueue. Requests run in any order, but go back to the guest in the order they came.
+//! One virtqueue. Requests run in any order, but go back to the guest in the order in which they came.
 //!
-//! So the guest's own memory always says what is unfinished: everything after the used index. A
-//! gateway that was restarted, or a queue that was stopped, starts again from there and needs no record.
+//! So the guest's own memory always says what is unfinished: everything in the available ring after the used
+//! index. A gateway that was restarted, or a queue that was stopped, starts again from there, and needs no record of
+//! the requests in flight.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -25,18 +26,20 @@ pub struct Ring {
     pub enabled: bool,
     /// The guest has broken the ring's rules, so nothing more is taken until it is stopped and started.
     is_broken: bool,
-    /// Read from the ring, but not admitted yet. Keeping it saves following its chain again in every turn.
+    /// A request that was read from the ring but not admitted. Keeping it saves following its chain in every turn.
     waiting: Option<Request>,
-    /// Oldest first.
+    /// The requests that have begun and are not yet in the used ring, oldest first.
     taken: VecDeque<Taken>,
-    /// The number of the first of `taken`. Numbers go on across a stop, so a late answer finds nothing.
+    /// The number of the first of `taken`. Numbering continues across a stop, so that a late result for a
+    /// request from before the stop cannot be taken for a newer request's.
     first_number: u64,
     owes_interrupt: bool,
 }
 
 enum Taken {
     Running(Box<Request>),
-    /// Its chain is not kept, because any number of these may wait behind one that is running.
+    /// The chain is dropped, because a whole queue of answered requests may wait behind a running one, and their
+    /// memory has been released already.
     Answered {
         head: u16,
         bytes: u32,
@@ -66,12 +69,13 @@ impl Ring {
         let finished = self.queue.used_idx(memory.as_ref(), Ordering::Acquire)?.0;
         self.queue.set_next_used(finished);
         self.queue.set_next_avail(finished);
-        // A predecessor may have died between answering and interrupting.
+        // The previous gateway may have died between publishing an answer and interrupting the guest.
         self.owes_interrupt = true;
         Ok(())
     }
 
-    /// Returns where to start again. The guest's memory is not touched for any request taken before.
+    /// Returns the index from which to start again. Requests in flight are forgotten, so their results never reach
+    /// the guest's memory.
     pub fn stop(&mut self) -> u16 {
         (self.is_broken, self.waiting) = (false, None);
         self.queue.set_ready(false);
@@ -94,10 +98,11 @@ impl Ring {
     }
 
     fn read_request(&mut self, memory: &Memory, export: Export) -> Result<Option<Request>, QueueError> {
-        // The specification allows no chain longer than the queue. Linux keeps only to the offered number of
-        // segments, however small the queue is.
+        // The specification allows no chain longer than the queue. But Linux observes only the offered number of
+        // segments, however small the queue is, so that many must be accepted too.
         let max_descriptors = self.queue.size().max(MAX_SEGMENTS + 2).into();
-        // The guest may queue a request just before it is asked to signal the next one, hence the second look.
+        // The guest may queue a request just before notifications are enabled, and will then not kick. Hence the
+        // second look.
         for _ in 0..2 {
             if let Some(chain) = self.queue.iter(memory.clone())?.next() {
                 if self.taken.len() >= self.queue.size().into() {
@@ -158,10 +163,10 @@ impl Ring {
         }
     }
 
-    /// Hands back up to `most` requests. Returns how many.
-    pub fn publish(&mut self, memory: &Memory, log: &DirtyLog, most: usize) -> Result<usize, QueueError> {
+    /// Moves up to `limit` answered requests to the used ring, in order. Returns how many.
+    pub fn publish(&mut self, memory: &Memory, log: &DirtyLog, limit: usize) -> Result<usize, QueueError> {
         let mut published = 0;
-        while published < most
+        while published < limit
             && let Some(&Taken::Answered { head, bytes }) = self.taken.front()
         {
             self.queue.add_used(memory.as_ref(), head, bytes)?;
@@ -170,14 +175,14 @@ impl Ring {
             published += 1;
         }
         if published > 0 {
-            // Flags, an index and an event, around eight bytes for each request.
-            log.watermark([(GuestAddress(self.queue.used_ring()), 6 + 8 * u32::from(self.queue.size()))]);
+            // The whole used ring: two bytes each for flags, index and event, and eight for each element.
+            log.mark([(GuestAddress(self.queue.used_ring()), 6 + 8 * u32::from(self.queue.size()))]);
             self.owes_interrupt |= self.queue.needs_notification(memory.as_ref())?;
         }
         Ok(published)
     }
 
-    /// Whether the guest is to be interrupted. It says so once.
+    /// Whether the guest must be interrupted. Each interrupt is reported only once.
     pub fn take_interrupt(&mut self) -> bool {
         mem::take(&mut self.owes_interrupt)
     }
