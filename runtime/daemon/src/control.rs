@@ -87,7 +87,7 @@ impl ControlThread {
 
     fn handle_input(&mut self, now: Time, input: ControlInput) {
         match input {
-            ControlInput::Link(accepted) => self.links.adopt(*accepted),
+            ControlInput::Link(accepted) => self.links.add_accepted(*accepted),
             ControlInput::Task(input) => self.handle(now, input),
             ControlInput::Submit { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
             ControlInput::Submit { id, event, answer } => {
@@ -113,7 +113,7 @@ impl ControlThread {
         };
         match Message::decode(&frame) {
             Ok(message) => self.handle(now, ToControl::Message(from, message)),
-            Err(error) => self.links.expel(from, &error),
+            Err(error) => self.links.disconnect(from, &error),
         }
     }
 
@@ -137,11 +137,11 @@ impl ControlThread {
             match self.task.poll(now)? {
                 ControlEffect::Send { to, message } => {
                     let address = self.task.machine().address_of(to).and_then(|address| address.parse().ok());
-                    self.links.tell(to, address, |_| self.frames.encode(&message));
+                    self.links.send_to_peer(to, address, |_| self.frames.encode(&message));
                 }
                 ControlEffect::Contact { address, message } => {
                     let address = address.parse().expect("contacts were parsed when they were loaded");
-                    self.links.contact(address, |_| self.frames.encode(&message));
+                    self.links.send_to_address(address, |_| self.frames.encode(&message));
                 }
                 ControlEffect::Persist(write) => self.send_to_log(LogJob::Write(write)),
                 ControlEffect::Encode(snapshot) => self.encode(snapshot),

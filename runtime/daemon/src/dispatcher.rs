@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use paddock_credentials::Identity;
 use paddock_net::enrolment::{Enrolling, Request};
-use paddock_net::{Accepted, AdminStream, Doors, Lane};
+use paddock_net::{Accepted, AdminStream, Dispatcher, Lane};
 use tokio::sync::mpsc;
 
 use crate::enrolment;
@@ -12,7 +12,7 @@ use crate::shared::{ControlInput, DataInput, DataPath, LivenessInput, Shared};
 
 const MAX_WAITING_ADMINS: usize = 256;
 
-pub(crate) struct Dispatcher {
+pub(crate) struct NodeDispatcher {
     shared: Arc<Shared>,
     data: Arc<DataPath>,
     admin: mpsc::Sender<(AdminStream, Identity)>,
@@ -31,14 +31,14 @@ impl AdminListener {
     }
 }
 
-impl Dispatcher {
+impl NodeDispatcher {
     pub(crate) fn new(shared: Arc<Shared>, data: Arc<DataPath>) -> (Self, AdminListener) {
         let (admin, connections) = mpsc::channel(MAX_WAITING_ADMINS);
         (Self { shared, data, admin }, AdminListener(connections))
     }
 }
 
-impl Doors for Dispatcher {
+impl Dispatcher for NodeDispatcher {
     fn link(&self, lane: Lane, accepted: Accepted) {
         let accepted = Box::new(accepted);
         match lane {

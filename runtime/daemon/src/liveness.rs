@@ -42,7 +42,7 @@ impl LivenessThread {
             self.begin_turn(now);
             for input in inputs {
                 match input {
-                    LivenessInput::Link(accepted) => self.links.adopt(*accepted),
+                    LivenessInput::Link(accepted) => self.links.add_accepted(*accepted),
                     LivenessInput::Task(input) => self.task.handle(now, input),
                 }
             }
@@ -61,7 +61,7 @@ impl LivenessThread {
 
     /// Waking costs a voter more than answering does, so in a large cluster it lets heartbeats gather.
     fn rest(&self) -> Duration {
-        let callers = u32::try_from(self.links.callers()).unwrap_or(u32::MAX);
+        let callers = u32::try_from(self.links.peer_count()).unwrap_or(u32::MAX);
         (REST_PER_CALLER * callers.saturating_sub(FEW_CALLERS)).min(LONGEST_REST)
     }
 
@@ -89,7 +89,7 @@ impl LivenessThread {
         };
         match LivenessMessage::decode(&frame) {
             Ok(message) => self.task.handle(now, ToLiveness::Message(from, message)),
-            Err(error) => self.links.expel(from, &error),
+            Err(error) => self.links.disconnect(from, &error),
         }
     }
 
@@ -101,7 +101,7 @@ impl LivenessThread {
         while let Some(effect) = self.task.poll(now) {
             match effect {
                 LivenessEffect::Send { to, message } => {
-                    self.links.tell(to, self.address_of(to), |frame| {
+                    self.links.send_to_peer(to, self.address_of(to), |frame| {
                         message.encode(frame);
                         Bytes::new()
                     });

@@ -19,7 +19,7 @@ use tracing::{info, warn};
 use crate::control::ControlThread;
 use crate::data::OpenStore;
 use crate::data_folder::DataFolder;
-use crate::dispatcher::Dispatcher;
+use crate::dispatcher::NodeDispatcher;
 use crate::event_log::EventLog;
 use crate::gateway::Gateways;
 use crate::liveness::LivenessThread;
@@ -59,7 +59,7 @@ pub fn run_node<F: Future>(
         let listener = Listener::bind(address).map_err(|source| DaemonError::Listen { address, source })?;
         let shared =
             process.follow(Some(NodeParts { config: node, folder, authority, data: data.clone() })).await?;
-        let (dispatcher, admins) = Dispatcher::new(shared.clone(), data.clone());
+        let (dispatcher, admins) = NodeDispatcher::new(shared.clone(), data.clone());
         tokio::spawn(listener.serve(shared.endpoint.clone(), Arc::new(dispatcher)));
 
         let Some(handle) = process.first_view(shared).await? else { return Ok(()) };

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use mio::{Events, Poll, Token, Waker};
 use paddock_credentials::{Authority, Identity, Role};
 use paddock_net::enrolment::{Enrolling, Refusal, Request};
-use paddock_net::{Accepted, AdminStream, Directory, Doors, Endpoint, Lane, LinkEvent, Links, Listener};
+use paddock_net::{Accepted, AdminStream, Directory, Dispatcher, Endpoint, Lane, LinkEvent, Links, Listener};
 use paddock_types::NodeId;
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
@@ -63,7 +63,7 @@ fn report_outages(gateway: &mut Loop) -> Result<()> {
 fn start_node(listener: Listener, endpoint: Arc<Endpoint>) -> Result<()> {
     let mut node = Loop::new(endpoint.clone())?;
     let (door, accepted) = mpsc::channel();
-    let doors = Arc::new(OneDoor(door, Waker::new(node.poll.registry(), Token(0))?));
+    let doors = Arc::new(OneThread(door, Waker::new(node.poll.registry(), Token(0))?));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     thread::spawn(move || runtime.block_on(listener.serve(endpoint, doors)));
     thread::spawn(move || -> Result<()> {
@@ -73,7 +73,7 @@ fn start_node(listener: Listener, endpoint: Arc<Endpoint>) -> Result<()> {
                     node.links.reply(link, |_| Bytes::from_static(&[0; 24]));
                 }
             }
-            accepted.try_iter().for_each(|accepted| node.links.adopt(accepted));
+            accepted.try_iter().for_each(|accepted| node.links.add_accepted(accepted));
         }
     });
     Ok(())
@@ -115,9 +115,9 @@ impl Directory for OneNode {
     }
 }
 
-struct OneDoor(mpsc::Sender<Accepted>, Waker);
+struct OneThread(mpsc::Sender<Accepted>, Waker);
 
-impl Doors for OneDoor {
+impl Dispatcher for OneThread {
     fn link(&self, _: Lane, accepted: Accepted) {
         _ = self.0.send(accepted);
         _ = self.1.wake();

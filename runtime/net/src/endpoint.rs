@@ -1,4 +1,4 @@
-//! What all the links of one process share.
+//! What all the links of one process share: its TLS configurations, its source address, and its peers' addresses.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -11,25 +11,27 @@ use rustls::{ClientConfig, ServerConfig};
 
 use crate::{Lane, enrolment};
 
-/// A process's identity, its own address, and its knowledge of the others.
+/// A process's identity, its own address, and its directory of the other processes.
 pub struct Endpoint {
     tls: ArcSwap<Tls>,
     source: Option<IpAddr>,
     directory: Arc<dyn Directory>,
-    revocations: AtomicU64,
+    /// Counts the changes to the list of revoked credentials, so that each thread can cheaply notice one.
+    revocation_changes: AtomicU64,
 }
 
-/// What links need from the cluster's state. It is asked once for each connection.
+/// What links need from the cluster's state. It is consulted when a connection is made and when the revocations
+/// change, never for a frame.
 pub trait Directory: Send + Sync {
     fn address(&self, node: NodeId) -> Option<SocketAddr>;
     fn is_revoked(&self, identity: &Identity) -> bool;
 }
 
-/// One credential's settings for everything that it may dial or answer.
+/// One credential's TLS configurations, for each kind of connection that it may dial or accept.
 pub(crate) struct Tls {
     pub(crate) identity: Identity,
     dialing: [Arc<ClientConfig>; Lane::ALL.len()],
-    answering: [Arc<ServerConfig>; Lane::ALL.len()],
+    accepting: [Arc<ServerConfig>; Lane::ALL.len()],
     pub(crate) admin: Arc<ServerConfig>,
     pub(crate) enrolling: Arc<ServerConfig>,
     pub(crate) renewing: Arc<ServerConfig>,
@@ -39,25 +41,25 @@ impl Endpoint {
     /// Connections leave from `source`, if one is given, so that a packet filter can tell processes apart.
     pub fn new(credential: &Credential, source: Option<IpAddr>, directory: Arc<dyn Directory>) -> Arc<Self> {
         let tls = ArcSwap::from_pointee(Tls::new(credential, &directory));
-        Arc::new(Self { tls, source, directory, revocations: AtomicU64::new(0) })
+        Arc::new(Self { tls, source, directory, revocation_changes: AtomicU64::new(0) })
     }
 
     pub fn identity(&self) -> Identity {
         self.tls.load().identity.clone()
     }
 
-    /// New connections show this credential. Those that are open carry on.
+    /// New connections present this credential. Connections that are already open are not affected.
     pub fn renew(&self, credential: &Credential) {
         self.tls.store(Arc::new(Tls::new(credential, &self.directory)));
     }
 
-    /// Has every thread check its links against the directory, before it reads from any of them again.
+    /// Makes every thread check its links for revoked peers, before it reads from any of them again.
     pub fn revocations_changed(&self) {
-        self.revocations.fetch_add(1, Ordering::Release);
+        self.revocation_changes.fetch_add(1, Ordering::Release);
     }
 
-    pub(crate) fn revocations(&self) -> u64 {
-        self.revocations.load(Ordering::Acquire)
+    pub(crate) fn revocation_changes(&self) -> u64 {
+        self.revocation_changes.load(Ordering::Acquire)
     }
 
     pub(crate) fn tls(&self) -> Arc<Tls> {
@@ -80,11 +82,11 @@ impl Tls {
             config.alpn_protocols = vec![lane.protocol().to_vec()];
             Arc::new(config)
         };
-        let speaking = |protocol: &[u8], mut config: ServerConfig| {
+        let with_protocol = |protocol: &[u8], mut config: ServerConfig| {
             config.alpn_protocols = vec![protocol.to_vec()];
             Arc::new(config)
         };
-        let only = |roles: &'static [Role]| {
+        let admitting = |roles: &'static [Role]| {
             let directory = Arc::clone(directory);
             credential.server_config(move |identity| match identity {
                 _ if directory.is_revoked(identity) => Err(Denied::Revoked),
@@ -95,10 +97,11 @@ impl Tls {
         Self {
             identity: credential.identity().clone(),
             dialing: Lane::ALL.map(dialing),
-            answering: Lane::ALL.map(|lane| speaking(lane.protocol(), only(&[Role::Node, Role::Gateway]))),
-            admin: speaking(b"http/1.1", only(&[Role::Admin])),
-            enrolling: speaking(enrolment::ENROL, credential.open_server_config()),
-            renewing: speaking(enrolment::RENEW, only(&[Role::Node, Role::Gateway, Role::Admin])),
+            accepting: Lane::ALL
+                .map(|lane| with_protocol(lane.protocol(), admitting(&[Role::Node, Role::Gateway]))),
+            admin: with_protocol(b"http/1.1", admitting(&[Role::Admin])),
+            enrolling: with_protocol(enrolment::ENROL, credential.open_server_config()),
+            renewing: with_protocol(enrolment::RENEW, admitting(&[Role::Node, Role::Gateway, Role::Admin])),
         }
     }
 
@@ -106,7 +109,7 @@ impl Tls {
         Arc::clone(&self.dialing[lane as usize])
     }
 
-    pub(crate) fn answering(&self, lane: Lane) -> Arc<ServerConfig> {
-        Arc::clone(&self.answering[lane as usize])
+    pub(crate) fn accepting(&self, lane: Lane) -> Arc<ServerConfig> {
+        Arc::clone(&self.accepting[lane as usize])
     }
 }

@@ -1,6 +1,6 @@
-//! Getting a credential from a node that keeps the authority: with a token, or with the credential before.
+//! Getting a credential from a node that keeps the cluster's authority, with a join token or by renewing a credential.
 //!
-//! It is one question and one answer. The key is made by the host that asks, and never travels.
+//! The exchange is one request and one response. The private key is made on the host that asks, and never leaves it.
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -17,25 +17,27 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::session::identity_of;
-use crate::{AdminStream, Doors, LinkError};
+use crate::{AdminStream, Dispatcher, LinkError};
 
 pub(crate) const ENROL: &[u8] = b"paddock/enrol/1";
 pub(crate) const RENEW: &[u8] = b"paddock/renew/1";
-const MAX_QUESTION_BYTES: u64 = 4 << 10;
-const MAX_ANSWER_BYTES: u64 = 64 << 10;
+const MAX_REQUEST_BYTES: u64 = 4 << 10;
+const MAX_RESPONSE_BYTES: u64 = 64 << 10;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+/// A request for a credential, as the issuing node gets it.
 #[derive(Debug)]
 pub struct Request {
     pub proof: Proof,
     pub public_key: Vec<u8>,
 }
 
+/// What entitles the sender to a credential.
 #[derive(Debug)]
 pub enum Proof {
-    /// Not checked yet.
+    /// The receiver must still check the token.
     Token { token: Token, name: String },
-    /// Checked by TLS: it is genuine, current and not revoked.
+    /// TLS has checked that the credential is genuine, current and not revoked.
     Credential(Identity),
 }
 
@@ -93,8 +95,9 @@ pub enum EnrolError {
     Credential(#[from] CredentialError),
 }
 
+/// A request on the wire. Without a token it asks for a renewal.
 #[derive(Serialize, Deserialize)]
-struct Question {
+struct WireRequest {
     token: Option<(Token, String)>,
     public_key: Vec<u8>,
 }
@@ -117,42 +120,44 @@ fn ask(
     token: Option<(Token, String)>,
 ) -> Result<(Credential, Vec<SocketAddr>), EnrolError> {
     config.alpn_protocols = vec![protocol.to_vec()];
-    let application = CertificateRequest::new()?;
-    let question = Question { token, public_key: application.public_key() };
+    let certificate_request = CertificateRequest::new()?;
+    let request = WireRequest { token, public_key: certificate_request.public_key() };
     let answer =
-        exchange(issuer, config, &question).map_err(|source| EnrolError::Unreachable { issuer, source })?;
+        exchange(issuer, config, &request).map_err(|source| EnrolError::Unreachable { issuer, source })?;
     let Enrolled { grant, contacts } = answer.map_err(|refusal| EnrolError::Refused { issuer, refusal })?;
-    Ok((application.complete(grant)?, contacts))
+    Ok((certificate_request.complete(grant)?, contacts))
 }
 
 /// Each side ends its message by closing its half of the connection.
 fn exchange(
     issuer: SocketAddr,
     config: ClientConfig,
-    question: &Question,
+    request: &WireRequest,
 ) -> io::Result<Result<Enrolled, Refusal>> {
     let socket = TcpStream::connect_timeout(&issuer, TIMEOUT)?;
     socket.set_read_timeout(Some(TIMEOUT))?;
     let name = NODE_HOST_NAME.try_into().expect("a valid host name");
     let mut stream =
         StreamOwned::new(ClientConnection::new(Arc::new(config), name).map_err(io::Error::other)?, socket);
-    stream.write_all(&postcard::to_stdvec(question).map_err(io::Error::other)?)?;
+    stream.write_all(&postcard::to_stdvec(request).map_err(io::Error::other)?)?;
     stream.conn.send_close_notify();
     stream.flush()?;
     let mut answer = Vec::new();
-    stream.take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;
+    stream.take(MAX_RESPONSE_BYTES).read_to_end(&mut answer)?;
     postcard::from_bytes(&answer).map_err(io::Error::other)
 }
 
-pub(crate) async fn answer(mut stream: AdminStream, doors: &dyn Doors) -> Result<(), LinkError> {
-    let mut question = Vec::new();
-    (&mut stream).take(MAX_QUESTION_BYTES).read_to_end(&mut question).await?;
-    let Question { token, public_key } = postcard::from_bytes(&question).map_err(|_| LinkError::Garbled)?;
+/// The issuing node's side of the exchange.
+pub(crate) async fn answer(mut stream: AdminStream, dispatcher: &dyn Dispatcher) -> Result<(), LinkError> {
+    let mut request = Vec::new();
+    (&mut stream).take(MAX_REQUEST_BYTES).read_to_end(&mut request).await?;
+    let WireRequest { token, public_key } =
+        postcard::from_bytes(&request).map_err(|_| LinkError::Malformed)?;
     let proof = match token {
         Some((token, name)) => Proof::Token { token, name },
         None => Proof::Credential(identity_of(stream.get_ref().1)?),
     };
-    let answer = doors.enrol(Request { proof, public_key }).await;
+    let answer = dispatcher.enrol(Request { proof, public_key }).await;
     stream.write_all(&postcard::to_stdvec(&answer).expect("an answer can be encoded")).await?;
     Ok(stream.shutdown().await?)
 }

@@ -1,4 +1,4 @@
-//! A frame is its length, in four little-endian bytes, and then that many bytes.
+//! Framing: on the wire, a frame is its length in four little-endian bytes, followed by that many bytes.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -7,24 +7,27 @@ use bytes::{Buf, Bytes};
 
 use crate::LinkError;
 
-/// A peer that begins a longer frame is cut off.
+/// A peer that begins a longer frame is disconnected.
 pub const MAX_FRAME_BYTES: usize = 2 << 20;
 const LENGTH_BYTES: usize = 4;
-/// A payload of a TLS record's size or more is encrypted from where it lies. A smaller one is copied,
-/// so that it shares a record with its neighbours.
+/// A payload of a TLS record's size or more is encrypted from where it lies. A smaller one is copied, so that it
+/// shares a record with the frames before and after it.
 const COPY_BELOW_BYTES: usize = 16 << 10;
-const GATHER_BYTES: usize = 256 << 10;
+/// The buffer of copied frames is closed at this size, so that removing sent bytes from its front stays cheap.
+const MAX_GATHERED_BYTES: usize = 256 << 10;
 
 /// Frames that wait to be encrypted.
 #[derive(Default)]
 pub(crate) struct Outbox {
     pieces: VecDeque<Bytes>,
     pieces_bytes: usize,
-    /// Follows the pieces. Under a steady load of small frames it is the only buffer, and is reused.
+    /// Frame heads and small payloads, to be sent after `pieces`. Under a steady load of small frames this is the
+    /// only buffer, and is reused.
     gathered: Vec<u8>,
 }
 
 impl Outbox {
+    /// `encode` appends the frame's head to the buffer, and returns the frame's payload.
     pub(crate) fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
         let start = self.gathered.len();
         self.gathered.extend_from_slice(&[0; LENGTH_BYTES]);
@@ -37,7 +40,7 @@ impl Outbox {
             self.push_piece(payload);
         } else {
             self.gathered.extend_from_slice(&payload);
-            if self.gathered.len() >= GATHER_BYTES {
+            if self.gathered.len() >= MAX_GATHERED_BYTES {
                 self.finish_gathering();
             }
         }
@@ -83,7 +86,8 @@ impl Outbox {
 
 /// Puts frames together again, however TLS has cut them up.
 ///
-/// Each frame gets an allocation of its own, so a block that is kept for long pins nothing else.
+/// Each frame gets an allocation of its own, so a block that is kept for a long time does not keep a
+/// larger shared buffer alive.
 #[derive(Default)]
 pub(crate) struct Inbox {
     length: [u8; LENGTH_BYTES],

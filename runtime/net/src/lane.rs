@@ -12,7 +12,7 @@ const MIB: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Events and their ordering.
+    /// Consensus: proposals, Raft and the log's entries.
     Control,
     /// Heartbeats (lease rule).
     Liveness,
@@ -28,22 +28,23 @@ impl Lane {
     pub fn protocol(self) -> &'static [u8] {
         match self {
             Self::Control => b"paddock/control/1",
-            Self::Liveness => b"paddock/pulse/1",
+            Self::Liveness => b"paddock/liveness/1",
             Self::Data => b"paddock/data/1",
         }
     }
 
-    /// A peer that opens one more link to a thread loses its oldest.
-    pub(crate) fn most_links(self, peer: Peer) -> usize {
+    /// How many links one peer may have to one thread. A peer that opens another loses its oldest.
+    pub(crate) fn max_links(self, peer: Peer) -> usize {
         match (self, peer) {
-            // It has two at most, beside those that an earlier process has left.
+            // A gateway needs two at most. The rest allows for links that its earlier processes left open.
             (Self::Control | Self::Liveness, Peer::Gateway(_)) => 16,
-            // More than a gateway has threads.
+            // More than a gateway has workers, each of which has its own link.
             _ => 128,
         }
     }
 
-    /// What a gateway may have of one turn. On the control lane one frame can ask for a whole batch of entries.
+    /// How much of one gateway's input a thread takes in one turn. It is little on the control lane, where one frame
+    /// can ask for a whole batch of entries.
     pub(crate) fn gateway_share(self) -> Share {
         match self {
             Self::Control => Share { reads: 1, frames: 8 },
@@ -52,8 +53,9 @@ impl Lane {
         }
     }
 
-    /// A gateway that sends a longer frame is cut off, since decoding takes time and many times the memory.
-    pub(crate) fn longest_gateway_frame(self) -> usize {
+    /// A gateway that sends a longer frame is disconnected, since decoding takes time and many times the frame's
+    /// size in memory.
+    pub(crate) fn max_gateway_frame_bytes(self) -> usize {
         match self {
             // One batch of proposals.
             Self::Control => 260 * KIB,
@@ -62,7 +64,7 @@ impl Lane {
         }
     }
 
-    /// A link with more than this waiting to be sent is given up. A gateway's links count together.
+    /// A link with more than this waiting to be sent is closed. All the links of one gateway count together.
     pub(crate) fn max_queued_bytes(self) -> usize {
         match self {
             Self::Control => 64 * MIB,
@@ -71,9 +73,9 @@ impl Lane {
         }
     }
 
-    /// How long sent bytes may go unacknowledged before the link is replaced. TCP alone would back off
-    /// for minutes, and so outlast the partition that it was waiting for.
-    pub(crate) fn patience(self) -> Duration {
+    /// How long sent bytes may go unacknowledged before the link is closed (`TCP_USER_TIMEOUT`). Left alone, TCP
+    /// backs off for minutes, and the link would stay silent long after a partition has healed.
+    pub(crate) fn ack_timeout(self) -> Duration {
         match self {
             Self::Control => Duration::from_secs(3),
             Self::Liveness | Self::Data => Duration::from_millis(1500),

@@ -1,11 +1,11 @@
 //! Framed mutual-TLS links between Paddock's processes.
 //!
-//! A process has one [`Endpoint`], which says who it is and where its peers are. Each of its threads
+//! A process has one [`Endpoint`], which holds its credential and knows where its peers are. Each of its threads
 //! has its own [`Links`] on one [`Lane`], so no frame passes from thread to thread. A node also has one
-//! [`Listener`], which finishes every handshake before a thread that serves I/O sees the connection.
+//! [`Listener`], which finishes every TLS handshake before a thread that serves I/O sees the connection.
 //!
-//! Frames on one link arrive whole and in order, or the link is reported down. This crate does not
-//! know what they mean, and sends none twice.
+//! The frames on one link arrive whole and in order, or the link is reported down. This crate does not know what
+//! the frames mean, and never sends one again: retrying is the caller's business.
 
 mod endpoint;
 pub mod enrolment;
@@ -22,4 +22,4 @@ pub use frames::MAX_FRAME_BYTES;
 pub use lane::Lane;
 pub use link::{LinkError, Loss};
 pub use links::{LinkEvent, LinkId, Links, Released};
-pub use listener::{Accepted, AdminStream, Doors, Listener};
+pub use listener::{Accepted, AdminStream, Dispatcher, Listener};

@@ -7,7 +7,7 @@ use mio::net::TcpStream;
 use paddock_credentials::Identity;
 
 use crate::frames::{Inbox, MAX_FRAME_BYTES, Outbox};
-use crate::session::{MAX_UNFINISHED_BYTES, Session, sealed_bytes};
+use crate::session::{MAX_UNFINISHED_BYTES, Session, max_ciphertext_bytes};
 
 /// The most that one link reads in a turn, and the most that it writes in one system call.
 const BATCH_BYTES: usize = 256 << 10;
@@ -16,7 +16,7 @@ pub(crate) struct Link {
     pub(crate) socket: TcpStream,
     pub(crate) session: Session,
     inbox: Inbox,
-    /// The socket is full, until the next event says otherwise.
+    /// The socket's send buffer was full, and no event has reported it writable since.
     pub(crate) blocked: bool,
 }
 
@@ -31,11 +31,11 @@ pub enum LinkError {
     #[error("the peer closed the connection")]
     Closed,
     #[error("the peer did not answer in time")]
-    Silent,
+    TimedOut,
     #[error("the node's address is not known")]
     NoAddress,
     #[error("the peer does not speak Paddock's protocol")]
-    Garbled,
+    Malformed,
     #[error("the peer sent a frame that is not understood: {0}")]
     BadFrame(String),
     #[error("the peer showed no Paddock credential")]
@@ -49,17 +49,17 @@ pub enum LinkError {
     #[error("the peer does not read what is sent to it")]
     Overflow,
     #[error("the peer has too many connections open")]
-    Crowded,
+    TooManyLinks,
 }
 
 /// What the end of a link shows about the process at its other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
-    /// Its host says that nobody listens: it is not running.
+    /// The peer's host refused the connection, so the process is not running.
     Refused,
-    /// It may have ended. It may also be alive, and have given the link up.
+    /// The peer closed or reset the link. The process may have ended, or may be alive and have given the link up.
     HungUp,
-    /// It may be dead, paused or cut off.
+    /// The link timed out or failed otherwise. The process may be dead, paused or partitioned away.
     Unexplained,
 }
 
@@ -80,23 +80,23 @@ impl LinkError {
         match self {
             // This host has no port left to dial from, or has lost its address.
             Self::Socket(error) => matches!(error.kind(), AddrInUse | AddrNotAvailable),
-            Self::Closed | Self::Silent | Self::NoAddress | Self::Overflow => false,
+            Self::Closed | Self::TimedOut | Self::NoAddress | Self::Overflow => false,
             _ => true,
         }
     }
 }
 
-/// Room to work in, shared by all the links of a thread. Pages that are never touched cost no memory.
+/// Scratch buffers, shared by all the links of a thread. Pages that are never touched cost no memory.
 pub(crate) struct Buffers {
     incoming: Box<[u8]>,
-    sealed: Box<[u8]>,
+    ciphertext: Box<[u8]>,
 }
 
 impl Buffers {
     pub(crate) fn new() -> Self {
         Self {
             incoming: vec![0; MAX_UNFINISHED_BYTES + BATCH_BYTES].into(),
-            sealed: vec![0; BATCH_BYTES + sealed_bytes(BATCH_BYTES)].into(),
+            ciphertext: vec![0; BATCH_BYTES + max_ciphertext_bytes(BATCH_BYTES)].into(),
         }
     }
 }
@@ -123,11 +123,12 @@ impl Link {
             let mut filled = 0;
             while filled < BATCH_BYTES && outbox.len() > 0 {
                 let count = outbox.front().len().min(BATCH_BYTES);
-                filled += self.session.encrypt(&outbox.front()[..count], &mut buffers.sealed[filled..])?;
+                filled +=
+                    self.session.encrypt(&outbox.front()[..count], &mut buffers.ciphertext[filled..])?;
                 outbox.advance(count);
             }
-            let written = write_some(&self.socket, &buffers.sealed[..filled])?;
-            self.session.unsent.extend_from_slice(&buffers.sealed[written..filled]);
+            let written = write_some(&self.socket, &buffers.ciphertext[..filled])?;
+            self.session.unsent.extend_from_slice(&buffers.ciphertext[written..filled]);
             self.blocked = written < filled;
         }
         Ok(())
@@ -144,7 +145,7 @@ impl Link {
     }
 }
 
-/// Writes until the socket says that it is full, since only then does it promise another event.
+/// Writes until the socket says that it is full, since only then is another writable event sure to come.
 fn write_some(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
     let mut written = 0;
     while written < bytes.len() {

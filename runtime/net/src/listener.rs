@@ -1,7 +1,8 @@
-//! A node's one port. Whoever connects stays here until TLS has proved who they are.
+//! A node's one listening port. Every connection stays on this thread until TLS has proved who made it.
 //!
-//! Strangers can cost this thread time, but no other thread, and only a bounded amount of memory.
-//! When too many handshakes are open, the address with the most loses its oldest.
+//! So an unauthenticated client can cost this thread time, but no other thread, and only a bounded amount of memory.
+//! When too many handshakes are open, the source address with the most of them loses its oldest. The protocol that
+//! the client offers through ALPN decides whether the connection is a link, an enrolment or an admin's.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -37,11 +38,13 @@ pub struct Listener {
     socket: std::net::TcpListener,
 }
 
-/// Where connections go once they have proved who they are. No method may block.
-pub trait Doors: Send + Sync + 'static {
-    /// For the [`Links`](crate::Links) of that lane.
+/// Takes each connection whose TLS handshake has succeeded. No method may block.
+pub trait Dispatcher: Send + Sync + 'static {
+    /// Passes a node's or a gateway's connection to the [`Links`](crate::Links) of its lane.
     fn link(&self, lane: Lane, accepted: Accepted);
+    /// Passes an admin's connection to the HTTP API.
     fn admin(&self, stream: AdminStream, admin: Identity);
+    /// Issues or refuses a credential.
     fn enrol(&self, request: Request) -> Enrolling<'_>;
 }
 
@@ -67,7 +70,7 @@ impl Listener {
     }
 
     /// Serves until it is dropped. It returns only if the socket cannot join the runtime.
-    pub async fn serve(self, endpoint: Arc<Endpoint>, doors: Arc<dyn Doors>) -> io::Error {
+    pub async fn serve(self, endpoint: Arc<Endpoint>, dispatcher: Arc<dyn Dispatcher>) -> io::Error {
         let listener = match TcpListener::from_std(self.socket) {
             Ok(listener) => listener,
             Err(error) => return error,
@@ -76,14 +79,18 @@ impl Listener {
         loop {
             match listener.accept().await {
                 Ok((stream, from)) => {
-                    let greeting = timeout(HANDSHAKE_TIMEOUT, greet(stream, endpoint.clone(), doors.clone()));
+                    let handshake = timeout(
+                        HANDSHAKE_TIMEOUT,
+                        authenticate(stream, endpoint.clone(), dispatcher.clone()),
+                    );
                     let task = tokio::spawn(async move {
-                        if let Err(error) = greeting.await.unwrap_or(Err(LinkError::Silent)) {
-                            debug!(%from, "turned a connection away: {error}");
+                        if let Err(error) = handshake.await.unwrap_or(Err(LinkError::TimedOut)) {
+                            debug!(%from, "rejected a connection: {error}");
                         }
                     });
                     handshakes.add(from.ip(), task.abort_handle());
-                    // Handshakes under way go before new ones, or a burst would push them out unheard.
+                    // Let the handshakes under way run before accepting more. Otherwise a burst of connections
+                    // would evict them before they had had a turn.
                     tokio::task::yield_now().await;
                 }
                 Err(error) => {
@@ -95,7 +102,7 @@ impl Listener {
     }
 }
 
-/// Oldest first.
+/// The handshakes under way, oldest first.
 #[derive(Default)]
 struct Handshakes(VecDeque<(IpAddr, AbortHandle)>);
 
@@ -105,7 +112,9 @@ impl Handshakes {
         self.0.push_back((from, task));
         if self.0.len() > MAX_HANDSHAKES {
             let mut counts = BTreeMap::<IpAddr, usize>::new();
-            self.0.iter().for_each(|(address, _)| *counts.entry(*address).or_default() += 1);
+            for (address, _) in &self.0 {
+                *counts.entry(*address).or_default() += 1;
+            }
             let most = counts.values().max();
             let oldest = self.0.iter().position(|(address, _)| counts.get(address) == most);
             if let Some((_, task)) = oldest.and_then(|oldest| self.0.remove(oldest)) {
@@ -115,31 +124,33 @@ impl Handshakes {
     }
 }
 
-async fn greet(
+/// Runs the handshake that the client's ALPN protocol asks for, and dispatches the connection.
+async fn authenticate(
     mut stream: TcpStream,
     endpoint: Arc<Endpoint>,
-    doors: Arc<dyn Doors>,
+    dispatcher: Arc<dyn Dispatcher>,
 ) -> Result<(), LinkError> {
     stream.set_nodelay(true)?;
     let (hello, bytes) = read_hello(&mut stream).await?;
     let offers = |protocol| hello.client_hello().alpn().is_some_and(|mut all| all.any(|one| one == protocol));
     let tls = endpoint.tls();
     if let Some(lane) = Lane::ALL.into_iter().find(|lane| offers(lane.protocol())) {
-        let session = Session::accepted(tls.answering(lane))?;
-        doors.link(lane, shake_hands(stream, session, bytes, lane).await?);
+        let session = Session::accepted(tls.accepting(lane))?;
+        dispatcher.link(lane, handshake_link(stream, session, bytes, lane).await?);
     } else if offers(enrolment::ENROL) || offers(enrolment::RENEW) {
         let config = if offers(enrolment::RENEW) { &tls.renewing } else { &tls.enrolling };
-        enrolment::answer(secure(stream, hello, config.clone()).await?, doors.as_ref()).await?;
+        enrolment::answer(handshake_here(stream, hello, config.clone()).await?, dispatcher.as_ref()).await?;
     } else {
-        // Also where a lane of another version ends up, to be told that there is no protocol in common.
-        let stream = secure(stream, hello, tls.admin.clone()).await?;
+        // A peer that offers a lane of another version ends up here too. TLS then tells it that there is no
+        // protocol in common.
+        let stream = handshake_here(stream, hello, tls.admin.clone()).await?;
         let admin = identity_of(stream.get_ref().1)?;
-        doors.admin(stream, admin);
+        dispatcher.admin(stream, admin);
     }
     Ok(())
 }
 
-/// Reads the client's first message, and returns it both parsed and as it came.
+/// Reads the ClientHello, and returns it both parsed and as it came.
 async fn read_hello(stream: &mut TcpStream) -> Result<(Hello, Vec<u8>), LinkError> {
     let (mut acceptor, mut bytes) = (Acceptor::default(), Vec::new());
     while bytes.len() < MAX_HELLO_BYTES {
@@ -150,24 +161,26 @@ async fn read_hello(stream: &mut TcpStream) -> Result<(Hello, Vec<u8>), LinkErro
             return Ok((hello, bytes));
         }
     }
-    Err(LinkError::Garbled)
+    Err(LinkError::Malformed)
 }
 
 /// The handshake of a connection that stays on this thread.
-async fn secure(
+async fn handshake_here(
     stream: TcpStream,
     hello: Hello,
     config: Arc<ServerConfig>,
 ) -> Result<AdminStream, LinkError> {
     match StartHandshake::from_parts(hello, stream).into_stream(config).into_fallible().await {
         Ok(stream) => Ok(stream),
-        Err((error, stream)) => Err(see_off(stream, error.into()).await),
+        Err((error, stream)) => Err(close_refused(stream, error.into()).await),
     }
 }
 
-/// A client speaks before it learns that it was refused. Closing on unread bytes would reset the
-/// connection, and the client would report a broken pipe instead of the alert that says why.
-async fn see_off(mut stream: TcpStream, error: LinkError) -> LinkError {
+/// Closes a refused connection gracefully (a lingering close), and returns `error`.
+///
+/// In TLS 1.3 a client sends data before it learns that its certificate was refused. Closing with those bytes
+/// unread would reset the connection, and the client would report a broken pipe instead of the alert that says why.
+async fn close_refused(mut stream: TcpStream, error: LinkError) -> LinkError {
     if stream.shutdown().await.is_ok() {
         _ = tokio::io::copy(&mut stream.take(MAX_IGNORED_BYTES), &mut tokio::io::sink()).await;
     }
@@ -175,7 +188,7 @@ async fn see_off(mut stream: TcpStream, error: LinkError) -> LinkError {
 }
 
 /// The handshake of a connection that goes to another thread.
-async fn shake_hands(
+async fn handshake_link(
     mut stream: TcpStream,
     mut session: Session,
     mut incoming: Vec<u8>,
@@ -191,7 +204,7 @@ async fn shake_hands(
         drop(buffer);
         stream.write_all(&std::mem::take(&mut session.unsent)).await?;
         if let Err(error) = outcome {
-            return Err(see_off(stream, error).await);
+            return Err(close_refused(stream, error).await);
         }
         if !session.is_handshaking() {
             break;

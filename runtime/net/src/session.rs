@@ -14,11 +14,13 @@ use rustls::{ClientConfig, CommonState, ServerConfig};
 
 use crate::LinkError;
 
-/// More than any record, and than any handshake of ours. A peer that leaves more unfinished is cut off.
+/// More than any TLS record, and than any handshake message of Paddock's. A peer that sends more than this without
+/// completing a record or message is disconnected.
 pub(crate) const MAX_UNFINISHED_BYTES: usize = 32 << 10;
 
 pub(crate) struct Session {
     connection: Connection,
+    /// The received start of a record whose rest has not arrived.
     unfinished: Vec<u8>,
     /// Encrypted bytes that must reach the socket before any others.
     pub(crate) unsent: Vec<u8>,
@@ -101,7 +103,7 @@ impl Session {
             match outcome {
                 Ok(Step::Again) => {}
                 Ok(Step::NeedsInput) if incoming.len() > MAX_UNFINISHED_BYTES => {
-                    return Err(LinkError::Garbled);
+                    return Err(LinkError::Malformed);
                 }
                 Ok(Step::NeedsInput) => {
                     incoming.clone_into(&mut self.unfinished);
@@ -127,12 +129,12 @@ impl Session {
         }
     }
 
-    /// Returns how much of `sealed` was filled. It must be [`sealed_bytes`] long.
-    pub(crate) fn encrypt(&mut self, plain: &[u8], sealed: &mut [u8]) -> Result<usize, LinkError> {
+    /// Returns how much of `ciphertext` was filled, which must be at least [`max_ciphertext_bytes`] long.
+    pub(crate) fn encrypt(&mut self, plain: &[u8], ciphertext: &mut [u8]) -> Result<usize, LinkError> {
         either!(&mut self.connection, connection => {
             match connection.process_tls_records(&mut self.unfinished).state? {
-                ConnectionState::WriteTraffic(mut traffic) => Ok(traffic.encrypt(plain, sealed)?),
-                _ => Err(LinkError::Garbled),
+                ConnectionState::WriteTraffic(mut traffic) => Ok(traffic.encrypt(plain, ciphertext)?),
+                _ => Err(LinkError::Malformed),
             }
         })
     }
@@ -143,8 +145,8 @@ impl Session {
     }
 }
 
-/// At least the size of so much plain text once it is encrypted, a key update included.
-pub(crate) const fn sealed_bytes(plain_bytes: usize) -> usize {
+/// An upper bound on the encrypted size of `plain_bytes`, with record overhead and a possible key update.
+pub(crate) const fn max_ciphertext_bytes(plain_bytes: usize) -> usize {
     plain_bytes + plain_bytes / 512 + 256
 }
 
@@ -188,6 +190,6 @@ fn encode<Side>(mut message: EncodeTlsData<'_, Side>, unsent: &mut Vec<u8>) {
     if let Err(EncodeError::InsufficientSize(needed)) = message.encode(&mut []) {
         let start = unsent.len();
         unsent.resize(start + needed.required_size, 0);
-        message.encode(&mut unsent[start..]).expect("the room is what rustls asked for");
+        message.encode(&mut unsent[start..]).expect("the length is what rustls asked for");
     }
 }

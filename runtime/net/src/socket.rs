@@ -11,7 +11,7 @@ use crate::Lane;
 
 /// After a cold start every process dials the same few voters at once.
 const BACKLOG: i32 = 4096;
-/// Clears away links whose other end vanished while nothing was being sent.
+/// TCP keepalive closes links whose other end vanished while nothing was being sent.
 const KEEPALIVE: Duration = Duration::from_secs(20);
 
 pub(crate) fn listen(address: SocketAddr) -> io::Result<std::net::TcpListener> {
@@ -31,8 +31,9 @@ pub(crate) fn dial(
     const EINPROGRESS: i32 = 115;
     let socket = open(address)?;
     if let Some(source) = source {
-        // A port chosen by `bind` serves one connection, and is lost for a minute after that. One chosen
-        // by `connect` serves one for each peer. A host that dials 600 nodes again and again would run out.
+        // Leave the choice of port to `connect`, which can use one port for connections to many peers. A port
+        // that `bind` chooses serves one connection, and stays in TIME_WAIT for a minute afterwards, so a host
+        // that dials 600 nodes again and again would run out of ports.
         setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
         socket.bind(&SocketAddr::new(source, 0).into())?;
     }
@@ -44,7 +45,7 @@ pub(crate) fn dial(
 }
 
 pub(crate) fn tune(socket: &SockRef<'_>, lane: Lane) -> io::Result<()> {
-    socket.set_tcp_user_timeout(Some(lane.patience()))?;
+    socket.set_tcp_user_timeout(Some(lane.ack_timeout()))?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
     socket.set_tcp_nodelay(true)
 }

@@ -167,7 +167,7 @@ fn a_flood_of_large_reads_on_one_link_takes_bounded_memory() {
 
     let mut rogue = Rogue::new(&site, Role::Node, Lane::Data);
     for _ in 0..2000 {
-        rogue.links.contact(site.founder, |head| mebibyte.encode(head));
+        rogue.links.send_to_address(site.founder, |head| mebibyte.encode(head));
     }
     while rogue.turn().is_empty() {}
     site.run("wait --timeout 120s");
@@ -185,7 +185,9 @@ fn nonsense_on_any_lane_gets_a_hang_up_and_harms_no_node() {
 
     for lane in [Lane::Control, Lane::Liveness, Lane::Data] {
         let mut rogue = Rogue::new(&site, Role::Gateway, lane);
-        rogue.links.tell(Peer::Node(NodeId::of("n1")), Some(site.founder), |_| vec![0xff; 100].into());
+        rogue
+            .links
+            .send_to_peer(Peer::Node(NodeId::of("n1")), Some(site.founder), |_| vec![0xff; 100].into());
         while !rogue.turn().iter().any(|event| matches!(event, LinkEvent::Lost { loss: Loss::HungUp, .. })) {}
     }
 
@@ -259,7 +261,7 @@ impl Rogue {
     }
 
     fn ask(mut self, request: &Request) -> ReplyBody {
-        self.links.contact(self.contact, |head| request.encode(head));
+        self.links.send_to_address(self.contact, |head| request.encode(head));
         loop {
             if let Some(LinkEvent::Reply { frame, .. }) = self.turn().pop() {
                 return Reply::decode(frame).unwrap().body;
@@ -311,7 +313,7 @@ impl Rogue {
                 Output::Contact { address, message } => (address.as_str(), message),
                 _ => continue,
             };
-            self.links.contact(address.parse().unwrap_or(self.contact), |frame| {
+            self.links.send_to_address(address.parse().unwrap_or(self.contact), |frame| {
                 message.encode(frame);
                 Bytes::new()
             });

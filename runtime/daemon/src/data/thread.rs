@@ -121,7 +121,7 @@ impl DataThread<'_> {
             }
             for input in inputs {
                 match input {
-                    DataInput::Link(accepted) => self.links.adopt(*accepted),
+                    DataInput::Link(accepted) => self.links.add_accepted(*accepted),
                     DataInput::Task(input) => self.inputs.push(input),
                     DataInput::Scrub { start, answer } => _ = answer.send(self.context.lock().scrub(start)),
                 }
@@ -138,11 +138,11 @@ impl DataThread<'_> {
                 Ok(request) => {
                     self.inputs.push(ToReplica::Request(Caller { link: link.0, peer: from }, request))
                 }
-                Err(error) => self.links.expel(from, &error),
+                Err(error) => self.links.disconnect(from, &error),
             },
             LinkEvent::Reply { from, frame } => match Reply::decode(frame) {
                 Ok(reply) => self.inputs.push(ToReplica::Reply(from, reply)),
-                Err(error) => self.links.expel(Peer::Node(from), &error),
+                Err(error) => self.links.disconnect(Peer::Node(from), &error),
             },
             LinkEvent::Down(node) => self.inputs.push(ToReplica::Disconnected(node)),
             LinkEvent::Lost { .. } => {}

@@ -1,6 +1,6 @@
-//! Making a link to a node: wait, connect, shake hands, and check who answered.
+//! Making a link to a node: back off, connect, run the TLS handshake, and check who answered.
 //!
-//! Nothing here tries again by itself. The next frame for the node starts the next attempt.
+//! Nothing here retries by itself. The next frame for the node starts the next attempt.
 
 use std::mem;
 use std::net::SocketAddr;
@@ -9,36 +9,38 @@ use std::time::{Duration, Instant};
 use paddock_types::{NodeId, Peer};
 use tracing::{debug, warn};
 
-use super::{LinkId, Links, Phase, REVIEW, Side};
+use super::{IDLE_CHECK_INTERVAL, LinkId, Links, Phase, Side};
 use crate::frames::Inbox;
 use crate::link::Link;
 use crate::session::Session;
 use crate::{LinkError, socket};
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(2);
-/// A refused dial costs microseconds, and every millisecond here is added to a reboot.
+const MIN_BACKOFF: Duration = Duration::from_millis(2);
+/// Short, because a refused dial costs only microseconds, whereas this delay is added to the time that a rebooted
+/// node stays unused.
 const MAX_BACKOFF: Duration = Duration::from_millis(50);
-/// A refused credential costs both sides a handshake. One refusal may be a renewal under way; many need an operator.
-const REFUSED_BACKOFF: Duration = Duration::from_secs(1);
-/// A node that has not failed for this long starts with a clean record.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(5);
+/// The limit for failures that need an operator, such as a refused credential, which costs both sides a handshake.
+/// The back-off still starts short, since a single refusal may only be a renewal under way.
+const MAX_REJECTED_BACKOFF: Duration = Duration::from_secs(1);
+/// The back-off starts over for a node that has not failed for this long.
+const BACKOFF_RESET_AFTER: Duration = Duration::from_secs(5);
 /// Shorter than the second that TCP waits before it repeats a lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
-/// Long, because the peer's kernel has answered: it is busy or paused, and dialing again would not help.
+/// Long, because the peer's kernel has answered: the process is busy or paused, and dialing again would not help.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Target {
     Node(NodeId),
     /// Any node of the cluster will do.
-    Whoever(SocketAddr),
+    AnyNodeAt(SocketAddr),
 }
 
-/// The way to one target.
+/// The link to one target, if there is one, and what is needed to dial it again.
 #[derive(Default)]
 pub(super) struct Route {
     pub(super) link: Option<LinkId>,
-    /// Goes before the directory's.
+    /// An address that the caller gave, which takes precedence over the directory's.
     address: Option<SocketAddr>,
     last_failure: Option<Failure>,
 }
@@ -50,13 +52,13 @@ struct Failure {
 }
 
 impl Links {
-    /// Dials a node with nothing to say, to learn whether it still listens.
-    /// It does nothing after several failures in a row, so it may be called at every one.
+    /// Dials a node without sending a frame, to learn whether it still listens. This does nothing after several
+    /// failures in a row, so calling it after every failure does not make an endless loop.
     pub fn probe(&mut self, node: NodeId, address: Option<SocketAddr>) {
         let failure = self.routes.get(&Target::Node(node)).and_then(|route| route.last_failure);
-        if failure
-            .is_none_or(|failure| failure.backoff < MAX_BACKOFF || failure.at.elapsed() >= FORGIVEN_AFTER)
-        {
+        if failure.is_none_or(|failure| {
+            failure.backoff < MAX_BACKOFF || failure.at.elapsed() >= BACKOFF_RESET_AFTER
+        }) {
             self.link_to(Target::Node(node), address);
         }
     }
@@ -76,17 +78,21 @@ impl Links {
         let address = self.address_of(self.target(id)).ok_or(LinkError::NoAddress)?;
         let mut socket = socket::dial(self.endpoint.source(), address, self.lane)?;
         self.register(id, &mut socket)?;
-        self.enter(id, Phase::Connecting(socket), CONNECT_TIMEOUT);
+        self.enter_phase(id, Phase::Connecting(socket), CONNECT_TIMEOUT);
         Ok(())
     }
 
     pub(super) fn finish_connecting(&mut self, id: LinkId) -> Result<(), LinkError> {
-        let Phase::Connecting(socket) = self.leave(id) else { unreachable!("the link is connecting") };
+        let Phase::Connecting(socket) = self.take_phase(id) else { unreachable!("the link is connecting") };
         if let Some(error) = socket.take_error()? {
             return Err(error.into());
         }
         let session = Session::dialed(self.endpoint.tls().dialing(self.lane))?;
-        self.enter(id, Phase::Handshaking(Link::new(socket, session, Inbox::default())), HANDSHAKE_TIMEOUT);
+        self.enter_phase(
+            id,
+            Phase::Handshaking(Link::new(socket, session, Inbox::default())),
+            HANDSHAKE_TIMEOUT,
+        );
         Ok(())
     }
 
@@ -95,30 +101,30 @@ impl Links {
         if !matches!(&self.entries[&id].phase, Phase::Handshaking(link) if !link.session.is_handshaking()) {
             return Ok(());
         }
-        let Phase::Handshaking(link) = self.leave(id) else { unreachable!("checked above") };
+        let Phase::Handshaking(link) = self.take_phase(id) else { unreachable!("checked above") };
         let identity = link.session.peer()?;
         let peer = match (identity.peer(), self.target(id)) {
             (Some(Peer::Node(node)), Target::Node(wanted)) if node == wanted => Peer::Node(node),
-            (Some(Peer::Node(node)), Target::Whoever(_)) => Peer::Node(node),
+            (Some(Peer::Node(node)), Target::AnyNodeAt(_)) => Peer::Node(node),
             _ => return Err(LinkError::WrongNode(identity)),
         };
         if self.endpoint.directory().is_revoked(&identity) {
             return Err(LinkError::Revoked(identity));
         }
-        self.enter(id, Phase::Open { link, identity, peer }, REVIEW);
+        self.enter_phase(id, Phase::Open { link, identity, peer }, IDLE_CHECK_INTERVAL);
         Ok(())
     }
 
     pub(super) fn back_off(&mut self, target: Target, error: &LinkError) {
         let now = Instant::now();
         let route = self.routes.entry(target).or_default();
-        let before = route.last_failure.filter(|failure| now - failure.at < FORGIVEN_AFTER);
+        let before = route.last_failure.filter(|failure| now - failure.at < BACKOFF_RESET_AFTER);
         let before = before.map(|failure| failure.backoff);
-        let limit = if error.needs_an_operator() { REFUSED_BACKOFF } else { MAX_BACKOFF };
-        let backoff = before.map_or(FIRST_BACKOFF, |before| 2 * before).min(limit);
+        let limit = if error.needs_an_operator() { MAX_REJECTED_BACKOFF } else { MAX_BACKOFF };
+        let backoff = before.map_or(MIN_BACKOFF, |before| 2 * before).min(limit);
         route.last_failure = Some(Failure { at: now, backoff });
         let address = self.address_of(target).map(tracing::field::display);
-        if backoff == REFUSED_BACKOFF && before != Some(REFUSED_BACKOFF) {
+        if backoff == MAX_REJECTED_BACKOFF && before != Some(MAX_REJECTED_BACKOFF) {
             warn!(lane = ?self.lane, address, "cannot link to a node: {error}");
         } else if before.is_none() {
             debug!(lane = ?self.lane, address, "link down: {error}");
@@ -130,7 +136,7 @@ impl Links {
             Target::Node(node) => {
                 self.routes[&target].address.or_else(|| self.endpoint.directory().address(node))
             }
-            Target::Whoever(address) => Some(address),
+            Target::AnyNodeAt(address) => Some(address),
         }
     }
 
@@ -141,14 +147,14 @@ impl Links {
         }
     }
 
-    fn leave(&mut self, id: LinkId) -> Phase {
+    fn take_phase(&mut self, id: LinkId) -> Phase {
         mem::replace(&mut self.entries.get_mut(&id).expect("the link exists").phase, Phase::Waiting)
     }
 
-    fn enter(&mut self, id: LinkId, phase: Phase, timeout: Duration) {
+    fn enter_phase(&mut self, id: LinkId, phase: Phase, timeout: Duration) {
         let entry = self.entries.get_mut(&id).expect("the link exists");
         entry.phase = phase;
-        entry.want_write(id, &mut self.to_write);
+        entry.schedule_write(id, &mut self.to_write);
         self.set_deadline(id, timeout);
     }
 }

@@ -1,4 +1,4 @@
-//! One link's place in its thread's loop.
+//! One link's state in its thread's loop: its phase, its queued frames, and whether it is due to be read or written.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ use super::dial::Target;
 use crate::frames::Outbox;
 use crate::link::Link;
 
-/// A peer that leaves this much of its replies unread is not read either.
+/// Back-pressure: while a peer leaves this much of its replies unread, its requests are not read either.
 const THROTTLE_BYTES: usize = 8 << 20;
 
 pub(super) struct Entry {
@@ -23,14 +23,15 @@ pub(super) struct Entry {
     /// A gateway's frames that were read, and wait for its share of a turn.
     pub(super) waiting: VecDeque<Bytes>,
     pub(super) deadline: Instant,
-    /// Zero if a frame has passed since the last review.
+    /// Zero if a frame has been sent or received since the last idle check.
     pub(super) idle_for: Duration,
-    /// Received since the traffic was last taken.
+    /// How many frames have been received since [`Links::take_traffic`](super::Links::take_traffic).
     pub(super) frames: usize,
     /// The socket may have bytes that no further event will announce.
     pub(super) readable: bool,
-    /// The peer has hung up, so a short read does not mean that there is nothing more to learn.
+    /// The peer has hung up, so reading must go on after a short read, until it reports the close.
     pub(super) hung_up: bool,
+    /// Whether the link is in the queues of these names, each of which holds it at most once.
     pub(super) in_to_read: bool,
     pub(super) in_to_write: bool,
 }
@@ -42,7 +43,7 @@ pub(super) enum Side {
 }
 
 pub(super) enum Phase {
-    /// For the next flush, or longer if the last attempt failed only just now.
+    /// Not dialed yet. That happens at the next flush, or after the back-off if the last attempt failed.
     Waiting,
     Connecting(TcpStream),
     Handshaking(Link),
@@ -79,13 +80,13 @@ impl Entry {
         }
     }
 
-    pub(super) fn heard(&mut self, frames: usize) {
+    pub(super) fn count_received(&mut self, frames: usize) {
         self.idle_for = Duration::ZERO;
         self.frames += frames;
     }
 
-    pub(super) fn want_read(&mut self, id: LinkId, to_read: &mut VecDeque<LinkId>) {
-        // Only one end of a link may hold back, or each could wait for the other.
+    pub(super) fn schedule_read(&mut self, id: LinkId, to_read: &mut VecDeque<LinkId>) {
+        // Only the accepting end may stop reading. If both did, each could wait for the other for ever.
         let throttled = matches!(self.side, Side::Accepted) && self.outbox.len() > THROTTLE_BYTES;
         let has_more = self.readable || !self.waiting.is_empty();
         if has_more && !self.in_to_read && (self.hung_up || !throttled) {
@@ -94,7 +95,7 @@ impl Entry {
         }
     }
 
-    pub(super) fn want_write(&mut self, id: LinkId, to_write: &mut Vec<LinkId>) {
+    pub(super) fn schedule_write(&mut self, id: LinkId, to_write: &mut Vec<LinkId>) {
         if !self.in_to_write {
             self.in_to_write = true;
             to_write.push(id);

@@ -33,30 +33,33 @@ pub use self::transfer::Released;
 use crate::link::Buffers;
 use crate::{Endpoint, Lane, LinkError, Loss};
 
-/// An open link is looked at this often, to give back its buffers and to see whether it is in use.
-const REVIEW: Duration = Duration::from_secs(15);
+/// This often, an open link's buffers are shrunk, and the link is closed if it has been idle for too long.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(15);
 
 pub struct Links {
     endpoint: Arc<Endpoint>,
     lane: Lane,
     registry: Registry,
-    idle_limit: Duration,
+    idle_timeout: Duration,
     entries: BTreeMap<LinkId, Box<Entry>>,
     routes: BTreeMap<Target, Route>,
     /// The links that each peer dialed.
-    by_caller: BTreeSet<(Peer, LinkId)>,
+    accepted_by_peer: BTreeSet<(Peer, LinkId)>,
+    /// The link that brought each peer's latest frame.
     last_heard_on: BTreeMap<Peer, LinkId>,
     next_id: LinkId,
+    /// Every link has exactly one deadline, whose meaning depends on its phase.
     deadlines: BTreeSet<(Instant, LinkId)>,
     to_read: VecDeque<LinkId>,
     /// How many of `to_read` are still due in this turn; `None` between turns.
     reads_left: Option<usize>,
     shares: Shares,
     /// Links that were due in this turn, but whose gateway had used its share.
-    passed_over: Vec<LinkId>,
+    postponed: Vec<LinkId>,
     to_write: Vec<LinkId>,
     events: VecDeque<LinkEvent>,
     buffers: Buffers,
+    /// The endpoint's count of changes to the revocations, when the links were last checked.
     revocations: u64,
 }
 
@@ -72,7 +75,8 @@ pub enum LinkEvent {
     Reply { from: NodeId, frame: Bytes },
     /// A link to the node failed or could not be made. Frames sent before this event may be lost.
     Down(NodeId),
-    /// The link on which the peer was last heard is gone, whichever side dialed it, or a dial failed.
+    /// The link on which the peer was last heard is gone, whichever side dialed it, or a dial failed. This is
+    /// input for the failure detector.
     Lost { peer: Peer, loss: Loss },
 }
 
@@ -82,21 +86,21 @@ impl Links {
 
     pub fn new(endpoint: Arc<Endpoint>, lane: Lane, registry: &Registry) -> io::Result<Self> {
         Ok(Self {
-            revocations: endpoint.revocations(),
+            revocations: endpoint.revocation_changes(),
             endpoint,
             lane,
             registry: registry.try_clone()?,
-            idle_limit: 2 * REVIEW,
+            idle_timeout: 2 * IDLE_CHECK_INTERVAL,
             entries: BTreeMap::new(),
             routes: BTreeMap::new(),
-            by_caller: BTreeSet::new(),
+            accepted_by_peer: BTreeSet::new(),
             last_heard_on: BTreeMap::new(),
             next_id: LinkId(0),
             deadlines: BTreeSet::new(),
             to_read: VecDeque::new(),
             reads_left: None,
             shares: Shares::new(),
-            passed_over: Vec::new(),
+            postponed: Vec::new(),
             to_write: Vec::new(),
             events: VecDeque::new(),
             buffers: Buffers::new(),
@@ -105,8 +109,8 @@ impl Links {
 
     /// How long a link that this thread dialed may go unused before it is closed. No event reports that.
     #[must_use]
-    pub fn closing_idle_after(self, idle_limit: Duration) -> Self {
-        Self { idle_limit, ..self }
+    pub fn closing_idle_after(self, idle_timeout: Duration) -> Self {
+        Self { idle_timeout, ..self }
     }
 
     /// Queues a frame for a node, and dials if need be. `encode` appends the frame's head and returns its payload.
@@ -117,7 +121,7 @@ impl Links {
 
     /// Queues a frame on the link on which the peer was last heard, whichever side dialed it.
     /// Without such a link, a node is dialed at `address`, and a gateway cannot be reached.
-    pub fn tell(
+    pub fn send_to_peer(
         &mut self,
         to: Peer,
         address: Option<SocketAddr>,
@@ -132,8 +136,8 @@ impl Links {
     }
 
     /// Queues a frame for whichever node listens at the address.
-    pub fn contact(&mut self, address: SocketAddr, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
-        let link = self.link_to(Target::Whoever(address), Some(address));
+    pub fn send_to_address(&mut self, address: SocketAddr, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
+        let link = self.link_to(Target::AnyNodeAt(address), Some(address));
         self.reply(link, encode);
     }
 
@@ -145,11 +149,11 @@ impl Links {
         }
         entry.outbox.push(encode);
         entry.idle_for = Duration::ZERO;
-        entry.want_write(link, &mut self.to_write);
+        entry.schedule_write(link, &mut self.to_write);
     }
 
     /// How many peers have been heard on links that are still open.
-    pub fn callers(&self) -> usize {
+    pub fn peer_count(&self) -> usize {
         self.last_heard_on.len()
     }
 
@@ -158,14 +162,14 @@ impl Links {
         self.entries.values().map(|entry| entry.outbox.len()).sum()
     }
 
-    /// Hangs up on the peer that was heard just now, for a frame that made no sense.
-    pub fn expel(&mut self, peer: Peer, reason: &dyn fmt::Display) {
+    /// Closes the link on which `peer` was last heard, because the frame just received on it could not be decoded.
+    pub fn disconnect(&mut self, peer: Peer, reason: &dyn fmt::Display) {
         if let Some(&link) = self.last_heard_on.get(&peer) {
             self.fail(link, &LinkError::BadFrame(reason.to_string()));
         }
     }
 
-    /// Returns whether the event was for one of these links.
+    /// Takes an event from the loop. Returns false if the event is not for a link.
     pub fn ready(&mut self, event: &Event) -> bool {
         let Some(id) = event.token().0.checked_sub(Self::FIRST_TOKEN.0) else { return false };
         let id = LinkId(id as u64);
@@ -174,18 +178,19 @@ impl Links {
         entry.readable |= event.is_readable() || entry.hung_up;
         match &mut entry.phase {
             Phase::Waiting => {}
-            Phase::Connecting(_) => self.attempt(id, Self::finish_connecting),
+            Phase::Connecting(_) => self.try_step(id, Self::finish_connecting),
             Phase::Handshaking(link) | Phase::Open { link, .. } => {
                 if link.blocked && event.is_writable() {
                     link.blocked = false;
-                    entry.want_write(id, &mut self.to_write);
+                    entry.schedule_write(id, &mut self.to_write);
                 }
-                entry.want_read(id, &mut self.to_read);
+                entry.schedule_read(id, &mut self.to_read);
             }
         }
         true
     }
 
+    /// The next frame or failure. After `None`, the next call begins a new turn.
     pub fn poll(&mut self) -> Option<LinkEvent> {
         loop {
             if let Some(event) = self.events.pop_front() {
@@ -193,7 +198,7 @@ impl Links {
             }
             match self.reads_left {
                 None => {
-                    self.cut_revoked();
+                    self.close_revoked();
                     self.reads_left = Some(self.to_read.len());
                 }
                 Some(0) => {
@@ -204,20 +209,22 @@ impl Links {
                 Some(left) => {
                     self.reads_left = Some(left - 1);
                     let id = self.to_read.pop_front().expect("no more are due than are queued");
-                    self.attempt(id, Self::read);
+                    self.try_step(id, Self::read);
                 }
             }
         }
     }
 
+    /// Runs the timers, which also starts dials, and writes what is queued.
     pub fn flush(&mut self) {
-        // Deadlines come after reading, so that a process that was paused does not blame its peers.
+        // Deadlines are checked after reading. Otherwise a process that was paused would time out peers whose
+        // answers are waiting in its sockets.
         let now = Instant::now();
         while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
-            self.attempt(id, Self::expire);
+            self.try_step(id, Self::expire);
         }
         for next in 0..self.to_write.len() {
-            self.attempt(self.to_write[next], Self::write);
+            self.try_step(self.to_write[next], Self::write);
         }
         self.to_write.clear();
     }
@@ -232,7 +239,7 @@ impl Links {
     }
 
     fn read(&mut self, id: LinkId) -> Result<(), LinkError> {
-        let entry = self.entries.get_mut(&id).expect("checked by `attempt`");
+        let entry = self.entries.get_mut(&id).expect("checked by `try_step`");
         if let Some(Peer::Gateway(gateway)) = entry.peer() {
             return self.read_gateway(id, gateway);
         }
@@ -244,45 +251,47 @@ impl Links {
         };
         let earlier = self.events.len();
         let more = link.read(&mut self.buffers, |frame| {
-            // Until the handshake is over nobody has been asked anything, and the speaker is not known.
-            self.events.push_back(match (entry.side, from.ok_or(LinkError::Garbled)?) {
+            // A frame before the handshake's end is an error: nothing has been sent to the peer yet, and its
+            // identity has not been checked.
+            self.events.push_back(match (entry.side, from.ok_or(LinkError::Malformed)?) {
                 (Side::Dialed(_), Peer::Node(from)) => LinkEvent::Reply { from, frame },
                 (_, from) => LinkEvent::Request { link: id, from, frame },
             });
             Ok(())
         })?;
         if !link.session.unsent.is_empty() {
-            entry.want_write(id, &mut self.to_write);
+            entry.schedule_write(id, &mut self.to_write);
         }
         entry.readable = more || entry.hung_up;
-        entry.want_read(id, &mut self.to_read);
+        entry.schedule_read(id, &mut self.to_read);
         let Some(from) = from else { return self.finish_handshake(id) };
         if self.events.len() > earlier {
-            entry.heard(self.events.len() - earlier);
+            entry.count_received(self.events.len() - earlier);
             self.last_heard_on.insert(from, id);
         }
         Ok(())
     }
 
     fn write(&mut self, id: LinkId) -> Result<(), LinkError> {
-        let entry = self.entries.get_mut(&id).expect("checked by `attempt`");
+        let entry = self.entries.get_mut(&id).expect("checked by `try_step`");
         entry.in_to_write = false;
         match &mut entry.phase {
             Phase::Waiting | Phase::Connecting(_) => {}
             Phase::Handshaking(link) => link.write_unsent()?,
             Phase::Open { link, .. } => link.write(&mut entry.outbox, &mut self.buffers)?,
         }
-        entry.want_read(id, &mut self.to_read);
+        entry.schedule_read(id, &mut self.to_read);
         Ok(())
     }
 
+    /// Acts on a link whose deadline has come.
     fn expire(&mut self, id: LinkId) -> Result<(), LinkError> {
-        let entry = self.entries.get_mut(&id).expect("checked by `attempt`");
+        let entry = self.entries.get_mut(&id).expect("checked by `try_step`");
         match &mut entry.phase {
             Phase::Waiting => return self.start_connecting(id),
-            Phase::Connecting(_) | Phase::Handshaking(_) => return Err(LinkError::Silent),
+            Phase::Connecting(_) | Phase::Handshaking(_) => return Err(LinkError::TimedOut),
             Phase::Open { .. }
-                if entry.idle_for >= self.idle_limit && matches!(entry.side, Side::Dialed(_)) =>
+                if entry.idle_for >= self.idle_timeout && matches!(entry.side, Side::Dialed(_)) =>
             {
                 self.remove(id);
             }
@@ -290,15 +299,15 @@ impl Links {
                 link.session.shrink();
                 entry.outbox.shrink();
                 entry.waiting.shrink_to_fit();
-                entry.idle_for += REVIEW;
-                self.set_deadline(id, REVIEW);
+                entry.idle_for += IDLE_CHECK_INTERVAL;
+                self.set_deadline(id, IDLE_CHECK_INTERVAL);
             }
         }
         Ok(())
     }
 
-    fn cut_revoked(&mut self) {
-        let revocations = self.endpoint.revocations();
+    fn close_revoked(&mut self) {
+        let revocations = self.endpoint.revocation_changes();
         if revocations == self.revocations {
             return;
         }
@@ -317,7 +326,7 @@ impl Links {
     }
 
     /// Takes one step on a link that may be gone by now, and gives the link up if the step fails.
-    fn attempt(&mut self, id: LinkId, step: impl FnOnce(&mut Self, LinkId) -> Result<(), LinkError>) {
+    fn try_step(&mut self, id: LinkId, step: impl FnOnce(&mut Self, LinkId) -> Result<(), LinkError>) {
         if self.entries.contains_key(&id)
             && let Err(error) = step(self, id)
         {
@@ -328,13 +337,13 @@ impl Links {
     fn fail(&mut self, id: LinkId, error: &LinkError) {
         let Some(mut entry) = self.remove(id) else { return };
         if let Phase::Handshaking(link) = &mut entry.phase {
-            // The alert is a courtesy: the link is over whether or not it gets through.
+            // Try to send the TLS alert that says why. The link is closed whether or not the alert gets through.
             let _ = link.write_unsent();
         }
         match (entry.side, &entry.phase) {
             (Side::Dialed(target), _) => self.back_off(target, error),
             (Side::Accepted, Phase::Open { identity, .. }) if error.needs_an_operator() => {
-                warn!(lane = ?self.lane, "cut off {identity}: {error}");
+                warn!(lane = ?self.lane, "disconnected {identity}: {error}");
             }
             (Side::Accepted, _) => debug!(lane = ?self.lane, "link closed: {error}"),
         }
@@ -357,11 +366,13 @@ impl Links {
     fn remove(&mut self, id: LinkId) -> Option<Box<Entry>> {
         let entry = self.entries.remove(&id)?;
         self.deadlines.remove(&(entry.deadline, id));
-        if let Side::Dialed(target) = entry.side {
-            self.routes.entry(target).and_modify(|route| route.link = None);
+        if let Side::Dialed(target) = entry.side
+            && let Some(route) = self.routes.get_mut(&target)
+        {
+            route.link = None;
         }
         if let Some(peer) = entry.peer() {
-            self.by_caller.remove(&(peer, id));
+            self.accepted_by_peer.remove(&(peer, id));
             if self.last_heard_on.get(&peer) == Some(&id) {
                 self.last_heard_on.remove(&peer);
             }

@@ -1,9 +1,9 @@
-//! How much of one turn of a thread a gateway may have.
+//! Bounds how much of one gateway's input a thread takes in one turn of its loop.
 //!
-//! A frame of a few bytes can ask for milliseconds of work, one read can bring tens of thousands of them, and
-//! a gateway can open many links. Nodes are trusted not to do that. A gateway gets a bounded share of each
-//! turn, over all its links together, and the rest of its frames wait. So a flood cannot make turns long, and
-//! every other peer is served in each of them.
+//! A frame of a few bytes can ask for milliseconds of work, one read can bring tens of thousands of frames, and a
+//! gateway can open many links. Nodes are trusted not to do that, but gateways are not. So a gateway gets a bounded
+//! share of each turn, over all its links together, and the rest of its frames wait. A flood then cannot make turns
+//! long, and every other peer is served in each turn.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +22,8 @@ pub(crate) struct Share {
 }
 
 impl Links {
-    /// Passes on as many of a gateway's frames as its share allows. The socket is read only if none waits.
+    /// Passes on as many of a gateway's frames as its share allows. The socket is read only if no frame from an
+    /// earlier read still waits, which bounds memory.
     pub(super) fn read_gateway(&mut self, id: LinkId, gateway: GatewayId) -> Result<(), LinkError> {
         let from = Peer::Gateway(gateway);
         if !self.shares.contains_key(&gateway) {
@@ -31,7 +32,7 @@ impl Links {
         let share = self.shares.entry(gateway).or_insert(self.lane.gateway_share());
         let Some(entry) = self.entries.get_mut(&id) else { return Ok(()) };
         if share.reads == 0 || share.frames == 0 {
-            self.passed_over.push(id);
+            self.postponed.push(id);
             return Ok(());
         }
         share.reads -= 1;
@@ -39,18 +40,22 @@ impl Links {
         let Phase::Open { link, .. } = &mut entry.phase else { unreachable!("a gateway's link is open") };
         let mut outcome = Ok(());
         if entry.waiting.is_empty() {
-            let longest = self.lane.longest_gateway_frame();
+            let max_bytes = self.lane.max_gateway_frame_bytes();
             let read = link.read(&mut self.buffers, |frame| {
-                if frame.len() > longest {
+                if frame.len() > max_bytes {
                     return Err(LinkError::BadFrame(format!("it has {} bytes", frame.len())));
                 }
                 entry.waiting.push_back(frame);
                 Ok(())
             });
-            outcome = read.map(|more| entry.readable = more || entry.hung_up);
+            match read {
+                Ok(more) => entry.readable = more || entry.hung_up,
+                // The frames that came before the error are still passed on.
+                Err(error) => outcome = Err(error),
+            }
         }
         if !link.session.unsent.is_empty() {
-            entry.want_write(id, &mut self.to_write);
+            entry.schedule_write(id, &mut self.to_write);
         }
         let count = entry.waiting.len().min(share.frames);
         share.frames -= count;
@@ -60,17 +65,17 @@ impl Links {
             frame,
         }));
         if count > 0 {
-            entry.heard(count);
+            entry.count_received(count);
             self.last_heard_on.insert(from, id);
         }
-        entry.want_read(id, &mut self.to_read);
+        entry.schedule_read(id, &mut self.to_read);
         outcome
     }
 
-    /// The links that had no share left go first in the next turn, or the same ones would always have it all.
+    /// The links that had no share left go first in the next turn, or the same links would always use up the share.
     pub(super) fn end_turn(&mut self) {
         self.shares.clear();
-        while let Some(id) = self.passed_over.pop() {
+        while let Some(id) = self.postponed.pop() {
             self.to_read.push_front(id);
         }
     }

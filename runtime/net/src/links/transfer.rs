@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use paddock_types::Peer;
 
-use super::{Entry, LinkEvent, LinkId, Links, Phase, REVIEW, Side};
+use super::{Entry, IDLE_CHECK_INTERVAL, LinkEvent, LinkId, Links, Phase, Side};
 use crate::{Accepted, LinkError};
 
 /// A link on its way from one thread to another.
@@ -19,11 +19,14 @@ pub struct Released {
 
 impl Links {
     /// Takes over a connection from the [`Listener`](crate::Listener).
-    pub fn adopt(&mut self, Accepted { link, identity, peer: from, mut early }: Accepted) {
+    pub fn add_accepted(&mut self, Accepted { link, identity, peer: from, mut early }: Accepted) {
         let id = self.next_id;
         self.next_id.0 += 1;
-        let mut entry =
-            Entry::new(Side::Accepted, Phase::Open { link, identity, peer: from }, Instant::now() + REVIEW);
+        let mut entry = Entry::new(
+            Side::Accepted,
+            Phase::Open { link, identity, peer: from },
+            Instant::now() + IDLE_CHECK_INTERVAL,
+        );
         if let Peer::Gateway(_) = from {
             entry.waiting.extend(early.drain(..));
         }
@@ -33,31 +36,34 @@ impl Links {
         }
     }
 
-    /// Ids must stay unique: of the threads that pass links around, only one may dial and adopt.
+    /// Takes a link that another thread has [released](Self::release). To keep ids unique, only one of the threads
+    /// that exchange links may dial or call [`add_accepted`](Self::add_accepted).
     pub fn take_over(&mut self, Released { id, mut entry }: Released) {
         let Phase::Open { link, identity, peer } = &mut entry.phase else {
             unreachable!("an accepted link is open from the start")
         };
-        // It may have been revoked on its way. Registering reports anew what the socket is ready for.
+        // The peer may have been revoked while the link belonged to no thread. No event is lost by the move, since
+        // registering a socket reports again what it is ready for.
         if self.endpoint.directory().is_revoked(identity) || self.register(id, &mut link.socket).is_err() {
             return;
         }
         let peer = *peer;
         let oldest = self.accepted_from(peer).next();
-        if let Some(oldest) =
-            oldest.filter(|_| self.accepted_from(peer).count() >= self.lane.most_links(peer))
+        if let Some(oldest) = oldest
+            && self.accepted_from(peer).count() >= self.lane.max_links(peer)
         {
-            self.fail(oldest, &LinkError::Crowded);
+            self.fail(oldest, &LinkError::TooManyLinks);
         }
         (entry.in_to_read, entry.in_to_write) = (false, false);
-        entry.want_write(id, &mut self.to_write);
-        self.by_caller.insert((peer, id));
+        entry.schedule_write(id, &mut self.to_write);
+        self.accepted_by_peer.insert((peer, id));
         self.deadlines.insert((entry.deadline, id));
         self.last_heard_on.insert(peer, id);
         self.entries.insert(id, entry);
     }
 
-    /// Call it between turns, when every frame that was read has been polled.
+    /// Gives up an accepted link, for another thread to take over. Call this between turns,
+    /// when every frame that was read has been polled.
     pub fn release(&mut self, id: LinkId) -> Option<Released> {
         let mut entry = self.remove(id)?;
         let (Side::Accepted, Phase::Open { link, .. }) = (entry.side, &mut entry.phase) else {
@@ -73,7 +79,7 @@ impl Links {
     }
 
     pub(super) fn accepted_from(&self, peer: Peer) -> impl Iterator<Item = LinkId> {
-        self.by_caller.range((peer, LinkId(0))..=(peer, LinkId(u64::MAX))).map(|&(_, id)| id)
+        self.accepted_by_peer.range((peer, LinkId(0))..=(peer, LinkId(u64::MAX))).map(|&(_, id)| id)
     }
 
     pub fn has(&self, id: LinkId) -> bool {

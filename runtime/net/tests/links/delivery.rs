@@ -105,7 +105,7 @@ fn connections_leave_from_the_process_s_own_address() {
     let mut gateway = cluster.client(&cluster.issue(Role::Gateway, "g1"), Some(source));
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
 
-    gateway.links.contact(listener.local_addr().unwrap(), |_| Bytes::new());
+    gateway.links.send_to_address(listener.local_addr().unwrap(), |_| Bytes::new());
     gateway.turn();
 
     assert_eq!(listener.accept().unwrap().1.ip(), source);
@@ -116,10 +116,10 @@ fn a_contact_is_known_by_name_once_it_has_answered_and_its_link_is_used_again() 
     let cluster = Cluster::new();
     let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
 
-    gateway.links.contact(node.address, |_| Bytes::from("who is there?"));
+    gateway.links.send_to_address(node.address, |_| Bytes::from("who is there?"));
     let answer = LinkEvent::Reply { from: node.id, frame: Bytes::from("who is there?") };
     wait_until("the contact answers", || gateway.turn().contains(&answer));
-    gateway.links.tell(Peer::Node(node.id), None, |_| Bytes::from("again"));
+    gateway.links.send_to_peer(Peer::Node(node.id), None, |_| Bytes::from("again"));
 
     assert_eq!(gateway.replies(1).unwrap(), ["again"]);
     assert_eq!(node.seen.links.load(Ordering::SeqCst), 1);

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use mio::{Events, Poll};
 use paddock_credentials::{Authority, Credential, Identity, NODE_HOST_NAME, Role};
 use paddock_net::enrolment::{Enrolling, Refusal, Request};
-use paddock_net::{Accepted, AdminStream, Directory, Doors, Endpoint, Lane, LinkEvent, Links, Listener};
+use paddock_net::{Accepted, AdminStream, Directory, Dispatcher, Endpoint, Lane, LinkEvent, Links, Listener};
 use paddock_types::NodeId;
 use rustls::{ClientConnection, StreamOwned};
 use tokio::sync::oneshot;
@@ -21,16 +21,16 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 
 pub(crate) struct Cluster {
     authority: Authority,
-    book: Arc<Book>,
+    directory: Arc<TestDirectory>,
 }
 
 #[derive(Default)]
-struct Book {
+struct TestDirectory {
     addresses: Mutex<BTreeMap<NodeId, SocketAddr>>,
     revoked: Mutex<BTreeSet<String>>,
 }
 
-impl Directory for Book {
+impl Directory for TestDirectory {
     fn address(&self, node: NodeId) -> Option<SocketAddr> {
         self.addresses.lock().unwrap().get(&node).copied()
     }
@@ -42,7 +42,7 @@ impl Directory for Book {
 
 impl Cluster {
     pub(crate) fn new() -> Self {
-        Self { authority: Authority::generate().unwrap(), book: Arc::default() }
+        Self { authority: Authority::generate().unwrap(), directory: Arc::default() }
     }
 
     pub(crate) fn issue(&self, role: Role, name: &str) -> Credential {
@@ -58,9 +58,9 @@ impl Cluster {
         let id = NodeId::of(name);
         // An address of its own keeps other tests' connections from taking the port between two runs.
         let fresh = SocketAddr::from(([127, 77, 0, 1], 0));
-        let listener = Listener::bind(self.book.address(id).unwrap_or(fresh)).unwrap();
-        self.book.addresses.lock().unwrap().insert(id, listener.address().unwrap());
-        Echo::start(id, listener, Endpoint::new(credential, None, self.book.clone()))
+        let listener = Listener::bind(self.directory.address(id).unwrap_or(fresh)).unwrap();
+        self.directory.addresses.lock().unwrap().insert(id, listener.address().unwrap());
+        Echo::start(id, listener, Endpoint::new(credential, None, self.directory.clone()))
     }
 
     pub(crate) fn gateway(&self, name: &str) -> Client {
@@ -68,11 +68,11 @@ impl Cluster {
     }
 
     pub(crate) fn client(&self, credential: &Credential, source: Option<IpAddr>) -> Client {
-        Client::new(Endpoint::new(credential, source, self.book.clone()))
+        Client::new(Endpoint::new(credential, source, self.directory.clone()))
     }
 
     pub(crate) fn revoke(&self, name: &str) {
-        self.book.revoked.lock().unwrap().insert(name.to_owned());
+        self.directory.revoked.lock().unwrap().insert(name.to_owned());
     }
 }
 
@@ -159,7 +159,7 @@ pub(crate) struct Seen {
     stopped: AtomicBool,
 }
 
-impl Doors for Seen {
+impl Dispatcher for Seen {
     fn link(&self, _: Lane, accepted: Accepted) {
         self.links.fetch_add(1, Ordering::SeqCst);
         self.accepted.lock().unwrap().push(accepted);
@@ -207,7 +207,7 @@ impl Echo {
 fn echo(mut node: Client, seen: &Seen) {
     let mut other = Client::new(node.endpoint.clone());
     while !seen.stopped.load(Ordering::SeqCst) {
-        seen.accepted.lock().unwrap().drain(..).for_each(|accepted| node.links.adopt(accepted));
+        seen.accepted.lock().unwrap().drain(..).for_each(|accepted| node.links.add_accepted(accepted));
         node.echo(seen);
         seen.most_queued_bytes.fetch_max(node.links.queued_bytes(), Ordering::SeqCst);
         if seen.restless.load(Ordering::SeqCst) {

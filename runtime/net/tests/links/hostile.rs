@@ -1,4 +1,4 @@
-//! Whoever has no credential, the wrong one or bad manners gets nothing, and holds up nobody.
+//! A peer that has no credential, has the wrong one or misbehaves gets nothing, and holds up no other peer.
 
 use std::io::Write;
 use std::net::TcpStream;
@@ -93,7 +93,7 @@ fn whoever_is_refused_learns_why_every_time() {
 }
 
 #[test]
-fn a_crowd_of_stalled_handshakes_keeps_nobody_out_and_is_not_kept() {
+fn a_flood_of_stalled_handshakes_keeps_nobody_out_and_is_not_kept() {
     let cluster = Cluster::new();
     let node = cluster.node("n1");
     let stall = |_| {

@@ -2,4 +2,4 @@
 
 mod delivery;
 mod harness;
-mod strangers;
+mod hostile;
