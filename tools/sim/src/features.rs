@@ -22,8 +22,8 @@ use crate::rng::Rng;
     strum::EnumIter,
 )]
 pub enum Feature {
-    /// One hot block, and few faults other than take-overs, stranded writes and moves.
-    Duel,
+    /// One hot block, and few faults other than take-overs, orphan writes and moves.
+    HotBlock,
     /// A second load takes snapshots, makes clones, rolls back and migrates.
     Snapshots,
     /// The disks' limits keep changing.
@@ -35,7 +35,7 @@ pub enum Feature {
     /// A guest overwrites a whole object in order, again and again.
     Streams,
     /// The faults go on for 100 leases.
-    LongStorm,
+    LongFaultPhase,
     /// Other programs fill the file systems under the stores.
     FullDrives,
     /// A load of virtual machines that reconnect, under an operator who takes over, rolls back, removes and migrates.
@@ -47,10 +47,10 @@ impl Feature {
     fn rarity(self) -> u32 {
         match self {
             Self::Snapshots | Self::Reconnection => 2,
-            Self::Duel | Self::Limits | Self::SmallScheduler => 3,
+            Self::HotBlock | Self::Limits | Self::SmallScheduler => 3,
             Self::SmallStores => 4,
             Self::Streams => 10,
-            Self::LongStorm => 100,
+            Self::LongFaultPhase => 100,
             Self::FullDrives => 6,
         }
     }

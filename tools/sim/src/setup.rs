@@ -74,7 +74,7 @@ impl Default for Setup {
 impl Setup {
     pub(crate) fn draw(rng: &mut Rng, features: &Features) -> Self {
         let mut setup = Self::draw_plain(rng);
-        if features.has(Feature::Duel) {
+        if features.has(Feature::HotBlock) {
             // Enough voters that entries are still committed while two replicas hear nothing.
             (setup.nodes, setup.zones, setup.gateways) = (rng.pick(&[4, 5, 5]), 0, 2);
         }

@@ -37,11 +37,11 @@ pub enum Work {
     FailedAsFull,
     FailedAsDamaged,
     RequestsUnderLimits,
-    RequestsThatGaveWay,
+    RequestsThrottled,
     Opens,
     ConsistencyChecks,
     Epochs,
-    Returns,
+    Rejoins,
     Departures,
     Expiries,
     MovesOpened,
@@ -61,7 +61,7 @@ pub enum Work {
     /// Runs in which every disk was read through before the stores were made larger.
     FullStoreTrials,
     /// Runs in which a read had to wait for that, as the limits of promise 4 say.
-    StallsForRoom,
+    StallsForSpace,
     /// Runs that stalled as the voter-recovery rule says, until the operator used `force-quorum`.
     StallsForForcedQuorum,
     /// Runs that stalled as the no-silent-loss rule says, until the operator accepted the loss.
@@ -82,7 +82,7 @@ pub enum Work {
     Migrations,
     /// An operator attached a disk to one gateway, detached it, or freed it.
     AccessChanges,
-    ArchiveReads,
+    SnapshotLoadReads,
     /// Requests of virtual machines that succeeded.
     VmRequests,
     Reconnections,
@@ -108,7 +108,7 @@ pub enum Fault {
     LinkReset,
     SlowLinks,
     /// One kind of message is intercepted for a while, and then arrives all at once, or never.
-    HeldTraffic,
+    InterceptedTraffic,
     Partition,
     OneWayPartition,
     /// Only the heartbeats are lost.
@@ -116,7 +116,7 @@ pub enum Fault {
     Pause,
     /// One thread of a process stands still while the others run.
     StarvedThread,
-    HungDisk,
+    HungDrive,
     ClockSkew,
     Goodbye,
     Kill,
@@ -135,9 +135,9 @@ pub enum Fault {
     /// The node's overflow area is used up too, so that its writes get `ENOSPC` and wait.
     ExhaustedDrive,
     Wipe,
-    Rollback,
+    DriveRollback,
     /// A wipe or a drive rollback that takes a voter's log with it. This also counts as the wipe or the rollback.
-    OldVoterDisk,
+    OldVoterDrive,
     /// A loss of data before the previous one was repaired, which is beyond what the design survives.
     SecondLoss,
     /// A node vanishes for good.
@@ -147,11 +147,11 @@ pub enum Fault {
     /// The guest goes to another gateway while the old one still runs, and still has a guest.
     Takeover,
     /// A write can reach only some of its replicas.
-    StrandedWrite,
-    JoinStorm,
+    OrphanWrite,
+    ManyJoins,
     Removal,
     /// A node's weight, zone or intent changes.
-    Reshaping,
+    MemberChange,
     DiskRemoval,
     /// A replica loses a write that it has just acknowledged and that another missed, often in a blackout.
     LateRollback,

@@ -61,7 +61,7 @@ fn guests_that_reconnect_never_find_their_disks_changed_through_every_kind_of_fa
 #[test]
 fn limits_hold_and_disks_that_are_throttled_keep_every_promise_through_every_kind_of_fault() {
     let totals = run_all(&[Feature::Limits, Feature::SmallScheduler], SEEDS);
-    for work in [Work::RequestsUnderLimits, Work::RequestsThatGaveWay] {
+    for work in [Work::RequestsUnderLimits, Work::RequestsThrottled] {
         assert!(totals.work[&work] > SEEDS, "too few {work:?}");
     }
 }
@@ -73,7 +73,7 @@ fn a_full_cluster_stays_readable_through_every_kind_of_fault() {
         assert!(totals.work[&work] > SEEDS / 2, "too few {work:?}");
     }
     // These stores have a reserve of a block or two.
-    assert!(totals.work.get(&Work::StallsForRoom).is_none_or(|&stalls| stalls < SEEDS / 20));
+    assert!(totals.work.get(&Work::StallsForSpace).is_none_or(|&stalls| stalls < SEEDS / 20));
 }
 
 #[test]

@@ -117,8 +117,10 @@ impl LogCheck {
             // A member may be changed and changed back between the two states. A slot that was placed in between is
             // off its target, and may rightly move.
             let entries = self.head.entries_after(earlier.position());
-            let changed_back =
-                entries.iter().flat_map(|entry| &entry.proposals).any(|proposal| reshapes(&proposal.event));
+            let changed_back = entries
+                .iter()
+                .flat_map(|entry| &entry.proposals)
+                .any(|proposal| changes_a_member(&proposal.event));
             let new = |&slot: &SlotId| {
                 earlier.slot(slot).is_none() && (!changed_back || is_on_target(&self.head, slot))
             };
@@ -165,7 +167,7 @@ fn check_access(state: &State) -> Result<(), Violation> {
         .map_or(Ok(()), |disk| Err(Violation::ForbiddenOwner { disk: disk.id }))
 }
 
-fn reshapes(event: &Event) -> bool {
+fn changes_a_member(event: &Event) -> bool {
     matches!(
         event,
         Event::Command(Command::SetIntent { .. } | Command::SetWeight { .. } | Command::SetZone { .. })
@@ -209,7 +211,7 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
     totals.add_work(Work::Epochs, (earlier.epoch().0..later.epoch().0).count());
     for (node, was) in earlier.members() {
         let Some(is) = later.member(node) else { continue };
-        totals.add_work(Work::Returns, usize::from(was.rejoin_epoch != is.rejoin_epoch));
+        totals.add_work(Work::Rejoins, usize::from(was.rejoin_epoch != is.rejoin_epoch));
         totals
             .add_work(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
         totals.add_work(Work::Expiries, usize::from(has_expired(earlier, later, node)));

@@ -27,7 +27,7 @@ impl Nemesis {
             | Fault::Partition
             | Fault::OneWayPartition
             | Fault::FalseDeparture => self.inject_network_fault(fault, world),
-            Fault::Pause | Fault::StarvedThread | Fault::HungDisk | Fault::ClockSkew => {
+            Fault::Pause | Fault::StarvedThread | Fault::HungDrive | Fault::ClockSkew => {
                 self.inject_timing_fault(fault, world)
             }
             Fault::Goodbye
@@ -36,16 +36,16 @@ impl Nemesis {
             | Fault::ZoneReboot
             | Fault::ColdStart
             | Fault::FailedSync => self.inject_process_fault(fault, world),
-            Fault::BitRot | Fault::Wipe | Fault::Rollback | Fault::Destruction => {
+            Fault::BitRot | Fault::Wipe | Fault::DriveRollback | Fault::Destruction => {
                 self.inject_drive_fault(fault, world)
             }
-            Fault::GatewayCrash | Fault::Takeover | Fault::StrandedWrite | Fault::DiskRemoval => {
+            Fault::GatewayCrash | Fault::Takeover | Fault::OrphanWrite | Fault::DiskRemoval => {
                 self.inject_guest_fault(fault, world, workload)
             }
             Fault::LateRollback => self.prepare_late_rollback(world, workload),
             Fault::FullDrive | Fault::ExhaustedDrive => self.fill_file_systems(fault, world),
-            Fault::HeldTraffic => self.intercept_traffic(world, workload),
-            Fault::JoinStorm | Fault::Removal | Fault::Reshaping => self.change_membership(fault, world),
+            Fault::InterceptedTraffic => self.intercept_traffic(world, workload),
+            Fault::ManyJoins | Fault::Removal | Fault::MemberChange => self.change_membership(fault, world),
             _ => unreachable!("{fault:?} comes about by itself"),
         }
     }
@@ -168,7 +168,7 @@ impl Nemesis {
             until - world.now()
         );
         match fault {
-            Fault::HungDisk => world.hang_drive(victim, until),
+            Fault::HungDrive => world.hang_drive(victim, until),
             Fault::ClockSkew => {
                 world.set_clock_rate(
                     victim,
@@ -207,7 +207,7 @@ impl Nemesis {
 
     fn inject_drive_fault(&mut self, fault: Fault, world: &mut World) -> Option<()> {
         let victim = self.node(world)?;
-        if fault == Fault::Rollback {
+        if fault == Fault::DriveRollback {
             let to = Box::new(world.host(victim).media.after_power_loss());
             let at = self.later(world);
             self.actions.at(at, Action::RollBack { host: victim, to, tries: 4 });
@@ -253,7 +253,7 @@ impl Nemesis {
     pub(super) fn roll_back(&mut self, world: &mut World, host: HostId, to: Box<Media>, tries: u32) {
         let whole = self.may_lose(world, host).map(|may_take_log| may_take_log && !self.rng.one_in(4));
         if whole.is_some_and(|whole| world.replace_media(host, (*to).clone(), whole)) {
-            world.totals.add_fault(Fault::Rollback);
+            world.totals.add_fault(Fault::DriveRollback);
         } else if let Some(tries) = tries.checked_sub(1) {
             self.actions.at(world.now() + world.lease() / 2, Action::RollBack { host, to, tries });
         }
@@ -378,7 +378,7 @@ impl Nemesis {
         let through = self.rng.any(world.nodes().filter(|&(host, _)| world.host(host).is_running()))?.0;
         let node = world.host(self.node(world)?).node()?;
         let command = match (fault, self.rng.below(6)) {
-            (Fault::JoinStorm, _) => {
+            (Fault::ManyJoins, _) => {
                 let room = MAX_NODES.checked_sub(world.nodes().count() + 1)? + 1;
                 for _ in 0..self.rng.pick(&[1, 1, 2, 3, 6]).min(room) {
                     let host = world.add_node(None);

@@ -16,7 +16,7 @@ use crate::world::World;
 impl Run {
     pub(super) fn read_while_full(&mut self) -> Result<(), Violation> {
         let work = match self.read_everything() {
-            Err(Violation::Stalled { .. }) if may_await_space(&self.world) => Work::StallsForRoom,
+            Err(Violation::Stalled { .. }) if may_await_space(&self.world) => Work::StallsForSpace,
             result => result.map(|()| Work::FullStoreTrials)?,
         };
         self.world.totals.add_work(work, 1);

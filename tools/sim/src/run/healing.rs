@@ -91,10 +91,10 @@ impl Run {
         trace!(world, Events, "the fault phase is over");
         self.nemesis.end();
         if let Some(load) = &mut self.snapshot_load {
-            load.rest(world);
+            load.end_fault_phase(world);
         }
         if let Some(vms) = &mut self.vms {
-            vms.rest();
+            vms.end_fault_phase();
         }
         self.workload.activity = Activity::Idle;
         world.network.heal();
@@ -327,7 +327,7 @@ impl Run {
             }
         }
         if let Some(snapshot_load) = &mut self.snapshot_load {
-            snapshot_load.rest(&mut self.world);
+            snapshot_load.end_fault_phase(&mut self.world);
         }
         Ok(())
     }
@@ -400,7 +400,7 @@ impl Run {
             world.has_unaccepted_loss = false;
             world.totals.add_work(Work::StallsForLoss, 1);
             world.command(through, Command::AcceptLoss { slots: world.head().lost_slots() });
-        } else if let Some(host) = stranded_gateway(world) {
+        } else if let Some(host) = gateway_that_needs_restart(world) {
             world.totals.add_work(Work::StallsForGatewayRestart, 1);
             world.stop(host, Ending::Kill);
         } else {
@@ -584,6 +584,6 @@ fn has_lost_a_verifier(world: &World) -> bool {
 
 /// A gateway that waits after a drive rollback for a replica that has left its slot for good or was destroyed. Only
 /// a restart ends that wait.
-fn stranded_gateway(world: &World) -> Option<HostId> {
-    world.gateways_waiting_after_rollback().find(|&host| is_complete(world) && world.is_stranded(host))
+fn gateway_that_needs_restart(world: &World) -> Option<HostId> {
+    world.gateways_waiting_after_rollback().find(|&host| is_complete(world) && world.needs_restart(host))
 }

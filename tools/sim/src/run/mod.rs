@@ -69,7 +69,7 @@ pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
             .filter_map(|host| host.process.as_ref())
             .flat_map(|process| &process.gateways);
         let gave_way: u64 = hosts.map(Gateway::gave_way).sum();
-        run.world.totals.add_work(Work::RequestsThatGaveWay, gave_way.try_into().expect("runs are short"));
+        run.world.totals.add_work(Work::RequestsThrottled, gave_way.try_into().expect("runs are short"));
         let simulated_millis = run.world.now().as_micros() / 1000;
         Ok(Totals { seeds: 1, simulated_millis, ..run.world.totals })
     });
@@ -92,23 +92,23 @@ struct Run {
 impl Run {
     fn new(seed: u64, trace: Option<Trace>) -> Result<Self, Violation> {
         let (features, mut rng) = (Features::of(seed), Rng::new(seed));
-        let (setup, duel) = (Setup::draw(&mut rng, &features), features.has(Feature::Duel));
-        let leases = match features.has(Feature::LongStorm) {
+        let (setup, hot_block) = (Setup::draw(&mut rng, &features), features.has(Feature::HotBlock));
+        let leases = match features.has(Feature::LongFaultPhase) {
             true => 100,
-            false => rng.pick(&[3, 6, 10, if duel { 6 } else { 20 }]),
+            false => rng.pick(&[3, 6, 10, if hot_block { 6 } else { 20 }]),
         };
         let fault_phase = setup.settings.lease * leases;
         let mut world = World::new(setup, rng.fork(), trace)?;
         trace!(world, Events, "{features:?}");
         world.totals.features.extend(features.iter().map(|feature| (feature, 1)));
-        let mut workload = Workload::draw(rng.fork(), &world, fault_phase, duel);
+        let mut workload = Workload::draw(rng.fork(), &world, fault_phase, hot_block);
         if features.has(Feature::Limits) {
             workload.impose_limits();
         }
         if features.has(Feature::Streams) {
             workload.stream(&world);
         }
-        let mut nemesis = Nemesis::draw(rng.fork(), &mut world, fault_phase, duel);
+        let mut nemesis = Nemesis::draw(rng.fork(), &mut world, fault_phase, hot_block);
         if features.has(Feature::FullDrives) {
             nemesis.fill_drives();
         }

@@ -19,13 +19,13 @@ use crate::world::{Observation, Traffic, World};
 const FAULTS: &[(Fault, u32)] = &[
     (Fault::LinkReset, 4),
     (Fault::SlowLinks, 6),
-    (Fault::HeldTraffic, 8),
+    (Fault::InterceptedTraffic, 8),
     (Fault::Partition, 4),
     (Fault::OneWayPartition, 12),
     (Fault::FalseDeparture, 3),
     (Fault::Pause, 3),
     (Fault::StarvedThread, 6),
-    (Fault::HungDisk, 4),
+    (Fault::HungDrive, 4),
     (Fault::ClockSkew, 1),
     (Fault::Goodbye, 3),
     (Fault::Kill, 4),
@@ -35,26 +35,26 @@ const FAULTS: &[(Fault, u32)] = &[
     (Fault::FailedSync, 2),
     (Fault::BitRot, 4),
     (Fault::Wipe, 4),
-    (Fault::Rollback, 4),
+    (Fault::DriveRollback, 4),
     (Fault::Destruction, 1),
     (Fault::GatewayCrash, 3),
     (Fault::Takeover, 4),
-    (Fault::StrandedWrite, 8),
-    (Fault::JoinStorm, 1),
+    (Fault::OrphanWrite, 8),
+    (Fault::ManyJoins, 1),
     (Fault::Removal, 1),
-    (Fault::Reshaping, 6),
+    (Fault::MemberChange, 6),
     (Fault::DiskRemoval, 1),
     (Fault::LateRollback, 3),
 ];
 
-/// The faults of [`crate::Feature::Duel`]: a run about one block, its writers and its moves, in which little else
+/// The faults of [`crate::Feature::HotBlock`]: a run about one block, its writers and its moves, in which little else
 /// happens.
-const DUEL: &[(Fault, u32)] = &[
-    (Fault::HeldTraffic, 24),
-    (Fault::StrandedWrite, 12),
+const HOT_BLOCK_FAULTS: &[(Fault, u32)] = &[
+    (Fault::InterceptedTraffic, 24),
+    (Fault::OrphanWrite, 12),
     (Fault::Takeover, 6),
-    (Fault::Reshaping, 6),
-    (Fault::HungDisk, 2),
+    (Fault::MemberChange, 6),
+    (Fault::HungDrive, 2),
     (Fault::Kill, 1),
     (Fault::Wipe, 2),
     (Fault::BitRot, 2),
@@ -76,7 +76,7 @@ pub(super) struct Nemesis {
     pub(super) target: Option<HostId>,
     /// Numbers the link faults and the interceptors, so that [`Action::Clear`] can name one.
     pub(super) last_fault_id: u64,
-    duel: bool,
+    hot_block: bool,
     is_injecting: bool,
 }
 
@@ -86,7 +86,7 @@ pub(super) enum Action {
     NextFault,
     /// Injects the given fault or a random one, at the given host or a random one.
     Inject(Option<Fault>, Option<HostId>),
-    /// The second half of [`Fault::Rollback`]: puts back the copy `to`. If the node may not lose data yet, this is
+    /// The second half of [`Fault::DriveRollback`]: puts back the copy `to`. If the node may not lose data yet, this is
     /// tried again later.
     RollBack {
         host: HostId,
@@ -108,10 +108,10 @@ pub(super) enum Action {
 }
 
 impl Nemesis {
-    pub(super) fn draw(mut rng: Rng, world: &mut World, fault_phase: Duration, duel: bool) -> Self {
+    pub(super) fn draw(mut rng: Rng, world: &mut World, fault_phase: Duration, hot_block: bool) -> Self {
         let rarity = rng.pick(&[2, 3, 3, 5]);
-        let mut is_in = |weight| if duel { weight > 6 || rng.one_in(2) } else { rng.one_in(rarity) };
-        let faults = if duel { DUEL } else { FAULTS }
+        let mut is_in = |weight| if hot_block { weight > 6 || rng.one_in(2) } else { rng.one_in(rarity) };
+        let faults = if hot_block { HOT_BLOCK_FAULTS } else { FAULTS }
             .iter()
             .map(|&(fault, weight)| (fault, weight * u32::from(is_in(weight))));
         let faults = faults.collect();
@@ -122,13 +122,13 @@ impl Nemesis {
             actions: EventQueue::new(),
             faults,
             gap: fault_phase.min(world.lease() * 20) * 2
-                / rng.pick(if duel { &[25, 50, 100, 200] } else { &[4, 10, 25, 50] }),
-            longest: world.lease() * rng.pick(if duel { &[1, 1, 2, 4] } else { &[1, 4, 8, 16] }),
+                / rng.pick(if hot_block { &[25, 50, 100, 200] } else { &[4, 10, 25, 50] }),
+            longest: world.lease() * rng.pick(if hot_block { &[1, 1, 2, 4] } else { &[1, 4, 8, 16] }),
             fault_on_change: rng.pick(&[0, 0, 10, 3]),
             allows_second_loss: rng.one_in(10),
             target: None,
             last_fault_id: 0,
-            duel,
+            hot_block,
             is_injecting: false,
             rng,
         };
@@ -157,7 +157,7 @@ impl Nemesis {
         // Consistency checks and resyncs repair differences within moments, which would hide most bugs in reading
         // replicas that differ. So some runs intercept them for the whole fault phase.
         for traffic in [Traffic::ConsistencyChecks, Traffic::ResyncData] {
-            if self.rng.one_in(if self.duel { 2 } else { 8 }) {
+            if self.rng.one_in(if self.hot_block { 2 } else { 8 }) {
                 let everyone = Vec::from_iter(world.all());
                 self.add_interceptor(world, traffic, [everyone.clone(), everyone], Time::NEVER);
             }

@@ -63,19 +63,19 @@ enum Action {
 }
 
 impl Workload {
-    pub(super) fn draw(mut rng: Rng, world: &World, fault_phase: Duration, duel: bool) -> Self {
-        let disks: Vec<_> = match duel {
+    pub(super) fn draw(mut rng: Rng, world: &World, fault_phase: Duration, hot_block: bool) -> Self {
+        let disks: Vec<_> = match hot_block {
             true => vec![Plan::of_hot_blocks(&mut rng, world)],
             false => {
                 (1..=rng.pick(&[1, 1, 1, 2, 3])).map(|number| Plan::draw(&mut rng, world, number)).collect()
             }
         };
         let depth = rng.pick(&[1, 1, 2, 4, 8]);
-        let operations = rng.pick(if duel { &[100, 250, 500] } else { &[40, 100, 250] })
+        let operations = rng.pick(if hot_block { &[100, 250, 500] } else { &[40, 100, 250] })
             * u32::try_from(fault_phase.as_micros().div_ceil(world.lease().as_micros() * 10))
                 .expect("runs are short");
         let mix = [
-            (Kind::Read, rng.pick(if duel { &[8, 40, 200] } else { &[2, 8, 24] })),
+            (Kind::Read, rng.pick(if hot_block { &[8, 40, 200] } else { &[2, 8, 24] })),
             (Kind::Write, 8),
             (Kind::Zero, rng.pick(&[0, 1, 4])),
             (Kind::Status, rng.pick(&[0, 1, 4])),

@@ -282,8 +282,8 @@ impl Cluster {
     }
 
     /// Whether the operator of a seeded run may restart this gateway, to end its wait after a rollback.
-    pub fn is_stranded(&self, gateway: HostId) -> bool {
-        self.world.is_stranded(gateway)
+    pub fn needs_restart(&self, gateway: HostId) -> bool {
+        self.world.needs_restart(gateway)
     }
 
     /// Whether the operator of a seeded run may accept a loss because the node's verifier has lost its data.

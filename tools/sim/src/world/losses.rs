@@ -443,7 +443,7 @@ impl World {
             self.totals.add_fault(Fault::SecondLoss);
         }
         if takes_log && self.host(host).node().is_some_and(|node| self.head().is_voter(node)) {
-            self.totals.add_fault(Fault::OldVoterDisk);
+            self.totals.add_fault(Fault::OldVoterDrive);
         }
         let life = self.host(host).life();
         let (has_rejoined, judged, is_repaired, compounded, corrupt) = Default::default();

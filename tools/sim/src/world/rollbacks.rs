@@ -228,7 +228,7 @@ impl World {
 
     /// Whether the gateway waits because of a rollback in a slot of its disks that has changed replicas since, or
     /// of which another replica has been destroyed. A full incoming replica can keep that one in the slot for ever.
-    pub(crate) fn is_stranded(&self, host: HostId) -> bool {
+    pub(crate) fn needs_restart(&self, host: HostId) -> bool {
         let Some(process) = &self.host(host).process else { return false };
         let node = process.rolled_back();
         let disks = self.head().disks().filter(|disk| process.admissions.contains_key(&disk.id));

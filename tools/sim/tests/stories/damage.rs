@@ -5,7 +5,7 @@ use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::GatewayId;
 
-use crate::{MOMENT, minutes, monday, strand_tuesday};
+use crate::{MOMENT, minutes, monday, orphan_tuesday};
 
 #[test]
 fn a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
@@ -96,7 +96,7 @@ fn a_consistency_check_ends_although_a_dead_writers_write_and_the_one_before_it_
     let (mut cluster, old, block) = monday(Sim::new());
     let replicas = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &replicas[..1]);
+    orphan_tuesday(&mut cluster, old, block, &replicas[..1]);
     corrupt(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
 
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -109,7 +109,7 @@ fn a_dead_writers_damaged_write_is_undone_although_nobody_opens_the_disk() {
     let (mut cluster, old, block) = monday(Sim::new());
     let replicas = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &replicas[..1]);
+    orphan_tuesday(&mut cluster, old, block, &replicas[..1]);
     cluster.stop(old.gateway, Ending::PowerLoss);
     corrupt(&mut cluster, &replicas[..1], block, |cluster| cluster.lose(resyncs));
     cluster.scrub(replicas[0]);
@@ -125,7 +125,7 @@ fn replicas_with_different_damaged_copies_do_not_keep_each_other_repairing() {
     let (mut cluster, old, block) = monday(Sim::new());
     let replicas = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &replicas[..1]);
+    orphan_tuesday(&mut cluster, old, block, &replicas[..1]);
     corrupt(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
     for node in replicas {
         cluster.scrub(node);
@@ -160,7 +160,7 @@ fn a_migration_s_destination_looks_beneath_a_write_that_reached_one_replica_and_
     cluster.run_for(MOMENT);
     let destination = cluster.open(cluster.gateway(2), block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, source, block, &[corrupted]);
+    orphan_tuesday(&mut cluster, source, block, &[corrupted]);
     corrupt(&mut cluster, &[corrupted], block, |cluster| cluster.lose(resyncs));
     cluster.wait_until(|cluster| cluster.member(corrupted).state == MemberState::Up);
 

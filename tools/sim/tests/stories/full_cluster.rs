@@ -4,7 +4,7 @@ use paddock_gateway::IoError;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
-use crate::{MOMENT, minutes, monday, strand_tuesday};
+use crate::{MOMENT, minutes, monday, orphan_tuesday};
 
 /// A small store holds 64 blocks, two of them as its reserve.
 const SMALL_BYTES: u64 = 256 << 10;
@@ -227,7 +227,7 @@ fn a_dead_writers_write_over_a_snapshot_is_undone_with_the_last_block_of_the_res
 }
 
 /// The first gateway has left a write on one replica, the others have no reserve, and the second has the disk.
-fn strand_a_write_without_reserve() -> (Cluster, Guest, Block, [HostId; 3]) {
+fn orphan_a_write_without_reserve() -> (Cluster, Guest, Block, [HostId; 3]) {
     let (mut cluster, old, block, replicas) = two_small_replicas(without_warning());
     cluster.intercept(Traffic::ConsistencyChecks, &[old.gateway], &replicas);
     let refused = fill(&mut cluster, old, block);
@@ -237,13 +237,13 @@ fn strand_a_write_without_reserve() -> (Cluster, Guest, Block, [HostId; 3]) {
 
 #[test]
 fn a_dead_writers_write_that_does_not_fit_even_into_the_reserve_is_undone() {
-    let (mut cluster, guest, block, _) = strand_a_write_without_reserve();
+    let (mut cluster, guest, block, _) = orphan_a_write_without_reserve();
     assert_eq!(cluster.read(guest, block), "");
 }
 
 #[test]
 fn a_read_that_can_neither_keep_nor_undo_a_write_waits_and_lets_a_discard_pass() {
-    let (mut cluster, guest, block, [_, full, _]) = strand_a_write_without_reserve();
+    let (mut cluster, guest, block, [_, full, _]) = orphan_a_write_without_reserve();
     // For all that anyone knows, this replica had acknowledged the write and has come back with an older drive.
     reboot(&mut cluster, full);
     cluster.run_for(MOMENT);
@@ -311,7 +311,7 @@ fn a_discard_undoes_a_dead_writers_write_on_a_replica_that_it_cannot_hear() {
     let (block, [hidden, first, _]) = (block.plus(1), cluster.replicas(block));
     cluster.intercept_all(Traffic::Resyncs);
     cluster.intercept_all(Traffic::ConsistencyChecks);
-    strand_tuesday(&mut cluster, old, block, &[hidden]);
+    orphan_tuesday(&mut cluster, old, block, &[hidden]);
     let new = cluster.take_over(cluster.gateway(2), block);
 
     let cut = cluster.intercept(Traffic::Io, &[new.gateway], &[hidden]);

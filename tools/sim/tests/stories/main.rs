@@ -46,7 +46,7 @@ fn monday(sim: Sim) -> (Cluster, Guest, Block) {
 
 /// Begins a write of "tuesday" that reaches only these nodes, and cuts its gateway off for good. That leaves an
 /// orphan write of a dead writer.
-fn strand_tuesday(cluster: &mut Cluster, guest: Guest, block: Block, reached: &[HostId]) {
+fn orphan_tuesday(cluster: &mut Cluster, guest: Guest, block: Block, reached: &[HostId]) {
     cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(reached));
     cluster.begin_write(guest, block, "tuesday");
     for &node in reached {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
 
-use crate::{MOMENT, begin_move, minutes, monday, set_intent, seven_nodes, strand_tuesday};
+use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 #[test]
 fn an_incoming_replica_needs_two_sources() {
@@ -82,7 +82,7 @@ fn a_node_that_gets_a_slot_back_begins_it_empty() {
     let away = begin_move(&mut cluster, block);
     away.await_backfill(&mut cluster);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &[away.outgoing_replica]);
+    orphan_tuesday(&mut cluster, old, block, &[away.outgoing_replica]);
     away.hand_over(&mut cluster, block);
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.wait_until(|cluster| cluster.is_clean(block));

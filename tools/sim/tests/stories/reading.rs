@@ -5,7 +5,7 @@ use paddock_gateway::IoError;
 use paddock_membership::{Command, Event};
 use paddock_sim::story::{Ending, Sim, Thread, Traffic};
 
-use crate::{MOMENT, begin_move, monday, seven_nodes, strand_tuesday};
+use crate::{MOMENT, begin_move, monday, orphan_tuesday, seven_nodes};
 
 #[test]
 fn a_read_does_not_wait_for_a_replica_that_has_stopped_dead() {
@@ -38,7 +38,7 @@ fn a_dead_writers_write_that_was_read_once_stays() {
     let [lucky, first, second] = cluster.replicas(block);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &[lucky]);
+    orphan_tuesday(&mut cluster, old, block, &[lucky]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(new, block), "tuesday");
@@ -51,7 +51,7 @@ fn a_dead_writers_write_that_was_missed_once_never_appears() {
     let [lucky, first, second] = cluster.replicas(block);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &[lucky]);
+    orphan_tuesday(&mut cluster, old, block, &[lucky]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read_from(&[first, second], new, block), "monday");
@@ -64,7 +64,7 @@ fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_clean(
     let [lucky, first, second] = cluster.replicas(block);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &[lucky]);
+    orphan_tuesday(&mut cluster, old, block, &[lucky]);
     cluster.command(Command::TakeOver { disk: block.disk });
     cluster.wait_until(|cluster| !cluster.is_clean(block));
 
@@ -83,7 +83,7 @@ fn a_dead_writers_write_cannot_hide_on_an_incoming_replica() {
     let moving = begin_move(&mut cluster, block);
     moving.await_backfill(&mut cluster);
     cluster.intercept_all(Traffic::ConsistencyChecks);
-    strand_tuesday(&mut cluster, old, block, &[moving.incoming_replica]);
+    orphan_tuesday(&mut cluster, old, block, &[moving.incoming_replica]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read_from(&cluster.replicas(block), new, block), "monday");
@@ -101,7 +101,7 @@ fn what_two_old_replicas_agree_on_is_written_back_to_the_new_ones() {
     moving.await_backfill(&mut cluster);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &[moving.outgoing_replica, moving.remaining_replicas[0]]);
+    orphan_tuesday(&mut cluster, old, block, &[moving.outgoing_replica, moving.remaining_replicas[0]]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(new, block), "tuesday");
@@ -159,7 +159,7 @@ fn a_dead_writers_write_that_is_corrupted_takes_no_good_copy_with_it() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [lucky, first, second] = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &[lucky]);
+    orphan_tuesday(&mut cluster, old, block, &[lucky]);
     cluster.corrupt_block(lucky, block);
     cluster.lose(resyncs);
     cluster.run_for(crate::minutes(1));
@@ -196,7 +196,7 @@ fn a_read_does_not_wait_for_a_replica_that_named_a_newer_stamp_and_fell_silent()
         let lucky = cluster.replicas(block)[lucky];
         cluster.intercept_all(Traffic::ConsistencyChecks);
         cluster.intercept_all(Traffic::Resyncs);
-        strand_tuesday(&mut cluster, old, block, &[lucky]);
+        orphan_tuesday(&mut cluster, old, block, &[lucky]);
         let new = cluster.take_over(cluster.gateway(2), block);
 
         let answers = cluster.intercept(Traffic::Io, &[lucky], &[new.gateway]);

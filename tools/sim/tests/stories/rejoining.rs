@@ -7,7 +7,7 @@ use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Thread, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::Refusal;
 
-use crate::{MOMENT, begin_move, minutes, monday, seven_nodes, strand_tuesday};
+use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, seven_nodes};
 
 fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
     cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
@@ -185,7 +185,7 @@ fn a_drive_that_is_put_back_after_a_consistency_check_on_its_replacement_brings_
  {
     let (mut cluster, old, block) = monday(Sim::new());
     let [replica, ..] = cluster.replicas(block);
-    strand_tuesday(&mut cluster, old, block, &[replica]);
+    orphan_tuesday(&mut cluster, old, block, &[replica]);
     let first_disk = cluster.back_up(replica);
     cluster.wipe(replica);
     cluster.start(replica);

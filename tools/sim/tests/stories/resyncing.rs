@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
-use crate::{MOMENT, begin_move, minutes, monday, seven_nodes, strand_tuesday};
+use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, seven_nodes};
 
 #[test]
 fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
@@ -14,7 +14,7 @@ fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
     let moving = begin_move(&mut cluster, block);
     moving.await_backfill(&mut cluster);
     let page = cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &moving.remaining_replicas);
-    strand_tuesday(&mut cluster, old, block, &[moving.outgoing_replica]);
+    orphan_tuesday(&mut cluster, old, block, &[moving.outgoing_replica]);
     cluster.wait_until(|cluster| cluster.has_intercepted(page));
     moving.hand_over(&mut cluster, block);
 
@@ -153,7 +153,7 @@ fn an_anti_entropy_pass_reaches_the_last_slot_although_its_peers_are_late_again_
     cluster.write(guest, block, "monday");
     cluster.run_for(tick);
     let mut resyncs = cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, guest, block, &[reached]);
+    orphan_tuesday(&mut cluster, guest, block, &[reached]);
 
     for _ in 0..100 {
         cluster.run_for(tick * 4);

@@ -74,7 +74,8 @@ fn a_read_of_a_damaged_block_says_that_it_needs_a_good_copy() {
     assert_eq!(need_after_damage(&mut cluster, guest, block).0, Need::GoodCopy);
 }
 
-/// Damage to a store's last commit looks like a torn write, so the store rejoins behind the watermark that the gateway saw.
+/// Damage to a store's last commit looks like a torn write, so the store rejoins behind the watermark that the
+/// gateway saw.
 #[test]
 fn a_read_after_a_drive_has_rolled_back_names_the_replica_that_may_have_the_last_copy() {
     let (mut cluster, guest, block) = monday(seven_nodes());

@@ -115,7 +115,7 @@ impl SnapshotLoad {
     }
 
     /// Stops starting operations and commands, and closes the clients that are idle.
-    pub(super) fn rest(&mut self, world: &mut World) {
+    pub(super) fn end_fault_phase(&mut self, world: &mut World) {
         self.due = Time::NEVER;
         self.hang_up(world, |client| client.operation.is_none());
     }
@@ -256,7 +256,7 @@ impl SnapshotLoad {
                 if !is_migration_target {
                     contents.settle(place, value);
                 }
-                world.totals.add_work(Work::ArchiveReads, 1);
+                world.totals.add_work(Work::SnapshotLoadReads, 1);
             }
             (Err(IoError::Fenced), ..) => self.close(world, id),
             (&Err(error @ IoError::Damaged), ..)

@@ -177,7 +177,7 @@ impl Vms {
     }
 
     /// Ends the fault phase. Every client that waits to reconnect does so now.
-    pub(super) fn rest(&mut self) {
+    pub(super) fn end_fault_phase(&mut self) {
         if self.phase == Phase::Faults {
             self.phase = Phase::Healing;
         }

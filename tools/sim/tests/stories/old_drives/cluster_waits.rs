@@ -52,7 +52,7 @@ fn a_write_that_one_drive_lost_and_its_verifier_damaged_reads_as_an_error_and_no
 
 /// The replicas are in the same state as in the story above, so they must give the same answer.
 #[test]
-fn an_unacknowledged_write_that_rots_on_a_verifier_costs_its_block() {
+fn an_unacknowledged_write_that_is_corrupted_on_a_verifier_costs_its_block() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [unverified, verifier, behind] = cluster.replicas(block);
     cluster.stop(behind, Ending::Goodbye);

@@ -52,11 +52,11 @@ fn a_gateway_that_needs_a_destroyed_replica_waits_for_an_operator_before_the_slo
     let Scene { mut cluster, guest, block, partner, .. } = scene;
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
-    assert!(!cluster.is_stranded(guest.gateway), "the replica may still return");
+    assert!(!cluster.needs_restart(guest.gateway), "the replica may still return");
 
     cluster.destroy(partner);
     assert!(cluster.stalls(read));
-    assert!(cluster.replicas(block).contains(&partner) && cluster.is_stranded(guest.gateway));
+    assert!(cluster.replicas(block).contains(&partner) && cluster.needs_restart(guest.gateway));
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn a_second_rollback_does_not_hide_the_one_whose_last_copy_is_gone() {
     assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
     let status = scene.reports(Code::RollbackSeen).unwrap();
     assert!(status.contains(&scene.cluster.member(old).name), "{status}");
-    assert!(scene.cluster.is_stranded(guest.gateway));
+    assert!(scene.cluster.needs_restart(guest.gateway));
 }
 
 /// The replica with the last copy leaves the slot, is backfilled again, and leaves again after the others have resynced

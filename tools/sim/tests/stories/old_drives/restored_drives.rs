@@ -4,13 +4,13 @@ use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 
 use super::is_trusted;
-use crate::{MOMENT, minutes, monday, set_intent, seven_nodes, strand_tuesday};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 #[test]
 fn a_superseded_drive_is_emptied_even_while_another_replica_is_out() {
     let (mut cluster, dead, block) = monday(Sim::new().grace(minutes(1)));
     let [replica, absent, _] = cluster.replicas(block);
-    strand_tuesday(&mut cluster, dead, block, &[replica]);
+    orphan_tuesday(&mut cluster, dead, block, &[replica]);
     let first_drive = cluster.back_up(replica);
     cluster.wipe(replica);
     cluster.start(replica);
