@@ -1,7 +1,7 @@
 # Seeds that nobody had run
 
 The simulator was clean on 1,150,000 seeds, but those had been used to find its bugs. So we ran new ones, fixed what they
-found, and took new ones again each time. [The table](../docs/simulator.md#a-million-seeds) has the counts.
+found, and took new ones again each time. [The table](earlier-samples.md) has the counts.
 
 Of the first 1,200,000, 8 failed. Seven of those were among the 320,000 with snapshots, of which we had run far fewer, so
 the later rounds are mostly of that kind. Each fix has a test that failed without it.

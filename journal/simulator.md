@@ -33,7 +33,7 @@ behind at the right moment.
 
 So the storms got the stories' tool, holding back one kind of message between chosen hosts, and one run in three became a
 duel over one block. The next 40,000 seeds found bugs 5 to 8 below. But it helped less with the mutants than I had
-hoped: 1,000 seeds now notice 18 ([the table](../docs/simulator.md#teeth)), and still few of those about R4 and R8.
+hoped: 1,000 seeds now notice 18 ([the mutants](../docs/simulator.md#mutants)), and still few of those about R4 and R8.
 It is why the stories stay: a million seeds would not replace them.
 
 ## Bugs found
