@@ -91,6 +91,11 @@ def run(args):
     return checker_works and not failed
 
 
+def list_scenarios(_):
+    print(*SCENARIOS, sep="\n")
+    return True
+
+
 def one(args):
     faults, options = SCENARIOS[args.name]
     with running_trial(args.program, args.folder, args.name, args.seed) as trial:
@@ -168,6 +173,8 @@ def main():
     command.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4))
     command.add_argument("--repeat", type=int, default=1)
     command.set_defaults(action=run)
+    commands.add_parser("list", help="print the names of the scenarios").set_defaults(action=list_scenarios)
+
     command = commands.add_parser("soak", parents=[common], help="random faults for long, watching for leaks")
     command.add_argument("--duration", type=seconds, default="1h", help="such as 90s, 5m or 1h")
     command.add_argument("--no-partitions", action="store_true", help="for a machine without nftables")

@@ -1,5 +1,6 @@
 //! The documents say nothing that the program does not do.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -74,6 +75,56 @@ fn every_link_in_a_document_leads_to_a_file() {
             assert!(page.with_file_name(link).exists(), "{} links to {link}", page.display());
         }
     }
+}
+
+/// The promises cite tests as their evidence, so a test that is renamed or removed must not stay cited.
+#[test]
+fn every_test_that_a_document_cites_exists() {
+    let defined = defined_names();
+    let (mut cited, mut missing) = (0, Vec::new());
+    for page in [".", "docs"].into_iter().flat_map(pages_in) {
+        let text = fs::read_to_string(&page).unwrap();
+        // Elsewhere, a short name may as well be a field or a setting.
+        let min_words = if page.ends_with("promises.md") { 2 } else { 5 };
+        for name in text.split('`').skip(1).step_by(2).filter(|it| is_test_name(it, min_words)) {
+            let exists = match name.strip_suffix('*') {
+                Some(prefix) => defined.iter().any(|it| it.starts_with(prefix)),
+                None => defined.contains(name),
+            };
+            cited += 1;
+            if !exists {
+                missing.push(format!("{} cites {name}", page.display()));
+            }
+        }
+    }
+    assert!(cited > 100, "only {cited} were found");
+    assert!(missing.is_empty(), "{}", missing.join("\n"));
+}
+
+/// Whether this is a name in snake case, perhaps with a `*` at its end, and not the name of a metric.
+fn is_test_name(text: &str, min_words: usize) -> bool {
+    let is_snake_case =
+        text.trim_end_matches('*').chars().all(|it| matches!(it, 'a'..='z' | '0'..='9' | '_'));
+    is_snake_case && text.split('_').count() >= min_words && !text.starts_with("paddock_")
+}
+
+/// The name of every Rust function in the tree, and of every scenario of the audit.
+fn defined_names() -> BTreeSet<String> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let scenarios = succeed(Command::new(root.join("tools/audit/audit.py")).arg("list"));
+    let mut names = BTreeSet::from_iter(scenarios.lines().map(str::to_owned));
+    let mut paths = Vec::from(["cli", "core", "runtime", "tools"].map(|folder| root.join(folder)));
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+        } else if path.extension().is_some_and(|it| it == "rs") {
+            let code = fs::read_to_string(path).unwrap();
+            names.extend(
+                code.split("fn ").skip(1).filter_map(|rest| Some(rest.split_once(['(', '<'])?.0.to_owned())),
+            );
+        }
+    }
+    names
 }
 
 /// The Markdown files in one of the repository's folders.

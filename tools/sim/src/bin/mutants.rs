@@ -163,3 +163,20 @@ fn every_mutant_still_fits_the_code() {
         .collect();
     assert!(misfits.is_empty(), "{}", misfits.join("\n"));
 }
+
+/// A filter that matches no story runs nothing, which only the slow run of all mutants would show.
+#[test]
+fn every_mutant_names_a_story_that_exists() {
+    let shell = Shell::new().unwrap();
+    let (mut paths, mut code) = (vec![Path::new(ROOT).join("tools/sim/tests/stories")], String::new());
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(shell.read_dir(path).unwrap());
+        } else {
+            code += &shell.read_file(path).unwrap();
+        }
+    }
+    for Mutant { name, story, .. } in mutants().unwrap() {
+        assert!(code.contains(&format!("#[test]\nfn {story}(")), "{name} names {story}, which is no story");
+    }
+}
