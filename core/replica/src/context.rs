@@ -129,6 +129,24 @@ impl<S: BlockStore> Context<S> {
         admitted.fold(self.view.epoch(), Epoch::min)
     }
 
+    /// The operations that the store has not finished.
+    pub(crate) fn jobs(&self) -> impl Iterator<Item = &Job> {
+        self.jobs.iter().map(|(_, submitted)| &submitted.job)
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        self.store.check_invariants();
+        let charges = self.jobs.iter().map(|(_, it)| (self.charged_peer(&it.job), it.bytes));
+        self.jobs_bytes.check_against(charges);
+        assert!(self.suspects.len() <= MAX_SUSPECTS);
+        assert!(self.fetch_requested_to <= self.view.position().next(), "a peer's claim was taken on trust");
+        for job in self.jobs() {
+            if let Job::Request(admitted) = job {
+                assert!(admitted.epoch <= self.view.epoch(), "a request was admitted before its epoch");
+            }
+        }
+    }
+
     fn charged_peer(&self, job: &Job) -> Peer {
         if let Job::Request(admitted) = job { admitted.to.peer } else { Peer::Node(self.me) }
     }

@@ -71,6 +71,12 @@ impl DamageTracker {
         self.check_next_object(cx);
     }
 
+    /// A running recheck is waiting for exactly one read.
+    pub(crate) fn check_invariants(&self, cx: &Context<impl BlockStore>) {
+        let reads = cx.jobs().filter(|job| matches!(job, Job::Recheck(_))).count();
+        assert_eq!(reads, usize::from(self.recheck.is_some()), "the recheck has stopped, or runs twice");
+    }
+
     /// Reads the next object. After the last, proposes the new list if it differs from the cluster's.
     fn check_next_object(&mut self, cx: &mut Context<impl BlockStore>) {
         let Some(recheck) = &mut self.recheck else { return };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use paddock_types::Peer;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(crate) struct FairShares {
     total: usize,
     by_peer: BTreeMap<Peer, usize>,
@@ -20,6 +20,15 @@ impl FairShares {
         }
         let used = self.by_peer.get(&peer).copied().unwrap_or(0);
         self.total < 2 * limit && used < limit / (self.by_peer.len() + 1)
+    }
+
+    /// Panics unless the shares are the sums of exactly these charges.
+    pub(crate) fn check_against(&self, charges: impl Iterator<Item = (Peer, usize)>) {
+        let mut expected = Self::default();
+        for (peer, bytes) in charges {
+            expected.add(peer, bytes);
+        }
+        assert_eq!(*self, expected, "the shares do not match what the peers are using");
     }
 
     pub(crate) fn add(&mut self, peer: Peer, bytes: usize) {

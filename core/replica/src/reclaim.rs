@@ -68,6 +68,11 @@ impl Reclaim {
         };
     }
 
+    pub(crate) fn check_invariants(&self) {
+        let has_work = self.needs_another_search || !self.slots.is_empty();
+        assert_eq!(self.due.is_some(), has_work, "the timer must run exactly while a search is pending");
+    }
+
     fn next_search(&self, cx: &Context<impl BlockStore>) -> Time {
         self.rest_until.max(cx.now + cx.tuning.reclaim_delay)
     }

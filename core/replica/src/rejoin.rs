@@ -88,6 +88,17 @@ impl Rejoin {
         };
     }
 
+    /// `resync_epoch` is the rejoin epoch of the running resync, if there is one.
+    pub(crate) fn check_invariants(&self, cx: &Context<impl BlockStore>, resync_epoch: Option<Epoch>) {
+        let awaits_store = matches!(self.stage, Stage::AwaitingBarrier | Stage::RecordingEpoch(_));
+        let jobs = cx.jobs().filter(|job| matches!(job, Job::Rejoin)).count();
+        assert_eq!(jobs, usize::from(awaits_store), "store operations of a rejoin in {:?}", self.stage);
+        if let Some(epoch) = resync_epoch {
+            assert_eq!(self.stage, Stage::Rejoined(epoch), "a resync has outlived its rejoin");
+            assert_eq!(cx.store.watermark().boot, epoch, "serving before the rejoin is durable");
+        }
+    }
+
     fn begin(cx: &mut Context<impl BlockStore>) -> Stage {
         cx.submit(Job::Rejoin, Op::Barrier);
         Stage::AwaitingBarrier

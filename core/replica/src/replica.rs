@@ -169,6 +169,20 @@ impl<S: BlockStore> Replica<S> {
         ScrubProgress { blocks_left, ..self.scrub.progress }
     }
 
+    /// Panics if the parts of the replica, or its store, contradict one another. It may be called between any
+    /// two other calls. It takes time linear in the outstanding work, so it is for tests and the simulator.
+    pub fn check_invariants(&self) {
+        self.cx.check_invariants();
+        self.rejoin.check_invariants(&self.cx, self.resync.as_ref().map(|resync| resync.rejoin_epoch));
+        self.service.check_invariants();
+        if let Some(resync) = &self.resync {
+            resync.check_invariants(&self.cx);
+        }
+        self.scrub.check_invariants(&self.cx);
+        self.damage.check_invariants(&self.cx);
+        self.reclaim.check_invariants();
+    }
+
     /// A node that has not rejoined does not know what it lacks. It reports 1, because 0 would claim that it
     /// is up to date.
     fn slots_behind(&self) -> u32 {

@@ -93,6 +93,12 @@ impl Scrub {
         (self.progress.running, self.due) = (false, Some(cx.now + cx.tuning.scrub_rest));
     }
 
+    /// The scrub is either waiting for its timer or for exactly one read.
+    pub(crate) fn check_invariants(&self, cx: &Context<impl BlockStore>) {
+        let reads = cx.jobs().filter(|job| matches!(job, Job::Scrub(_))).count();
+        assert_eq!(reads, usize::from(self.due.is_none()), "the scrub has stopped, or runs twice");
+    }
+
     fn begin_pass(&mut self, cx: &mut Context<impl BlockStore>) {
         self.progress = ScrubProgress { running: self.progress.running, ..ScrubProgress::default() };
         cx.store.prepare_scrub();

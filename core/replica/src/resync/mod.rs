@@ -259,6 +259,17 @@ impl Resync {
         self.scheduler.degraded_slots()
     }
 
+    pub(crate) fn check_invariants(&self, cx: &Context<impl BlockStore>) {
+        self.scheduler.check_invariants(cx);
+        self.reports.check_invariants();
+        for object in self.resynced_objects.keys() {
+            assert!(self.is_behind(object.slot), "{object:?} is remembered after its slot has caught up");
+        }
+        for &slot in &self.behind {
+            assert!(self.scheduler.is_catching_up(slot), "slot {slot} is behind, and nothing resyncs it");
+        }
+    }
+
     /// Records the end of a task. Returns whether this node can now answer reads that it could not before.
     fn task_ended(
         &mut self,

@@ -118,6 +118,10 @@ impl Reports {
         }
     }
 
+    pub(super) fn check_invariants(&self) {
+        assert!(self.unreported.is_empty() || self.due.is_some(), "a completed resync would not be reported");
+    }
+
     pub(super) fn deadline(&self) -> Time {
         self.due.into_iter().chain(self.repeat_at).min().unwrap_or(Time::NEVER)
     }

@@ -21,7 +21,7 @@ use super::session::{Failure, Session};
 use super::sources::{SentQuery, Sources};
 use super::task::{Next, Task};
 use crate::context::{Context, StoreResult};
-use crate::job::{SessionId, SessionJob, Step};
+use crate::job::{Job, SessionId, SessionJob, Step};
 
 /// Sessions with late sources do not count against `max_sessions`, until there are this many times as many.
 const LATE_SESSION_FACTOR: usize = 8;
@@ -262,6 +262,50 @@ impl Scheduler {
             .values()
             .filter(|task| matches!(task.reason, Reason::CatchUp | Reason::Rebuild | Reason::Repair))
             .count()
+    }
+
+    /// Whether the slot has a catch-up or rebuild whose end [`Self::run`] has yet to return.
+    pub(super) fn is_catching_up(&self, slot: SlotId) -> bool {
+        let (scope, catches_up) =
+            (Scope::Slot(slot), |reason| matches!(reason, Reason::CatchUp | Reason::Rebuild));
+        self.tasks.get(&scope).is_some_and(|task| catches_up(task.reason))
+            || self.ended.iter().any(|ended| ended.scope == scope && catches_up(ended.reason))
+    }
+
+    pub(super) fn check_invariants(&self, cx: &Context<impl BlockStore>) {
+        self.sources.check_invariants();
+        assert_eq!(self.unpark_at.is_some(), !self.parked.is_empty(), "parked tasks need a timer");
+        for (&scope, task) in &self.tasks {
+            self.check_task(scope, task);
+        }
+        let running: usize = self.tasks.values().map(|task| task.running.len()).sum();
+        assert_eq!(running, self.sessions.len(), "a session has outlived its task");
+        for (&id, session) in &self.sessions {
+            let held = self.replies_ahead_of_view.iter().map(|(sent, _)| sent);
+            let queries = self.sources.unanswered().chain(held).filter(|sent| sent.session == id).count();
+            let jobs = cx.jobs().filter(|job| matches!(job, Job::Resync(job) if job.session == id)).count();
+            assert_eq!(session.in_flight, queries + jobs, "{session:?} has lost track of a step");
+            assert!(!session.is_complete(), "{session:?} is complete, and its task was not told");
+        }
+    }
+
+    /// Something will wake the task, and its sessions are those that it believes them to be.
+    fn check_task(&self, scope: Scope, task: &Task) {
+        let is_waiting = self.runnable.contains(&scope)
+            || self.queued.get(&task.reason.queue()).is_some_and(|queue| queue.contains(&scope))
+            || self.parked.contains(&scope);
+        assert!(is_waiting || !task.running.is_empty(), "nothing will wake {task:?} of {scope:?}");
+        assert_eq!(matches!(scope, Scope::Object(_)), task.reason == Reason::Read);
+        for (nth, &(source, id)) in task.running.iter().enumerate() {
+            let session = self.sessions.get(&id).expect("a task waits for a session that has ended");
+            assert_eq!(
+                (session.scope, session.source, session.reason, session.assignment),
+                (scope, source, task.reason, task.assignment)
+            );
+            let is_repeated = task.resynced.contains(&source)
+                || task.running[..nth].iter().any(|&(other, _)| other == source);
+            assert!(!is_repeated, "{task:?} would count a source twice");
+        }
     }
 
     fn take_reply(&mut self, cx: &mut Context<impl BlockStore>, sent: SentQuery, reply: Reply) {

@@ -26,12 +26,12 @@ pub(super) struct Session {
     /// The source's rejoin epoch when the session began. A source that has rejoined since may have lost what
     /// it showed, so the session is then obsolete.
     source_rejoin: Option<Epoch>,
-    assignment: Epoch,
+    pub assignment: Epoch,
     /// Queries not yet sent. The newest is sent first, which makes the search depth-first and keeps this list
     /// short.
     queries: Vec<Query>,
     /// Queries whose answers have not been processed, and operations that the store has not finished.
-    in_flight: usize,
+    pub in_flight: usize,
     /// The source has a damaged block with a higher stamp than the local copy's.
     pub saw_damage: bool,
     pub saw_acknowledged_damage: bool,

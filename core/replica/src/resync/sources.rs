@@ -124,6 +124,18 @@ impl Sources {
         self.sources.get(&node).map_or(0, |source| source.unanswered)
     }
 
+    /// The queries that have been sent and not answered.
+    pub(super) fn unanswered(&self) -> impl Iterator<Item = &SentQuery> {
+        self.sent.values()
+    }
+
+    pub(super) fn check_invariants(&self) {
+        for (&node, source) in &self.sources {
+            assert_eq!(source.unanswered, self.unanswered().filter(|sent| sent.source == node).count());
+        }
+        assert_eq!(self.sources.values().map(|source| source.unanswered).sum::<usize>(), self.sent.len());
+    }
+
     fn take(&mut self, cx: &Context<impl BlockStore>, id: RequestId) -> Option<SentQuery> {
         let sent = self.sent.remove(&id)?;
         self.sources.entry(sent.source).or_default().unanswered -= 1;

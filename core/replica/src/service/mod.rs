@@ -124,6 +124,12 @@ impl Service {
         }
     }
 
+    pub(crate) fn check_invariants(&self) {
+        let pending = || self.held.iter().map(|held| &held.pending);
+        self.held_bytes.check_against(pending().map(|it| (it.caller.peer, held_size(&it.request))));
+        assert!(pending().is_sorted_by_key(|it| it.until), "a held request would time out late");
+    }
+
     /// Admits, holds or refuses a request. `held_for` is the reason for which it has been held so far, if it has.
     fn try_request(
         &mut self,

@@ -339,6 +339,7 @@ impl Process {
                 }
             }
         };
+        replica.machine().check_invariants();
         replica.release(&mut self.reports, &mut unsent, out);
         deadlines
     }
