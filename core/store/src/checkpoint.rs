@@ -6,15 +6,15 @@ use bytes::Bytes;
 use paddock_store_api::Action;
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::Log;
 use crate::commit::Seal;
 use crate::contents::{Contents, Pending};
 use crate::frame::Kind;
-use crate::label::Label;
 use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, PAGE, PAGE_BYTES, Place, ROOT_PAGES, ROOTS};
+use crate::manifest::Log;
 use crate::pages;
 use crate::shadow::Reach;
 use crate::space::Space;
+use crate::superblock::Label;
 
 /// How many requests it has in flight when writes are about to wait for it.
 const MOST_DEPTH: u64 = 96;

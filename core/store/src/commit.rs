@@ -18,10 +18,10 @@ use smallvec::SmallVec;
 
 use crate::frame::{self, Key, Kind};
 use crate::index::{Change, Record};
-use crate::label::Label;
 use crate::layout::{Extent, LARGEST_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::pages::read_pages;
 use crate::parity::Sector;
+use crate::superblock::Label;
 use crate::table::Entry;
 
 const PAGES_PER_READ: u64 = 64;

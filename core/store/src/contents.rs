@@ -10,12 +10,12 @@ use paddock_store_api::Device;
 use paddock_types::{BlockRange, ObjectId};
 use smallvec::SmallVec;
 
-use crate::catalogue::{Catalogue, Log};
 use crate::commit::Written;
+use crate::deltas::{MOST_NOTES_PER_WRITE, Note};
 use crate::frame::Key;
 use crate::index::{Change, Index, Record};
 use crate::layout::{EXTENT_PAGES, Extent, Place, TABLE_PAGES};
-use crate::notes::{MOST_NOTES_PER_WRITE, Note};
+use crate::manifest::{Catalogue, Log};
 use crate::pages::read_pages;
 use crate::shadow::{Reach, Shadow, Shadows};
 use crate::space::Space;

@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use paddock_types::{Content, Digest, Epoch, Losses, ObjectId, SlotId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::deltas::Note;
 use crate::layout::{Extent, Place, Table};
-use crate::notes::Note;
 use crate::table::Entry;
 
 #[derive(Debug, Default)]

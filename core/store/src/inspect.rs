@@ -7,10 +7,10 @@ use paddock_store_api::{Device, Identity, OpenError};
 use paddock_types::{BlockRange, Digest, Epoch, Losses, ObjectId, SlotId, Version, Watermark};
 
 use crate::contents::Pending;
-use crate::label::Label;
 use crate::layout::PAGE;
 use crate::pages::read_pages;
 use crate::recovery::Recovered;
+use crate::superblock::Label;
 use crate::table::checksum;
 use crate::table_cache::Presence;
 

@@ -12,19 +12,17 @@
 
 #![allow(rustdoc::private_intra_doc_links)]
 
-mod catalogue;
 mod chain_cache;
 mod checkpoint;
 mod commit;
 mod contents;
+mod deltas;
 mod frame;
 mod index;
 mod inspect;
-mod journal;
-mod label;
 mod layout;
 mod limits;
-mod notes;
+mod manifest;
 mod pages;
 mod parity;
 mod recovery;
@@ -32,9 +30,11 @@ mod settings;
 mod shadow;
 mod space;
 mod store;
+mod superblock;
 mod table;
 mod table_cache;
-mod unsettled;
+mod uncommitted;
+mod wal;
 
 pub use inspect::{InspectedBlock, Inspection};
 pub use settings::Settings;

@@ -9,8 +9,8 @@ use paddock_types::{OBJECT_BYTES, ReserveAccess, Utilization};
 
 use crate::Settings;
 use crate::index::Index;
-use crate::label::Label;
 use crate::layout::{EXTENT_TABLES, LARGEST_OP_PAGES, MOST_EXTENTS, PAGE, TABLE_PAGES};
+use crate::superblock::Label;
 
 /// A file may grow this long. It stays under the 16 TiB that ext4 allows.
 const SPARSE_BYTES: u64 = 15 << 40;

@@ -9,20 +9,20 @@ use bytes::Bytes;
 use paddock_store_api::{Device, OpenError};
 use paddock_types::{BlockRange, Losses, ObjectId};
 
-use crate::catalogue::Catalogue;
 use crate::checkpoint::Root;
 use crate::commit::{Commit, Item, Seal, Written};
 use crate::contents::Contents;
+use crate::deltas::{Found, Note};
 use crate::frame::Kind;
 use crate::index::{Change, Index};
-use crate::label::Label;
 use crate::layout::{
     CHECKPOINT_SEALS, EXTENT_PAGES, Extent, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table, blocks_of,
 };
-use crate::notes::{Found, Note};
+use crate::manifest::Catalogue;
 use crate::pages::read_pages;
 use crate::parity;
 use crate::shadow::{Reach, Shadow};
+use crate::superblock::Label;
 use crate::table::checksum;
 use crate::table_cache::Presence;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lru::LruCache;
 use rustc_hash::FxBuildHasher;
 
-use crate::notes::Noted;
+use crate::deltas::Noted;
 use crate::table::{Entry, Loaded, TablePage};
 
 /// Pages go by their number on the device. A frozen one may be dirty or noted too, and then that is newer.

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::pool::Pool;
 use crate::queue::Queue;
 use crate::ring::Ring;
-use crate::room::Room;
+use crate::space_monitor::Room;
 use crate::timings::Kind;
 use crate::{Batch, FileError, Progress, StoreFile};
 

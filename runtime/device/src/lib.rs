@@ -12,7 +12,7 @@ mod pool;
 mod progress;
 mod queue;
 mod ring;
-mod room;
+mod space_monitor;
 mod timings;
 
 pub use batch::{Batch, Outcomes};

@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use slab::Slab;
 
 use super::Store;
-use super::delivery::{Delivery, Wanted};
+use super::read_data::{Delivery, Wanted};
 use super::read_queue::ReadQueue;
 use crate::checkpoint::{Checkpoint, Saving};
 use crate::layout::{PAGE, Place};

@@ -1,14 +1,14 @@
 //! The store as its users see it. The modules below take an operation through it.
 
 mod admission;
-mod delivery;
 mod interface;
 mod io;
 mod open;
-mod promises;
 mod queue;
 mod read;
+mod read_data;
 mod read_queue;
+mod reservations;
 mod write;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,18 +18,18 @@ use paddock_store_api::{Done, OpError, Requester};
 use paddock_types::{Epoch, SlotId};
 use slab::Slab;
 
-use self::delivery::Delivery;
 use self::io::Ios;
-use self::promises::Promises;
 use self::queue::Queue;
+use self::read_data::Delivery;
+use self::reservations::Promises;
 use crate::Settings;
 use crate::chain_cache::ChainCache;
 use crate::checkpoint::Checkpoint;
 use crate::contents::Contents;
-use crate::journal::Journal;
-use crate::label::Label;
 use crate::space::Space;
-use crate::unsettled::Unsettled;
+use crate::superblock::Label;
+use crate::uncommitted::Unsettled;
+use crate::wal::Journal;
 
 /// A finished operation and its token.
 pub(crate) type Reply = (u64, Result<Done, OpError>);

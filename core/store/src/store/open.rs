@@ -8,18 +8,18 @@ use paddock_store_api::{BlockStore, Device, OpenError};
 use paddock_types::StoreId;
 use slab::Slab;
 
-use super::promises::Promises;
+use super::reservations::Promises;
 use super::{Ios, Queue, Store};
 use crate::Settings;
 use crate::chain_cache::ChainCache;
-use crate::journal::Journal;
-use crate::label::Label;
 use crate::layout::{PAGE, Place};
 use crate::limits::Limits;
 use crate::pages;
 use crate::recovery::Recovered;
 use crate::space::Space;
-use crate::unsettled::Unsettled;
+use crate::superblock::Label;
+use crate::uncommitted::Unsettled;
+use crate::wal::Journal;
 
 impl Store {
     /// Recovers or formats the device. See [`BlockStore::open`](paddock_store_api::BlockStore::open).

@@ -9,7 +9,7 @@ use paddock_types::{
 use smallvec::SmallVec;
 
 use super::admission::Admission;
-use super::promises::Promise;
+use super::reservations::Promise;
 use super::{Attempt, Store};
 use crate::commit::{Item, Run, Written};
 use crate::index::{Change, Record};

@@ -12,11 +12,11 @@ use smallvec::SmallVec;
 
 use crate::commit::{self, Header, Item, Seal};
 use crate::frame::{self, Kind};
-use crate::label::Label;
 use crate::layout::{FULL_COMMIT_PAGES, JOURNAL_SEAL, PAGE, PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::pages;
 use crate::parity::{self, Sector};
 use crate::store::Reply;
+use crate::superblock::Label;
 use crate::table::checksum;
 
 #[derive(Debug)]

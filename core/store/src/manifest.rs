@@ -2,7 +2,7 @@
 //!
 //! A checkpoint only appends, however scattered the writes were. To keep the log short, a
 //! compaction copies a few living records behind each change; once it has been through them all,
-//! and the sweep through all pages with [`notes`](crate::notes), what came before its start is not needed.
+//! and the sweep through all pages with [`notes`](crate::deltas), what came before its start is not needed.
 
 use std::io;
 use std::ops::{Bound, Range};
@@ -12,10 +12,10 @@ use paddock_store_api::Device;
 use paddock_types::{ObjectId, SlotId};
 use serde::{Deserialize, Serialize};
 
+use crate::deltas::{Found, Noted};
 use crate::frame::{self, HEADER_BYTES, Key};
 use crate::index::{Change, Index};
 use crate::layout::{EXTENT_PAGES, Extent, PAGE, PAGE_BYTES, Place};
-use crate::notes::{Found, Noted};
 use crate::pages::read_pages;
 use crate::space::Space;
 
