@@ -71,6 +71,7 @@ pub trait Device {
 pub struct FileSystemSpace {
     /// How much the store's file may still grow.
     pub free_bytes: u64,
-    /// The free part of the overflow area: space that the driver keeps allocated for writes that get `ENOSPC`.
+    /// The free part of the overflow area: space that the driver keeps allocated for writes that get
+    /// `ENOSPC`.
     pub overflow_bytes: u64,
 }

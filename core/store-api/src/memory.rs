@@ -197,7 +197,8 @@ impl MemoryDevice {
         }
     }
 
-    /// The page at this offset: as reads see it, and as it will be after a loss of power that keeps nothing unsynced.
+    /// The page at this offset: as reads see it, and as it will be after a loss of power that keeps nothing
+    /// unsynced.
     pub fn page(&self, offset: u64) -> [Bytes; 2] {
         [&self.current, &self.durable].map(|pages| pages.read(offset, PAGE_BYTES))
     }

@@ -82,7 +82,8 @@ pub trait BlockStore: Sized {
     fn slot_digest(&self, slot: SlotId) -> Digest;
 
     /// How far the store has durably come. Only submitted operations advance the watermark, never recovery or
-    /// background work, so a drive that was restored from an old copy cannot overtake its former self unused.
+    /// background work. So a drive that was restored from an old copy still shows its old watermark when the
+    /// node rejoins (rejoin rule).
     fn watermark(&self) -> Watermark;
 
     /// The slots whose stamps are incomplete. A loss is listed from the moment it is found, across restarts,

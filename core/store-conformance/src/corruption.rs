@@ -42,7 +42,8 @@ pub(crate) fn a_badly_corrupted_store_starts_returns_no_wrong_data_and_works_aga
     for_each_seed(400, |seed| {
         let (mut random, mut device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::kill);
         let (pages, one_in) = (device.pages(), random.u32(2..40));
-        // Without its commit marker, a corrupt last commit looks torn. Only the watermark can show that loss (rejoin rule).
+        // Without its commit marker, a corrupt last commit looks torn. Only the watermark can show that loss
+        // (rejoin rule).
         for page in pages.into_iter().filter(|&page| !E::COMMIT_MARKER_OFFSETS.contains(&page)) {
             if random.u32(..one_in) == 0 {
                 corrupt_page(&mut device, page, &mut random);

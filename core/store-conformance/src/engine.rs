@@ -15,8 +15,9 @@ pub trait Engine {
     /// How many commits may turn out to be durable after a crash, beyond those that the watermark showed.
     const MAX_COMMITS_IN_FLIGHT: u64;
 
-    /// The pages that record that the last commit was whole. If such a page is lost together with that commit,
-    /// no engine can tell the loss from a torn write, so the test of widespread corruption spares them.
+    /// The pages that record that the last commit was whole. If such a page is lost together with that
+    /// commit, no engine can tell the loss from a torn write, so the test of widespread corruption spares
+    /// them.
     const COMMIT_MARKER_OFFSETS: &[u64];
 
     /// The default settings. `fresh_id` is the id that the store takes if it formats the device.

@@ -2,8 +2,8 @@
 //!
 //! They use an engine only through [`BlockStore`](paddock_store_api::BlockStore), run it on a simulated
 //! device, and compare it with a [`model`]. To run them, implement [`Engine`] in the engine's own tests, and
-//! call `conformance_tests!(MyEngine)`. [`mod@bench`] and [`model`] are public so that an engine can use them to
-//! test its layout too.
+//! call `conformance_tests!(MyEngine)`. [`mod@bench`] and [`model`] are public so that an engine can use them
+//! to test its layout too.
 
 pub mod bench;
 mod corruption;

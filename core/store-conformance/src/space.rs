@@ -99,7 +99,8 @@ pub(crate) fn heavy_overwriting_on_a_full_file_system_leaves_enough_overflow_spa
     let left = FileSystemSpace { free_bytes: 0, overflow_bytes: bench.store.wanted_overflow_bytes() };
     bench.device.fill_file_system(Time::ZERO, left, Duration::ZERO);
     bench.lose_power();
-    // `Driver::open` tells the store about its file system before any write. This device does so at its first step.
+    // `Driver::open` tells the store about its file system before any write. This device does so at its first
+    // step.
     bench.run_until_idle();
     let before = bench.device_bytes();
 

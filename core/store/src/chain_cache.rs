@@ -15,13 +15,13 @@ use crate::table::parts_of;
 #[derive(Debug)]
 pub(crate) struct ChainCache {
     chains: LruCache<(SlotId, ObjectIndex), Chain, FxBuildHasher>,
-    most: NonZeroUsize,
+    max: NonZeroUsize,
 }
 
 #[derive(Debug)]
 struct Chain {
     layers: Box<[LayerId]>,
-    /// A bit for each table page whose blocks are known.
+    /// A bit for each table page for whose blocks `winners` is known.
     parts: u8,
     /// For each block, a position in `layers`.
     winners: Box<[u8]>,
@@ -45,9 +45,9 @@ impl Below<'_> {
 }
 
 impl ChainCache {
-    pub(crate) fn new(most: usize) -> Self {
-        let most = NonZeroUsize::new(most).unwrap_or(NonZeroUsize::MIN);
-        Self { chains: LruCache::unbounded_with_hasher(FxBuildHasher), most }
+    pub(crate) fn new(max: usize) -> Self {
+        let max = NonZeroUsize::new(max).unwrap_or(NonZeroUsize::MIN);
+        Self { chains: LruCache::unbounded_with_hasher(FxBuildHasher), max }
     }
 
     /// Which layer wins each run of the range's blocks, if that is known.
@@ -68,7 +68,8 @@ impl ChainCache {
         Some(winners.chunk_by(u8::eq).map(run).collect())
     }
 
-    /// The range is made of whole table pages. A block that no layer has written has no winner.
+    /// Records the winners of a range that consists of whole table pages. A block that no layer has written
+    /// has no winner.
     pub(crate) fn learn(
         &mut self,
         below: Below,
@@ -86,8 +87,10 @@ impl ChainCache {
             let position = (0..=u8::MAX).zip(below.layers).find(|&(_, &layer)| Some(layer) == winner);
             chain.winners[usize::from(block)] = position.map_or(0, |(position, _)| position);
         }
-        parts_of(range).for_each(|part| chain.parts |= 1 << part);
-        if self.chains.len() == self.most.get() {
+        for part in parts_of(range) {
+            chain.parts |= 1 << part;
+        }
+        if self.chains.len() == self.max.get() {
             self.chains.pop_lru();
         }
         self.chains.put(key, chain);
@@ -102,6 +105,8 @@ impl ChainCache {
 
     pub(crate) fn removed(&mut self, slot: SlotId) {
         let stale: Vec<_> = self.chains.iter().map(|(&key, _)| key).filter(|key| key.0 == slot).collect();
-        stale.iter().for_each(|key| drop(self.chains.pop(key)));
+        for key in &stale {
+            self.chains.pop(key);
+        }
     }
 }

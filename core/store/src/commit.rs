@@ -1,11 +1,11 @@
-//! A commit as it lies in the journal.
+//! A commit as it lies in the write-ahead log.
 //!
 //! ```text
 //! | frame: header, parity, items | data of the writes | the frame again |
 //! ```
 //!
-//! The frame is there twice because without it nobody could say which slots had lost stamps.
-//! The parity covers the commit's data. It mends a rotten sector in the very last commit, which
+//! The frame is stored twice, because if it were lost, recovery could not tell which slots had lost stamps.
+//! The parity covers the commit's data. It repairs a corrupt sector in the very last commit, which
 //! could otherwise not be told from a torn write.
 
 use std::io;
@@ -18,10 +18,10 @@ use smallvec::SmallVec;
 
 use crate::frame::{self, Key, Kind};
 use crate::index::{Change, Record};
-use crate::layout::{Extent, LARGEST_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, pages_in};
+use crate::layout::{Extent, MAX_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::pages::read_pages;
 use crate::parity::Sector;
-use crate::superblock::Label;
+use crate::superblock::Superblock;
 use crate::table::Entry;
 
 const PAGES_PER_READ: u64 = 64;
@@ -50,7 +50,7 @@ pub(crate) enum Item {
     Shadowed(Written, Extent),
 }
 
-/// The blocks that a write did replace, and its object's record afterwards.
+/// The blocks that a write actually replaced, and the object's record afterwards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Written {
     pub(crate) object: ObjectId,
@@ -64,19 +64,20 @@ pub(crate) struct Written {
 pub(crate) struct Run {
     pub(crate) range: BlockRange,
     pub(crate) version: Version,
-    /// The data went straight to the extent or its shadow, and is not in the journal.
+    /// The data went straight to the extent or its shadow, and is not in the write-ahead log.
     pub(crate) in_place: bool,
 }
 
-/// Says that the commits up to this one were whole, so that a flaw in them is rot and not a torn write.
+/// Says that the commits up to this one were completely written. A flaw in them is then corruption, which
+/// must be reported, and not a torn write, which may be dropped.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Seal {
-    pub(crate) round: u64,
+pub(crate) struct CommitMarker {
+    pub(crate) segment: u64,
     pub(crate) sequence: u64,
 }
 
 impl Written {
-    /// It has no checksums yet.
+    /// The caller adds the checksums.
     pub(crate) fn new(object: ObjectId, record: Record, runs: impl IntoIterator<Item = Run>) -> Self {
         Self { object, record, runs: runs.into_iter().collect(), checksums: SmallVec::new() }
     }
@@ -93,23 +94,33 @@ impl Written {
     }
 }
 
-pub(crate) fn encode(label: &Label, round: u64, header: Header, parity: &Sector, items: &[u8]) -> Bytes {
+pub(crate) fn encode(
+    superblock: &Superblock,
+    segment: u64,
+    header: Header,
+    parity: &Sector,
+    items: &[u8],
+) -> Bytes {
     let mut body = Vec::with_capacity(size_of::<Header>() * 2 + SECTOR_BYTES + items.len());
     frame::append(&mut body, &header);
     body.extend_from_slice(parity);
     body.extend_from_slice(items);
-    key(label, round).wrap(&body)
+    key(superblock, segment).wrap(&body)
 }
 
-fn key(label: &Label, round: u64) -> Key {
-    label.key(Kind::Commit).and(round)
+fn key(superblock: &Superblock, segment: u64) -> Key {
+    superblock.key(Kind::Commit).and(segment)
 }
 
 impl Commit {
-    /// Every commit of the round of which either frame is sound, also those behind a gap.
-    pub(crate) fn find_all(device: &mut dyn Device, label: &Label, round: u64) -> io::Result<Vec<Self>> {
-        let (mut commits, mut area) = (Vec::new(), label.journal(round));
-        while let Some(commit) = Self::find(device, key(label, round), area.start, area.end)? {
+    /// Every commit of the segment of which either frame is intact, also those behind a gap.
+    pub(crate) fn find_all(
+        device: &mut dyn Device,
+        superblock: &Superblock,
+        segment: u64,
+    ) -> io::Result<Vec<Self>> {
+        let (mut commits, mut area) = (Vec::new(), superblock.wal_area(segment));
+        while let Some(commit) = Self::find(device, key(superblock, segment), area.start, area.end)? {
             area.start = commit.frame_pages()[1] + pages_in(&commit.frame);
             commits.push(commit);
         }
@@ -133,7 +144,7 @@ impl Commit {
 
     fn find(device: &mut dyn Device, key: Key, start: u64, end: u64) -> io::Result<Option<Self>> {
         // Far enough to find the next commit if the whole of this one is gone.
-        let reach = end.min(start + LARGEST_COMMIT_PAGES + 1);
+        let reach = end.min(start + MAX_COMMIT_PAGES + 1);
         let mut from = start;
         while from < reach {
             let pages = from..reach.min(from + if from == start { 1 } else { PAGES_PER_READ });

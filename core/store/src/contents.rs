@@ -1,4 +1,4 @@
-//! What the store holds, with every change that has been journalled, durable yet or not.
+//! What the store holds in memory, including every change that has been logged, whether durable yet or not.
 //!
 //! A running store and recovery change it through the same few methods, so they cannot disagree.
 
@@ -11,16 +11,16 @@ use paddock_types::{BlockRange, ObjectId};
 use smallvec::SmallVec;
 
 use crate::commit::Written;
-use crate::deltas::{MOST_NOTES_PER_WRITE, Note};
+use crate::deltas::{Delta, MAX_DELTAS_PER_WRITE};
 use crate::frame::Key;
 use crate::index::{Change, Index, Record};
 use crate::layout::{EXTENT_PAGES, Extent, Place, TABLE_PAGES};
-use crate::manifest::{Catalogue, Log};
+use crate::manifest::{Manifest, ManifestLocation};
 use crate::pages::read_pages;
-use crate::shadow::{Reach, Shadow, Shadows};
+use crate::shadow::{Shadow, ShadowProgress, Shadows};
 use crate::space::Space;
 use crate::table::{self, Entry, TablePage};
-use crate::table_cache::{Presence, TableCache};
+use crate::table_cache::{PageState, TableCache};
 
 /// A pending hole takes far less memory than a page. This many count as one.
 const HOLES_PER_PAGE: u64 = 32;
@@ -30,22 +30,23 @@ const HOLES_WORTH_A_CHECKPOINT: u64 = 256;
 #[derive(Debug)]
 pub(crate) struct Contents {
     pub(crate) index: Index,
-    pub(crate) catalogue: Catalogue,
+    pub(crate) manifest: Manifest,
     pub(crate) tables: TableCache,
     table_key: Key,
-    /// The pages of extents that this round has changed.
+    /// The pages of extents that this segment has changed.
     dirty: BTreeMap<u64, Pending>,
-    /// Those that the running checkpoint has yet to write.
+    /// The changed pages of the previous segment, which the running checkpoint has yet to write.
     pub(crate) frozen: BTreeMap<u64, Pending>,
     pub(crate) shadows: Shadows,
-    /// The data of the shadows that have ended in this round. It calls for a checkpoint as if it were in the journal.
+    /// The data of the shadows that have ended in this segment. It counts towards the next checkpoint as if
+    /// it were in the write-ahead log.
     pub(crate) shadowed_pages: u64,
     holes: u64,
-    /// What this round has stopped using.
+    /// What this segment has stopped using.
     pub(crate) freed: Vec<Place>,
 }
 
-/// What a page is to become.
+/// What the next checkpoint will write to a page.
 #[derive(Clone, Debug)]
 pub(crate) enum Pending {
     Data(Bytes),
@@ -53,11 +54,11 @@ pub(crate) enum Pending {
 }
 
 impl Contents {
-    pub(crate) fn new(index: Index, catalogue: Catalogue, table_key: Key) -> Self {
+    pub(crate) fn new(index: Index, manifest: Manifest, table_key: Key) -> Self {
         let (dirty, frozen) = (BTreeMap::new(), BTreeMap::new());
         Self {
             index,
-            catalogue,
+            manifest,
             tables: TableCache::default(),
             table_key,
             dirty,
@@ -71,19 +72,20 @@ impl Contents {
 
     pub(crate) fn change(&mut self, change: &Change) {
         self.index.apply(change, &mut self.freed);
-        self.catalogue.record(change, &self.index);
-        if self.tables.noted.is_lapping() {
-            self.tables.sweep();
+        self.manifest.record(change, &self.index);
+        if self.tables.delta_pages.is_in_cycle() {
+            self.tables.flush_next();
         }
     }
 
-    /// `data` has an item for each block with data: None if there is nothing to put in its place.
-    /// The table pages that the write touches must have been loaded; rotten ones are passed over.
+    /// Applies a logged write. `data` has an item for each block with data: `None` if the checkpoint has
+    /// nothing to write for that block. The table pages that the write touches must have been loaded. Corrupt
+    /// ones are skipped.
     pub(crate) fn write(&mut self, written: &Written, data: impl IntoIterator<Item = Option<Bytes>>) {
         let &Written { object, record, .. } = written;
         let old = self.index.get(object).unwrap_or_default();
-        if let Some(shadow) = old.extent.and_then(|home| self.shadows.remove(home)) {
-            self.fold(shadow);
+        if let Some(shadow) = old.extent.and_then(|base| self.shadows.remove(base)) {
+            self.abort_shadow(shadow);
         }
         for page in
             (0..TABLE_PAGES).filter(|&part| old.page(part).is_none()).filter_map(|part| record.page(part))
@@ -94,12 +96,12 @@ impl Contents {
             );
         }
         let mut data = data.into_iter();
-        let is_small = written.blocks().nth(MOST_NOTES_PER_WRITE).is_none();
+        let is_small = written.blocks().nth(MAX_DELTAS_PER_WRITE).is_none();
         for (block, entry, _) in written.blocks() {
             if let Some(page) = record.page(table::part_of(block))
                 && self.tables.set(page, block, entry, is_small)
             {
-                self.change(&Change::Note(Note { object, page, block, entry }));
+                self.change(&Change::Delta(Delta { object, page, block, entry }));
             }
             let Some(page) = record.extent.map(|extent| extent.page(block)) else { continue };
             if !entry.version.has_data() {
@@ -114,22 +116,23 @@ impl Contents {
         self.change(&Change::Object(object, record));
     }
 
-    /// A write whose blocks went to a shadow. If it ends the object, its record has that for its extent.
+    /// Applies a write whose blocks went to a shadow. If it completes the object, its record names the shadow
+    /// as the object's extent.
     pub(crate) fn write_shadowed(
         &mut self,
         written: &Written,
         extent: Extent,
         blocks: impl IntoIterator<Item = Bytes>,
     ) {
-        let home = self.index.get(written.object).and_then(|old| old.extent).expect("data is overwritten");
+        let base = self.index.get(written.object).and_then(|old| old.extent).expect("data is overwritten");
         let start = written.runs[0].range.start;
-        let begun = if start > 0 { self.shadows.remove(home) } else { None };
-        let mut shadow = begun.unwrap_or_else(|| Shadow::new(home, extent));
-        assert_eq!((shadow.extent, shadow.reach().blocks), (extent, start), "a shadow has a gap");
+        let begun = if start > 0 { self.shadows.remove(base) } else { None };
+        let mut shadow = begun.unwrap_or_else(|| Shadow::new(base, extent));
+        assert_eq!((shadow.extent, shadow.progress().blocks), (extent, start), "a shadow has a gap");
         self.write(written, iter::repeat(None));
         if written.record.extent == Some(extent) {
-            assert_eq!(self.freed.pop(), Some(Place::Extent(home)));
-            self.freed.push(Place::Spare(home));
+            assert_eq!(self.freed.pop(), Some(Place::Extent(base)));
+            self.freed.push(Place::Spare(base));
             self.shadowed_pages += EXTENT_PAGES;
         } else {
             shadow.grow(blocks);
@@ -137,16 +140,16 @@ impl Contents {
         }
     }
 
-    /// Has this round's checkpoint take a shadow's data home.
-    pub(crate) fn fold(&mut self, Shadow { home, extent, blocks, .. }: Shadow) {
+    /// Makes this segment's checkpoint write the shadow's data to the base extent.
+    pub(crate) fn abort_shadow(&mut self, Shadow { base, extent, blocks, .. }: Shadow) {
         self.shadowed_pages += blocks.len() as u64;
-        self.dirty.extend(home.pages().zip(blocks));
+        self.dirty.extend(base.pages().zip(blocks));
         self.freed.push(Place::Spare(extent));
     }
 
-    pub(crate) fn fold_shadows(&mut self) {
+    pub(crate) fn abort_shadows(&mut self) {
         while let Some(shadow) = self.shadows.pop() {
-            self.fold(shadow);
+            self.abort_shadow(shadow);
         }
     }
 
@@ -170,20 +173,21 @@ impl Contents {
         entries
     }
 
-    /// Says whether the table pages of these blocks are all present, and names the absent ones.
+    /// Returns the worst state among the table pages of these blocks, and calls `absent` for each that is not
+    /// loaded.
     pub(crate) fn touch(
         &mut self,
         record: Record,
         range: BlockRange,
         mut absent: impl FnMut(u64),
-    ) -> Presence {
+    ) -> PageState {
         let pages = table::parts_of(range).filter_map(|part| record.page(part));
-        pages.fold(Presence::Present, |worst, page| {
-            let presence = self.tables.touch(page);
-            if presence == Presence::Absent {
+        pages.fold(PageState::Cached, |worst, page| {
+            let state = self.tables.touch(page);
+            if state == PageState::NotLoaded {
                 absent(page);
             }
-            worst.max(presence)
+            worst.max(state)
         })
     }
 
@@ -205,8 +209,8 @@ impl Contents {
         device: &mut dyn Device,
         object: ObjectId,
         range: BlockRange,
-    ) -> io::Result<Presence> {
-        let Some(record) = self.index.get(object) else { return Ok(Presence::Present) };
+    ) -> io::Result<PageState> {
+        let Some(record) = self.index.get(object) else { return Ok(PageState::Cached) };
         let mut absent = Vec::new();
         self.touch(record, range, |page| absent.push(page));
         for page in absent {
@@ -215,9 +219,9 @@ impl Contents {
         Ok(self.touch(record, range, drop))
     }
 
-    /// The memory that this round holds, beside the data that is in the journal too.
+    /// The memory that this segment holds, beside the data that is in the write-ahead log too.
     pub(crate) fn backlog_pages(&self) -> u64 {
-        self.tables.dirty_pages() + self.catalogue.pending_pages() + self.holes / HOLES_PER_PAGE
+        self.tables.dirty_pages() + self.manifest.pending_pages() + self.holes / HOLES_PER_PAGE
     }
 
     pub(crate) fn frozen_pages(&self) -> u64 {
@@ -229,26 +233,26 @@ impl Contents {
         !self.freed.iter().all(is_kept) || self.holes >= HOLES_WORTH_A_CHECKPOINT
     }
 
-    /// Sets the round's pages aside for a checkpoint, and the catalogue's with them.
-    /// Returns where the catalogue will then be, and the places that will be free.
-    pub(crate) fn freeze(&mut self, space: &mut Space) -> (Log, Vec<Place>) {
+    /// Sets the segment's changed pages aside for a checkpoint, together with the manifest's new pages.
+    /// Returns where the manifest will then be, and the places that will be free.
+    pub(crate) fn freeze(&mut self, space: &mut Space) -> (ManifestLocation, Vec<Place>) {
         assert!(self.frozen.is_empty(), "a checkpoint began before the last one ended");
         let mut freed = std::mem::take(&mut self.freed);
-        self.drop_homeless_shadows(&mut freed);
+        self.drop_shadows_of_freed_extents(&mut freed);
         self.freeze_tables(&freed);
-        let catalogue = self.catalogue.freeze(&self.tables.noted, space, &mut freed);
-        let log = self.catalogue.log.clone();
+        let manifest = self.manifest.freeze(&self.tables.delta_pages, space, &mut freed);
+        let location = self.manifest.location.clone();
         self.frozen = std::mem::take(&mut self.dirty);
-        self.frozen.extend(catalogue.into_iter().map(|(page, bytes)| (page, Pending::Data(bytes))));
+        self.frozen.extend(manifest.into_iter().map(|(page, bytes)| (page, Pending::Data(bytes))));
         (self.holes, self.shadowed_pages) = (0, 0);
-        self.catalogue.begin_round(&self.index, &mut self.tables.noted);
-        (log, freed)
+        self.manifest.begin_segment(&self.index, &mut self.tables.delta_pages);
+        (location, freed)
     }
 
-    fn drop_homeless_shadows(&mut self, freed: &mut Vec<Place>) {
-        for Reach { home, extent, .. } in self.shadows.reaches() {
-            if freed.contains(&Place::Extent(home)) {
-                self.shadows.remove(home);
+    fn drop_shadows_of_freed_extents(&mut self, freed: &mut Vec<Place>) {
+        for ShadowProgress { base, extent, .. } in self.shadows.all_progress() {
+            if freed.contains(&Place::Extent(base)) {
+                self.shadows.remove(base);
                 freed.push(Place::Spare(extent));
             }
         }
@@ -260,7 +264,7 @@ impl Contents {
             tables.flat_map(|table| table.pages()).filter(|&page| self.tables.forget(page)).collect();
         self.tables.freeze();
         for &page in forgotten.iter().chain(self.tables.frozen.keys()) {
-            self.catalogue.append(&Change::MarkedClean(page));
+            self.manifest.append(&Change::DeltasFlushed(page));
         }
     }
 }

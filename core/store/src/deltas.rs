@@ -1,8 +1,10 @@
-//! Table pages that are left as they are on the device, because the catalogue notes what has changed.
+//! Deltas: changes to a table that are appended to the manifest, so that the table's page need not be
+//! written.
 //!
-//! A small write changes 21 bytes of a page. Its note shares a page of the catalogue with fifty
-//! others, and the table page is written only when a *sweep* comes by. The sweep goes by address, so
-//! that neighbours leave in one request. It moves to make room, and once round for each compaction.
+//! A small write changes 21 bytes of a table page. Its delta shares a page of the manifest with about fifty
+//! others, and the table page stays in memory until it is flushed. Pages are flushed in address order, like
+//! the hand of a clock, so that neighbours share one request. The hand advances when memory is short, and
+//! makes one full cycle for each compaction of the manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,34 +14,34 @@ use serde::{Deserialize, Serialize};
 
 use crate::table::{Entry, TablePage};
 
-/// A larger write has its table pages written, which costs little more than its notes would.
-pub(crate) const MOST_NOTES_PER_WRITE: usize = 16;
+/// A larger write has its table pages written, which costs little more than its deltas would.
+pub(crate) const MAX_DELTAS_PER_WRITE: usize = 16;
 
 /// One entry that is newer than its page on the device.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Note {
+pub(crate) struct Delta {
     pub(crate) object: ObjectId,
     pub(crate) page: u64,
     pub(crate) block: u16,
     pub(crate) entry: Entry,
 }
 
-/// The last note of each block, by table page, as recovery finds them.
-pub(crate) type Found = BTreeMap<u64, Vec<Note>>;
+/// The last delta of each block, by table page, as recovery finds them.
+pub(crate) type FoundDeltas = BTreeMap<u64, Vec<Delta>>;
 
-/// The pages that have notes. They stay in memory until they are swept.
+/// The pages that have deltas. They stay in memory until they are flushed.
 #[derive(Debug, Default)]
-pub(crate) struct Noted {
-    pub(crate) most_pages: u64,
+pub(crate) struct DeltaPages {
+    pub(crate) max_pages: u64,
     pages: FxHashMap<u64, TablePage>,
     order: BTreeSet<u64>,
-    /// Where the sweep goes on.
+    /// The page number at which flushing continues.
     hand: u64,
     /// A compaction waits for the hand to reach the end.
-    is_lapping: bool,
+    is_in_cycle: bool,
 }
 
-impl Noted {
+impl DeltaPages {
     pub(crate) fn len(&self) -> u64 {
         self.order.len() as u64
     }
@@ -58,22 +60,24 @@ impl Noted {
     }
 
     pub(crate) fn remove(&mut self, number: u64) -> Option<TablePage> {
-        self.pages.remove(&number).inspect(|_| _ = self.order.remove(&number))
+        let page = self.pages.remove(&number)?;
+        self.order.remove(&number);
+        Some(page)
     }
 
-    /// Once the lap is over, every page that has notes now will have been swept.
-    pub(crate) fn begin_lap(&mut self) {
-        (self.hand, self.is_lapping) = (0, true);
+    /// Once the cycle is over, every page that has deltas now will have been flushed.
+    pub(crate) fn begin_cycle(&mut self) {
+        (self.hand, self.is_in_cycle) = (0, true);
     }
 
-    pub(crate) fn is_lapping(&self) -> bool {
-        self.is_lapping
+    pub(crate) fn is_in_cycle(&self) -> bool {
+        self.is_in_cycle
     }
 
-    /// Takes out the next page.
-    pub(crate) fn sweep(&mut self) -> Option<(u64, TablePage)> {
+    /// Removes and returns the next page to flush.
+    pub(crate) fn flush_next(&mut self) -> Option<(u64, TablePage)> {
         let ahead = self.order.range(self.hand..).next();
-        self.is_lapping &= ahead.is_some();
+        self.is_in_cycle &= ahead.is_some();
         let number = *ahead.or(self.order.first())?;
         self.hand = number + 1;
         Some((number, self.remove(number)?))

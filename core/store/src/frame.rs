@@ -17,22 +17,22 @@ use crate::layout::PAGE_BYTES;
 
 pub(crate) const HEADER_BYTES: usize = 16;
 
-/// Says what a frame or a table page is, and whose.
+/// A checksum seed that identifies the store, the kind of structure and often its position.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Key(u64);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Kind {
-    Root = 1,
-    Seal = 2,
+    CheckpointRecord = 1,
+    CommitMarker = 2,
     Commit = 3,
-    Catalogue = 4,
+    Manifest = 4,
     Table = 5,
 }
 
 impl Key {
-    /// The one key that is known before the store is.
-    pub(crate) const LABEL: Self = Self(u64::from_le_bytes(*b"PDCKlabl"));
+    /// The only key that does not depend on the store's id, which the superblock itself contains.
+    pub(crate) const SUPERBLOCK: Self = Self(u64::from_le_bytes(*b"PDCKlabl"));
 
     pub(crate) fn new(store: StoreId, kind: Kind) -> Self {
         Self(store.0).and(kind as u64)

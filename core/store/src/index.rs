@@ -1,4 +1,4 @@
-//! All that a store keeps in memory about every object and slot.
+//! The index: everything that the store keeps in memory about every object and slot.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use paddock_types::{Content, Digest, Epoch, Losses, ObjectId, SlotId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::deltas::Note;
+use crate::deltas::Delta;
 use crate::layout::{Extent, Place, Table};
 use crate::table::Entry;
 
@@ -45,7 +45,7 @@ impl Record {
         self.table.filter(|_| self.parts & (1 << part) != 0).map(|table| table.page(part))
     }
 
-    /// The entry of a block that no write has singled out.
+    /// The entry of a block whose table page does not exist.
     pub(crate) fn blank(self) -> Entry {
         let content = if self.zeroed == Stamp::default() { Content::Unwritten } else { Content::Zero };
         Entry { version: Version { stamp: self.zeroed, content }, checksum: 0 }
@@ -56,7 +56,8 @@ impl Record {
     }
 }
 
-/// Each states its outcome, not a difference, so the catalogue can be read from any compaction on.
+/// Each change states its result and not a difference, so the manifest can be replayed from the start of any
+/// compaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Object(ObjectId, Record),
@@ -65,10 +66,10 @@ pub(crate) enum Change {
     Assignment(SlotId, Option<Epoch>),
     Boot(Epoch),
     Losses(Losses),
-    /// This and the next are only in the catalogue, and leave the index alone.
-    Note(Note),
-    /// The notes of this table page are void: the same checkpoint wrote it, or gave it up.
-    MarkedClean(u64),
+    /// This and the next variant occur only in the manifest, and do not change the index.
+    Delta(Delta),
+    /// The earlier deltas of this table page are obsolete: the same checkpoint wrote the page, or freed it.
+    DeltasFlushed(u64),
 }
 
 impl Change {
@@ -109,7 +110,7 @@ impl Index {
             Change::Assignment(slot, None) => _ = self.assignments.remove(&slot),
             Change::Boot(epoch) => self.boot = epoch,
             Change::Losses(ref losses) => self.losses = losses.clone(),
-            Change::Note(_) | Change::MarkedClean(_) => {}
+            Change::Delta(_) | Change::DeltasFlushed(_) => {}
         }
     }
 

@@ -1,4 +1,4 @@
-//! A look into a stopped store, as its node would find it. Nothing is written.
+//! Reads a stopped store as its node would find it after recovery, without writing anything.
 
 use std::io;
 
@@ -10,14 +10,14 @@ use crate::contents::Pending;
 use crate::layout::PAGE;
 use crate::pages::read_pages;
 use crate::recovery::Recovered;
-use crate::superblock::Label;
+use crate::superblock::Superblock;
 use crate::table::checksum;
-use crate::table_cache::Presence;
+use crate::table_cache::PageState;
 
 #[derive(Debug)]
 pub struct Inspection<D> {
     device: D,
-    label: Label,
+    superblock: Superblock,
     recovered: Recovered,
 }
 
@@ -25,7 +25,7 @@ pub struct Inspection<D> {
 pub struct InspectedBlock {
     pub block: u16,
     pub version: Version,
-    /// Where its data lies now: in its extent, or still in the journal.
+    /// Where its data lies now: in its extent, or still in the write-ahead log.
     pub offset: Option<u64>,
     /// False if the bytes there fail their checksum.
     pub intact: bool,
@@ -33,20 +33,20 @@ pub struct InspectedBlock {
 
 impl<D: Device> Inspection<D> {
     pub fn open(mut device: D) -> Result<Self, OpenError> {
-        let label = Label::find(&mut device)?;
-        let recovered = Recovered::read(&mut device, &label)?;
-        Ok(Self { device, label, recovered })
+        let superblock = Superblock::find(&mut device)?;
+        let recovered = Recovered::read(&mut device, &superblock)?;
+        Ok(Self { device, superblock, recovered })
     }
 
     pub fn identity(&self) -> Identity {
-        self.label.identity
+        self.superblock.identity
     }
 
     pub fn watermark(&self) -> Watermark {
         Watermark {
             boot: self.recovered.contents.index.boot,
             commits: self.recovered.end.sequence,
-            store: self.label.store,
+            store: self.superblock.store,
         }
     }
 
@@ -66,16 +66,17 @@ impl<D: Device> Inspection<D> {
         self.recovered.contents.index.objects.iter().map(|(&object, record)| (object, record.digest))
     }
 
-    /// The bytes at an [`InspectedBlock::offset`]. The device may keep them elsewhere than in the store's file.
+    /// The bytes at an [`InspectedBlock::offset`]. The device may keep them elsewhere than in the store's
+    /// file.
     pub fn page_at(&mut self, offset: u64) -> io::Result<Bytes> {
         read_pages(&mut self.device, offset / PAGE, 1)
     }
 
     /// Each block of the range with its data checked, or None if its stamps are lost.
     pub fn blocks(&mut self, object: ObjectId, range: BlockRange) -> io::Result<Option<Vec<InspectedBlock>>> {
-        let Recovered { contents, journalled, .. } = &mut self.recovered;
+        let Recovered { contents, pending_pages, .. } = &mut self.recovered;
         contents.tables.trim(0);
-        if contents.load(&mut self.device, object, range)? == Presence::Rotten {
+        if contents.load(&mut self.device, object, range)? == PageState::Corrupt {
             return Ok(None);
         }
         let record = contents.index.get(object).unwrap_or_default();
@@ -83,7 +84,7 @@ impl<D: Device> Inspection<D> {
         for (block, entry) in range.iter().zip(contents.entries(record, range)) {
             let extent = record.extent.filter(|_| entry.version.has_data());
             let page = extent.map(|extent| extent.page(block)).map(|page| match contents.pending(page) {
-                Some(Pending::Data(_)) => journalled[&page],
+                Some(Pending::Data(_)) => pending_pages[&page],
                 Some(Pending::Hole) | None => page,
             });
             let data = page.map(|page| read_pages(&mut self.device, page, 1)).transpose()?;

@@ -1,10 +1,10 @@
 //! Where things lie on the device, counted in pages of 4 KiB.
 //!
 //! ```text
-//! | label, root, seals | label, root, seal | journal of even rounds | of odd rounds | extents ...
+//! | superblock, checkpoint record, markers | their copies | log: even segments | odd segments | extents ...
 //! ```
 //!
-//! An extent is 4 MiB. It holds one object's data, or many objects' tables, or part of the catalogue.
+//! An extent is 4 MiB. It holds one object's data, or many objects' tables, or part of the manifest.
 
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -18,25 +18,26 @@ pub(crate) const PAGE_BYTES: usize = BLOCK_BYTES;
 pub(crate) const PAGE: u64 = PAGE_BYTES as u64;
 const _: () = assert!(PAGE_BYTES == paddock_store_api::PAGE_BYTES, "each block takes one page of the device");
 
-/// Everything before the journal. File systems and partition tables leave their watermarks in here too.
+/// Everything before the write-ahead log. File systems and partition tables leave their signatures in here
+/// too.
 pub(crate) const HEAD_PAGES: usize = 32;
-pub(crate) const LABELS: [u64; 2] = [0, 16];
-pub(crate) const ROOTS: [u64; 2] = [1, 17];
-pub(crate) const ROOT_PAGES: usize = 4;
-pub(crate) const JOURNAL_SEAL: u64 = 8;
-pub(crate) const CHECKPOINT_SEALS: [u64; 2] = [9, 24];
+pub(crate) const SUPERBLOCKS: [u64; 2] = [0, 16];
+pub(crate) const CHECKPOINT_RECORDS: [u64; 2] = [1, 17];
+pub(crate) const CHECKPOINT_RECORD_PAGES: usize = 4;
+pub(crate) const WAL_MARKER: u64 = 8;
+pub(crate) const CHECKPOINT_MARKERS: [u64; 2] = [9, 24];
 
 pub(crate) const EXTENT_PAGES: u64 = OBJECT_BLOCKS as u64;
 pub(crate) const TABLE_PAGES: u8 = 7;
 pub(crate) const EXTENT_TABLES: u32 = OBJECT_BLOCKS as u32 / TABLE_PAGES as u32;
 /// So that every table has a number. It comes to 112 TiB.
-pub(crate) const MOST_EXTENTS: u32 = u32::MAX / EXTENT_TABLES;
+pub(crate) const MAX_EXTENTS: u32 = u32::MAX / EXTENT_TABLES;
 
 /// A whole object with a version for each block, in a commit's two frames.
-pub(crate) const LARGEST_OP_PAGES: u64 = EXTENT_PAGES + 32;
+pub(crate) const MAX_OP_PAGES: u64 = EXTENT_PAGES + 32;
 /// A commit takes no more operations once it is this long.
 pub(crate) const FULL_COMMIT_PAGES: u64 = 1024;
-pub(crate) const LARGEST_COMMIT_PAGES: u64 = FULL_COMMIT_PAGES + LARGEST_OP_PAGES;
+pub(crate) const MAX_COMMIT_PAGES: u64 = FULL_COMMIT_PAGES + MAX_OP_PAGES;
 
 /// Numbered from the start of the device, so the first few do not exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -100,7 +101,7 @@ pub(crate) fn blocks_of(data: &Bytes) -> impl Iterator<Item = Bytes> {
 pub(crate) enum Place {
     Extent(Extent),
     Table(Table),
-    /// A folded shadow, or the home that a shadow has replaced. It may be kept for the next shadow.
+    /// An aborted shadow, or the base extent that a shadow has replaced. It may be kept for the next shadow.
     Spare(Extent),
 }
 

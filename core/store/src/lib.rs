@@ -1,14 +1,14 @@
-//! The crash-safe block store, as a state machine over device operations.
+//! The extent engine: a crash-safe [`BlockStore`](paddock_store_api::BlockStore) with a write-ahead log in
+//! front of 4 MiB extents that are updated in place.
 //!
-//! A block and its stamp change together or not at all, whatever the power does. Bit rot is
-//! mended, or shows as a damaged block, or is listed as a loss: it never gives wrong data.
+//! A write changes the [`contents`] in memory, and joins the next commit of the write-ahead log ([`wal`]).
+//! The part of that log between two checkpoints is a *segment*. Later, a [`checkpoint`] puts the write's data
+//! in the object's extent, its [`index`] record in the [`manifest`], and its stamp in the object's [`table`].
+//! For a small write, the stamp is first appended to the manifest as one of the [`deltas`], and the table is
+//! written later.
 //!
-//! A write changes the [`contents`] in memory and joins the next commit of the [`journal`]. Later
-//! a [`checkpoint`] puts its data in the object's extent, its [`index`] record in the [`catalogue`],
-//! and its stamp in the object's [`table`] or, for now, among the catalogue's [`notes`]. The journal's
-//! share between two checkpoints is a *round*. A large write keeps its data out of the journal, if it
-//! replaces none or can go to a [`shadow`]. [`layout`] says where each of these lies, and [`recovery`]
-//! reads them back.
+//! A large write keeps its data out of the write-ahead log if it replaces no data, or if it can go to a
+//! [`shadow`] extent. [`layout`] says where each of these structures lies, and [`recovery`] reads them back.
 
 #![allow(rustdoc::private_intra_doc_links)]
 

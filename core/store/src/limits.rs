@@ -9,31 +9,33 @@ use paddock_types::{OBJECT_BYTES, ReserveAccess, Utilization};
 
 use crate::Settings;
 use crate::index::Index;
-use crate::layout::{EXTENT_TABLES, LARGEST_OP_PAGES, MOST_EXTENTS, PAGE, TABLE_PAGES};
-use crate::superblock::Label;
+use crate::layout::{EXTENT_TABLES, MAX_EXTENTS, MAX_OP_PAGES, PAGE, TABLE_PAGES};
+use crate::superblock::Superblock;
 
 /// A file may grow this long. It stays under the 16 TiB that ext4 allows.
 const SPARSE_BYTES: u64 = 15 << 40;
-/// Both copies of an object's records, when the catalogue is at its longest.
-const CATALOGUE_BYTES_PER_OBJECT: u64 = 500;
-/// Metadata comes on top of the capacity up to a sixty-fourth of it, or this if that is more. Full objects need
-/// less than half of that, so a store of them holds exactly its capacity in data.
-const LEAST_METADATA_BYTES: u64 = 1 << 20;
-/// Covers the commit in flight, the one that gathers behind it, and the rounds of a store that is not overloaded.
+/// Both copies of an object's records, when the manifest is at its longest.
+const MANIFEST_BYTES_PER_OBJECT: u64 = 500;
+/// Metadata does not count against the capacity until it exceeds a sixty-fourth of it, or this amount if that
+/// is more. Full objects need less than half of that, so a store of full objects holds exactly its capacity
+/// in data.
+const MIN_METADATA_BYTES: u64 = 1 << 20;
+/// Covers the commit in flight, the one that gathers behind it, and the segments of a store that is not
+/// overloaded.
 pub(crate) const MIN_OVERFLOW_BYTES: u64 = 16 << 20;
-/// The ballast changes in steps of this size, so that it is not resized with every write.
-const BALLAST_STEP_BYTES: u64 = 4 << 20;
-/// The most that piles up while the file system is short of room. A longer round would touch pages of the
-/// journal that were never allocated, and use up the ballast that a later removal needs.
-pub(crate) const SHORT_BACKLOG_PAGES: u64 = 256;
-/// What [`Limits::owed_bytes`] comes to with such rounds, and without shadows.
-const SHORT_OWED_BYTES: u64 = 4 * (SHORT_BACKLOG_PAGES + LARGEST_OP_PAGES) * PAGE;
+/// The overflow area changes in steps of this size, so that it is not resized with every write.
+const OVERFLOW_STEP_BYTES: u64 = 4 << 20;
+/// The maximum backlog while the file system is low on space. A longer segment would touch pages of the
+/// write-ahead log that were never allocated, and would use up the overflow area that a later deletion needs.
+pub(crate) const LOW_SPACE_BACKLOG_PAGES: u64 = 256;
+/// What [`Limits::owed_bytes`] comes to with such segments, and without shadows.
+const LOW_SPACE_OWED_BYTES: u64 = 4 * (LOW_SPACE_BACKLOG_PAGES + MAX_OP_PAGES) * PAGE;
 
 /// What a store holds, or what a write adds to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Amount {
     pub(crate) data_bytes: u64,
-    /// Tables of stamps, and records in the catalogue.
+    /// Tables of stamps, and records in the manifest.
     pub(crate) metadata_bytes: u64,
     pub(crate) objects: u64,
     pub(crate) data_extents: u64,
@@ -57,18 +59,18 @@ const LIMITS: [Limit; 4] = [Limit::Capacity, Limit::FileSystem, Limit::Objects, 
 #[derive(Clone, Debug)]
 pub(crate) struct Limits {
     capacity_bytes: u64,
-    /// The most data and metadata that the file system has room for, with what is stored already.
-    room_bytes: u64,
-    /// Set while the file system has less room than the journal and the shadows may need.
+    /// The most data and metadata that the file system has space for, with what is stored already.
+    file_system_bytes: u64,
+    /// Set while the file system has less space than the write-ahead log and the shadows may need.
     shortage: Option<Shortage>,
     /// In a sparse file data takes a page for each block. On a block device it takes whole extents.
     pub(crate) sparse: bool,
     max_objects: u64,
     max_shadows: u64,
-    journal_bytes: u64,
+    wal_bytes: u64,
     pub(crate) extents: Range<u32>,
-    /// Kept back, because a checkpoint cannot fail for lack of space.
-    pub(crate) catalogue_extents: u64,
+    /// Kept back for the manifest, because a checkpoint must not fail for lack of space.
+    pub(crate) manifest_extents: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -77,35 +79,37 @@ struct Shortage {
     metadata_bytes: u64,
     /// What the store took of the file system when the shortage began.
     level_bytes: u64,
-    /// What is left of the ballast.
+    /// What is left of the overflow area.
     overflow_bytes: u64,
 }
 
 impl Limits {
-    pub(crate) fn new(label: &Label, settings: &Settings) -> Result<Self, OpenError> {
+    pub(crate) fn new(superblock: &Superblock, settings: &Settings) -> Result<Self, OpenError> {
         let &Settings { capacity_bytes, max_shadows, max_objects, .. } = settings;
-        let device_bytes = label.fixed_bytes.unwrap_or(SPARSE_BYTES.max(capacity_bytes.saturating_mul(2)));
-        let end = u32::try_from(device_bytes / OBJECT_BYTES).unwrap_or(u32::MAX).min(MOST_EXTENTS);
+        let device_bytes =
+            superblock.fixed_bytes.unwrap_or(SPARSE_BYTES.max(capacity_bytes.saturating_mul(2)));
+        let end = u32::try_from(device_bytes / OBJECT_BYTES).unwrap_or(u32::MAX).min(MAX_EXTENTS);
         let max_objects = max_objects.min(u64::from(end) * 8);
-        let catalogue_bytes =
-            max_objects * CATALOGUE_BYTES_PER_OBJECT + 4 * u64::from(label.backlog_pages) * PAGE;
-        let catalogue_extents = 12 + catalogue_bytes / OBJECT_BYTES;
+        let manifest_bytes =
+            max_objects * MANIFEST_BYTES_PER_OBJECT + 4 * u64::from(superblock.backlog_pages) * PAGE;
+        let manifest_extents = 12 + manifest_bytes / OBJECT_BYTES;
         let table_extents = 1 + u64::from(end) / 64;
-        let overhead = (u64::from(label.first_extent()) + catalogue_extents + table_extents) * OBJECT_BYTES;
+        let overhead =
+            (u64::from(superblock.first_extent()) + manifest_extents + table_extents) * OBJECT_BYTES;
         let needed = overhead + 4 * OBJECT_BYTES;
         if device_bytes < needed {
             return Err(OpenError::TooSmall { found: device_bytes, needed });
         }
         Ok(Self {
             capacity_bytes: capacity_bytes.min(u64::from(end) * OBJECT_BYTES - overhead),
-            room_bytes: u64::MAX,
+            file_system_bytes: u64::MAX,
             shortage: None,
-            sparse: label.fixed_bytes.is_none(),
+            sparse: superblock.fixed_bytes.is_none(),
             max_objects,
             max_shadows,
-            journal_bytes: (label.journal(0).end - label.journal(0).start) * PAGE,
-            extents: label.first_extent()..end,
-            catalogue_extents,
+            wal_bytes: (superblock.wal_area(0).end - superblock.wal_area(0).start) * PAGE,
+            extents: superblock.first_extent()..end,
+            manifest_extents,
         })
     }
 
@@ -114,7 +118,8 @@ impl Limits {
         self.amount(objects, (index.data_extents, index.data_blocks), (index.tables, index.table_pages))
     }
 
-    /// What so many objects take, with so many extents and blocks of data, and so many tables and pages of them.
+    /// The space that this many objects take, given their extents and blocks of data, and their tables and
+    /// table pages.
     pub(crate) fn amount(
         &self,
         objects: u64,
@@ -122,9 +127,9 @@ impl Limits {
         (tables, table_pages): (u64, u64),
     ) -> Amount {
         let (data_bytes, metadata_bytes) = if self.sparse {
-            (blocks * PAGE, table_pages * PAGE + objects * CATALOGUE_BYTES_PER_OBJECT)
+            (blocks * PAGE, table_pages * PAGE + objects * MANIFEST_BYTES_PER_OBJECT)
         } else {
-            // The catalogue's extents are kept back from the start.
+            // The manifest's extents are kept back from the start.
             (data_extents * OBJECT_BYTES, tables * u64::from(TABLE_PAGES) * PAGE)
         };
         Amount { data_bytes, metadata_bytes, objects, data_extents, tables }
@@ -160,7 +165,7 @@ impl Limits {
             let after = self.level(limit, taken + added);
             after == self.level(limit, taken)
                 || after <= self.usable(limit, kept_quarters)
-                || limit == Limit::FileSystem && self.ballast_covers(taken, added, reserve_access)
+                || (limit == Limit::FileSystem && self.overflow_area_covers(taken, added, reserve_access))
         })
     }
 
@@ -183,45 +188,48 @@ impl Limits {
         let owed = self.owed_bytes(stored.data_bytes.saturating_add(free_bytes));
         let level = self.level(Limit::FileSystem, stored);
         if free_bytes > owed {
-            (self.room_bytes, self.shortage) = (level.saturating_add(free_bytes - owed), None);
+            (self.file_system_bytes, self.shortage) = (level.saturating_add(free_bytes - owed), None);
             return;
         }
         let first = Shortage { metadata_bytes: stored.metadata_bytes, level_bytes: level, overflow_bytes };
         let shortage = Shortage { overflow_bytes, ..self.shortage.unwrap_or(first) };
-        // The store may refill what it has deleted since, if that is still free. Otherwise removing a disk that is
-        // smaller than the journals would make no room.
+        // The store may refill what it has deleted since, if that is still free. Otherwise removing a disk
+        // that is smaller than the write-ahead log would make no space.
         let deleted = shortage.level_bytes.saturating_sub(level);
-        self.room_bytes = level + deleted.min(free_bytes.saturating_sub(SHORT_OWED_BYTES));
+        self.file_system_bytes = level + deleted.min(free_bytes.saturating_sub(LOW_SPACE_OWED_BYTES));
         self.shortage = Some(shortage);
     }
 
-    /// If so, the store must write as few new pages as it can, because they may have to come out of the ballast.
-    pub(crate) fn is_short_of_room(&self) -> bool {
+    /// Whether the file system is low on space. The store must then allocate as few new pages as it can,
+    /// because they may have to come from the overflow area.
+    pub(crate) fn is_low_on_space(&self) -> bool {
         self.shortage.is_some()
     }
 
-    /// Enough to finish what the store has accepted, and to delete, if another program fills the file system.
-    /// It grows with the data, so that a small store does not take hundreds of mebibytes for it.
+    /// The size that the overflow area should have: enough to finish the accepted writes, and to delete, if
+    /// another program fills the file system. It grows with the data, so that a small store does not take
+    /// hundreds of mebibytes.
     pub(crate) fn overflow_bytes(&self, stored: Amount) -> u64 {
         if !self.sparse {
             return 0;
         }
         let backlog = self.owed_bytes(stored.data_bytes).min(stored.data_bytes / 64);
-        let compaction = stored.objects * CATALOGUE_BYTES_PER_OBJECT / 2;
-        MIN_OVERFLOW_BYTES + (backlog + compaction) / BALLAST_STEP_BYTES * BALLAST_STEP_BYTES
+        let compaction = stored.objects * MANIFEST_BYTES_PER_OBJECT / 2;
+        MIN_OVERFLOW_BYTES + (backlog + compaction) / OVERFLOW_STEP_BYTES * OVERFLOW_STEP_BYTES
     }
 
-    /// Whether the file system is full, and the ballast is down to the quarter that is kept for removals.
-    pub(crate) fn lacks_ballast(&self, stored: Amount) -> bool {
+    /// Whether the file system is full, and the overflow area is down to the quarter that is kept for
+    /// removals.
+    pub(crate) fn is_overflow_area_low(&self, stored: Amount) -> bool {
         self.shortage.is_some_and(|shortage| shortage.overflow_bytes < self.overflow_bytes(stored) / 4)
     }
 
     /// How many extents shadows may have.
     pub(crate) fn shadows(&self) -> u64 {
-        if self.is_short_of_room() {
+        if self.is_low_on_space() {
             0
         } else {
-            self.shadows_beside(self.capacity_bytes.min(self.room_bytes))
+            self.shadows_beside(self.capacity_bytes.min(self.file_system_bytes))
         }
     }
 
@@ -229,24 +237,26 @@ impl Limits {
         self.max_shadows.min(data_bytes.div_ceil(16 * OBJECT_BYTES))
     }
 
-    /// Both journals, as much again of what they hold, and the shadows may not have taken their space yet.
+    /// The space that the store may yet take without accepting more data: both areas of the write-ahead log,
+    /// as much again for checkpointing what they hold, and the shadows.
     fn owed_bytes(&self, data_bytes: u64) -> u64 {
-        4 * self.journal_bytes + self.shadows_beside(data_bytes) * OBJECT_BYTES
+        4 * self.wal_bytes + self.shadows_beside(data_bytes) * OBJECT_BYTES
     }
 
-    /// When the file system is full, the reserve is gone too. Discards and reads must still store their stamps,
-    /// so metadata may take up to half of the ballast, and discards up to half of that. A quarter stays for removals.
-    fn ballast_covers(&self, taken: Amount, added: Amount, reserve_access: ReserveAccess) -> bool {
+    /// When the file system is full, the reserve is gone too. Discards and reads must still store their
+    /// stamps, so metadata may take up to half of the overflow area, and discards up to half of that. A
+    /// quarter stays for removals.
+    fn overflow_area_covers(&self, taken: Amount, added: Amount, reserve_access: ReserveAccess) -> bool {
         let Some(shortage) = self.shortage else { return false };
         let wanted = self.overflow_bytes(taken);
         let share = if reserve_access == ReserveAccess::Ordinary { wanted / 4 } else { wanted / 2 };
         added.data_bytes == 0
-            && !self.lacks_ballast(taken)
+            && !self.is_overflow_area_low(taken)
             && (taken + added).metadata_bytes <= shortage.metadata_bytes + share
     }
 
     fn level(&self, limit: Limit, amount: Amount) -> u64 {
-        let uncharged = (self.capacity_bytes / 64).max(LEAST_METADATA_BYTES);
+        let uncharged = (self.capacity_bytes / 64).max(MIN_METADATA_BYTES);
         match limit {
             Limit::Capacity => amount.data_bytes + amount.metadata_bytes.saturating_sub(uncharged),
             Limit::FileSystem => amount.data_bytes + amount.metadata_bytes,
@@ -258,19 +268,19 @@ impl Limits {
     fn ceiling(&self, limit: Limit) -> u64 {
         match limit {
             Limit::Capacity => self.capacity_bytes,
-            Limit::FileSystem => self.room_bytes,
+            Limit::FileSystem => self.file_system_bytes,
             Limit::Objects => self.max_objects,
-            Limit::Extents => self.extents.len() as u64 - self.catalogue_extents,
+            Limit::Extents => self.extents.len() as u64 - self.manifest_extents,
         }
     }
 
-    /// The level up to which a write may go that must leave so many quarters of the reserve.
+    /// The level up to which a write may fill the limit, if it must leave this many quarters of the reserve.
     fn usable(&self, limit: Limit, kept_quarters: u64) -> u64 {
-        let least = match limit {
+        let min = match limit {
             Limit::Capacity | Limit::FileSystem => self.amount(0, (1, 1), (0, 0)).data_bytes,
             Limit::Objects | Limit::Extents => 0,
         };
-        let reserve = (self.ceiling(limit) / 32).max(least);
+        let reserve = (self.ceiling(limit) / 32).max(min);
         self.ceiling(limit).saturating_sub(reserve * kept_quarters / 4)
     }
 }
@@ -284,17 +294,17 @@ fn kept_quarters(reserve_access: ReserveAccess) -> u64 {
 }
 
 impl Amount {
-    /// No more of anything than is worth so many bytes, as [`Limits::free_bytes`] counts them.
+    /// Caps each part at the equivalent of this many bytes, as [`Limits::free_bytes`] counts them.
     pub(crate) fn at_most(self, bytes: u64) -> Self {
         let count = bytes.div_ceil(OBJECT_BYTES);
-        let most = Self {
+        let max = Self {
             data_bytes: bytes,
             metadata_bytes: bytes,
             objects: count,
             data_extents: count,
             tables: count,
         };
-        self.combine(most, u64::min)
+        self.combine(max, u64::min)
     }
 
     fn combine(self, other: Self, with: impl Fn(u64, u64) -> u64) -> Self {

@@ -1,8 +1,9 @@
-//! The index as it is stored: a log of its changes, in two copies.
+//! The manifest: the index in its stored form, as a log of changes in two copies.
 //!
-//! A checkpoint only appends, however scattered the writes were. To keep the log short, a
-//! compaction copies a few living records behind each change; once it has been through them all,
-//! and the sweep through all pages with [`notes`](crate::deltas), what came before its start is not needed.
+//! A checkpoint only appends to the manifest, however scattered the writes were. To keep the manifest short,
+//! a compaction appends copies of a few live records after each change. Once it has copied every record, and
+//! every page with [`deltas`](crate::deltas) has been flushed, the pages from before the compaction are
+//! freed.
 
 use std::io;
 use std::ops::{Bound, Range};
@@ -12,7 +13,7 @@ use paddock_store_api::Device;
 use paddock_types::{ObjectId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::deltas::{Found, Noted};
+use crate::deltas::{DeltaPages, FoundDeltas};
 use crate::frame::{self, HEADER_BYTES, Key};
 use crate::index::{Change, Index};
 use crate::layout::{EXTENT_PAGES, Extent, PAGE, PAGE_BYTES, Place};
@@ -23,23 +24,23 @@ use crate::space::Space;
 const COPY_PAGES: u64 = EXTENT_PAGES / 2;
 const TYPICAL_RECORD_BYTES: u64 = 36;
 const SLACK_PAGES: u64 = 8;
-/// A compaction writes every noted table page, so the more there are, the longer it is put off.
-const NOTED_PAGES_PER_SLACK_PAGE: u64 = 4;
+/// A compaction flushes every table page that has deltas, so the more there are, the longer it is put off.
+const DELTA_PAGES_PER_SLACK_PAGE: u64 = 4;
 const COPIES_PER_CHANGE: usize = 4;
-const COPIES_PER_ROUND: usize = 64;
+const COPIES_PER_SEGMENT: usize = 64;
 const PAGES_PER_READ: u64 = 64;
 
 #[derive(Debug)]
-pub(crate) struct Catalogue {
+pub(crate) struct Manifest {
     key: Key,
-    pub(crate) log: Log,
-    /// The bodies of the pages that this round adds.
+    pub(crate) location: ManifestLocation,
+    /// The bodies of the pages that this segment adds.
     pending: Vec<Vec<u8>>,
 }
 
-/// Where the stored pages are. Their numbers are never used again.
+/// Where the manifest's pages are stored. Page numbers are never reused.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Log {
+pub(crate) struct ManifestLocation {
     pages: Range<u64>,
     pub(crate) extents: Vec<Extent>,
     compaction: Option<Compaction>,
@@ -58,43 +59,45 @@ enum Cursor {
     End,
 }
 
-impl Log {
+impl ManifestLocation {
     /// Where the two copies of a page lie.
     fn copies(&self, number: u64) -> [u64; 2] {
-        let nth =
-            usize::try_from(number / COPY_PAGES - self.pages.start / COPY_PAGES).expect("the log is short");
+        let nth = usize::try_from(number / COPY_PAGES - self.pages.start / COPY_PAGES)
+            .expect("the manifest is short");
         let first = self.extents[nth].pages().start + number % COPY_PAGES;
         [first, first + COPY_PAGES]
     }
 }
 
-impl Catalogue {
-    pub(crate) fn new(key: Key, log: Log) -> Self {
-        Self { key, log, pending: Vec::new() }
+impl Manifest {
+    pub(crate) fn new(key: Key, location: ManifestLocation) -> Self {
+        Self { key, location, pending: Vec::new() }
     }
 
-    /// Builds the index and finds the notes, or None if both copies of a page are bad.
+    /// Builds the index and finds the deltas, or None if both copies of a page are bad.
     /// Adds pages to rewrite to `repairs`.
     pub(crate) fn load(
         &self,
         device: &mut dyn Device,
         repairs: &mut Vec<(u64, Bytes)>,
-    ) -> io::Result<Option<(Index, Found)>> {
-        let (mut index, mut notes) = (Index::default(), Found::new());
-        let Range { mut start, end } = self.log.pages;
+    ) -> io::Result<Option<(Index, FoundDeltas)>> {
+        let (mut index, mut deltas) = (Index::default(), FoundDeltas::new());
+        let Range { mut start, end } = self.location.pages;
         while start < end {
             let numbers = start..end.min((start + 1).next_multiple_of(PAGES_PER_READ));
             let [first, second] =
-                self.log.copies(start).map(|page| read_pages(device, page, numbers.clone().count()));
+                self.location.copies(start).map(|page| read_pages(device, page, numbers.clone().count()));
             let (first, second) = (first?, second?);
             start = numbers.end;
             for (number, copies) in numbers.zip(first.chunks(PAGE_BYTES).zip(second.chunks(PAGE_BYTES))) {
                 let (key, copies) = (self.key.and(number), <[_; 2]>::from(copies));
                 let Some(body) = copies.iter().find_map(|copy| key.unwrap(copy)) else { return Ok(None) };
                 let Some(changes) = frame::split(body) else { return Ok(None) };
-                changes.iter().for_each(|change| take_in(change, &mut index, &mut notes));
+                for change in &changes {
+                    load_change(change, &mut index, &mut deltas);
+                }
                 let bad = self
-                    .log
+                    .location
                     .copies(number)
                     .into_iter()
                     .zip(copies)
@@ -102,7 +105,7 @@ impl Catalogue {
                 repairs.extend(bad.map(|(page, _)| (page, key.wrap(body))));
             }
         }
-        Ok(Some((index, notes)))
+        Ok(Some((index, deltas)))
     }
 
     /// Records a change that the index has just taken.
@@ -115,54 +118,54 @@ impl Catalogue {
         self.pending.len() as u64
     }
 
-    /// Ends the round. Returns what to write where; once that is durable, [`Self::log`] describes it.
+    /// Ends the segment. Returns what to write where; once that is durable, [`Self::location`] describes it.
     pub(crate) fn freeze(
         &mut self,
-        noted: &Noted,
+        delta_pages: &DeltaPages,
         space: &mut Space,
         freed: &mut Vec<Place>,
     ) -> Vec<(u64, Bytes)> {
         let mut writes = Vec::new();
         for body in std::mem::take(&mut self.pending) {
-            let number = self.log.pages.end;
+            let number = self.location.pages.end;
             if number.is_multiple_of(COPY_PAGES) {
-                self.log.extents.push(space.take_extent());
+                self.location.extents.push(space.take_extent());
             }
-            self.log.pages.end += 1;
+            self.location.pages.end += 1;
             let frame = self.key.and(number).wrap(&body);
-            writes.extend(self.log.copies(number).map(|page| (page, frame.clone())));
+            writes.extend(self.location.copies(number).map(|page| (page, frame.clone())));
         }
         if let Some(finished) = self
-            .log
+            .location
             .compaction
-            .take_if(|compaction| matches!(compaction.next, Cursor::End) && !noted.is_lapping())
+            .take_if(|compaction| matches!(compaction.next, Cursor::End) && !delta_pages.is_in_cycle())
         {
-            for _ in self.log.pages.start / COPY_PAGES..finished.first_page / COPY_PAGES {
-                freed.push(Place::Extent(self.log.extents.remove(0)));
+            for _ in self.location.pages.start / COPY_PAGES..finished.first_page / COPY_PAGES {
+                freed.push(Place::Extent(self.location.extents.remove(0)));
             }
-            self.log.pages.start = finished.first_page;
+            self.location.pages.start = finished.first_page;
         }
         writes
     }
 
     /// Starts a compaction if the log is twice what it needs to be.
-    pub(crate) fn begin_round(&mut self, index: &Index, noted: &mut Noted) {
+    pub(crate) fn begin_segment(&mut self, index: &Index, delta_pages: &mut DeltaPages) {
         let needed = (index.objects.len() + index.assignments.len()) as u64 * TYPICAL_RECORD_BYTES / PAGE;
-        let Range { start, end } = self.log.pages;
-        let slack = SLACK_PAGES + noted.len() / NOTED_PAGES_PER_SLACK_PAGE;
-        if self.log.compaction.is_none() && end - start > 2 * needed + slack {
-            noted.begin_lap();
-            self.log.compaction =
+        let Range { start, end } = self.location.pages;
+        let slack = SLACK_PAGES + delta_pages.len() / DELTA_PAGES_PER_SLACK_PAGE;
+        if self.location.compaction.is_none() && end - start > 2 * needed + slack {
+            delta_pages.begin_cycle();
+            self.location.compaction =
                 Some(Compaction { first_page: end, next: Cursor::Assignments(Bound::Unbounded) });
             self.append(&Change::Boot(index.boot));
             self.append(&Change::Losses(index.losses.clone()));
         }
-        self.compact(index, COPIES_PER_ROUND);
+        self.compact(index, COPIES_PER_SEGMENT);
     }
 
     fn compact(&mut self, index: &Index, steps: usize) {
         for _ in 0..steps {
-            let Some(compaction) = &mut self.log.compaction else { return };
+            let Some(compaction) = &mut self.location.compaction else { return };
             let (next, copy) = match compaction.next {
                 Cursor::Assignments(from) => match index.assignments.range((from, Bound::Unbounded)).next() {
                     Some((&slot, &assignment)) => (
@@ -180,7 +183,9 @@ impl Catalogue {
                 Cursor::End => return,
             };
             compaction.next = next;
-            copy.inspect(|copy| self.append(copy));
+            if let Some(copy) = copy {
+                self.append(&copy);
+            }
         }
     }
 
@@ -190,18 +195,20 @@ impl Catalogue {
         frame::append(&mut body, change);
         let overflow = (HEADER_BYTES + body.len() > PAGE_BYTES).then(|| body.split_off(fitting));
         self.pending.push(body);
-        self.pending.extend(overflow);
+        if let Some(overflow) = overflow {
+            self.pending.push(overflow);
+        }
     }
 }
 
-fn take_in(change: &Change, index: &mut Index, notes: &mut Found) {
+fn load_change(change: &Change, index: &mut Index, deltas: &mut FoundDeltas) {
     match *change {
-        Change::Note(note) => {
-            let of_page = notes.entry(note.page).or_default();
-            of_page.retain(|older| older.block != note.block);
-            of_page.push(note);
+        Change::Delta(delta) => {
+            let of_page = deltas.entry(delta.page).or_default();
+            of_page.retain(|older| older.block != delta.block);
+            of_page.push(delta);
         }
-        Change::MarkedClean(page) => _ = notes.remove(&page),
+        Change::DeltasFlushed(page) => _ = deltas.remove(&page),
         _ => index.apply(change, &mut Vec::new()),
     }
 }

@@ -16,7 +16,9 @@ pub(crate) fn add(sum: &mut Sector, bytes: &[u8]) {
         }
     }
     for sector in sectors {
-        sum.iter_mut().zip(sector).for_each(|(sum, byte)| *sum ^= byte);
+        for (sum, byte) in sum.iter_mut().zip(sector) {
+            *sum ^= byte;
+        }
     }
 }
 
@@ -28,10 +30,10 @@ pub(crate) fn of(bytes: &[u8]) -> Sector {
 
 /// `error` is the sum of all sectors and their parity. Tries it on each sector of the suspect in
 /// turn, and returns the result that passes the check.
-pub(crate) fn mend(suspect: &[u8], error: &Sector, is_sound: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
+pub(crate) fn repair(suspect: &[u8], error: &Sector, is_intact: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
     (0..suspect.len() / SECTOR_BYTES).find_map(|sector| {
-        let mut mended = suspect.to_vec();
-        add(&mut mended.as_chunks_mut().0[sector], error);
-        is_sound(&mended).then_some(mended)
+        let mut repaired = suspect.to_vec();
+        add(&mut repaired.as_chunks_mut().0[sector], error);
+        is_intact(&repaired).then_some(repaired)
     })
 }

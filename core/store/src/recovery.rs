@@ -1,6 +1,8 @@
-//! Reads a store back from its device: the root, the catalogue and its notes, then at most two rounds of the journal.
+//! Reads a store back from its device: the checkpoint record, the manifest with its deltas, and then at most
+//! two segments of the write-ahead log.
 //!
-//! It reads no extent but the shadows, and those that the very last commit wrote to, and it writes nothing.
+//! The only data that it reads outside that log is that of open shadows and of the very last commit. It
+//! writes nothing.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -9,34 +11,36 @@ use bytes::Bytes;
 use paddock_store_api::{Device, OpenError};
 use paddock_types::{BlockRange, Losses, ObjectId};
 
-use crate::checkpoint::Root;
-use crate::commit::{Commit, Item, Seal, Written};
+use crate::checkpoint::CheckpointRecord;
+use crate::commit::{Commit, CommitMarker, Item, Written};
 use crate::contents::Contents;
-use crate::deltas::{Found, Note};
+use crate::deltas::{Delta, FoundDeltas};
 use crate::frame::Kind;
 use crate::index::{Change, Index};
 use crate::layout::{
-    CHECKPOINT_SEALS, EXTENT_PAGES, Extent, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table, blocks_of,
+    CHECKPOINT_MARKERS, CHECKPOINT_RECORD_PAGES, CHECKPOINT_RECORDS, EXTENT_PAGES, Extent, Table, WAL_MARKER,
+    blocks_of,
 };
-use crate::manifest::Catalogue;
+use crate::manifest::Manifest;
 use crate::pages::read_pages;
 use crate::parity;
-use crate::shadow::{Reach, Shadow};
-use crate::superblock::Label;
+use crate::shadow::{Shadow, ShadowProgress};
+use crate::superblock::Superblock;
 use crate::table::checksum;
-use crate::table_cache::Presence;
+use crate::table_cache::PageState;
 
 #[derive(Debug)]
 pub(crate) struct Recovered {
     pub(crate) contents: Contents,
-    /// The last round that may have commits on the device, and the last commit that counts.
-    pub(crate) end: Seal,
-    /// Pages to put right before anything else is written.
+    /// The last segment that may have commits on the device, and the last commit that counts.
+    pub(crate) end: CommitMarker,
+    /// Pages to rewrite before anything else is written.
     pub(crate) repairs: Vec<(u64, Bytes)>,
-    /// For each page of an extent whose data waits in the journal or a shadow, the page it waits in.
-    pub(crate) journalled: BTreeMap<u64, u64>,
+    /// For each page of an extent whose data is still in the write-ahead log or a shadow, the page where that
+    /// data is.
+    pub(crate) pending_pages: BTreeMap<u64, u64>,
     /// Objects with a table page that is beyond repair.
-    rotten: Vec<(ObjectId, Option<Table>)>,
+    corrupt: Vec<(ObjectId, Option<Table>)>,
 }
 
 /// The data of one block of a commit.
@@ -54,65 +58,82 @@ impl Block {
 }
 
 impl Recovered {
-    pub(crate) fn empty(label: &Label) -> Self {
-        let catalogue = Catalogue::new(label.key(Kind::Catalogue), Root::default().log);
-        Self::new(label, Index::default(), catalogue, Seal::default(), Vec::new())
+    pub(crate) fn empty(superblock: &Superblock) -> Self {
+        let manifest = Manifest::new(superblock.key(Kind::Manifest), CheckpointRecord::default().location);
+        Self::new(superblock, Index::default(), manifest, CommitMarker::default(), Vec::new())
     }
 
-    fn new(label: &Label, index: Index, catalogue: Catalogue, end: Seal, repairs: Vec<(u64, Bytes)>) -> Self {
-        let contents = Contents::new(index, catalogue, label.key(Kind::Table));
-        Self { contents, end, repairs, journalled: BTreeMap::new(), rotten: Vec::new() }
+    fn new(
+        superblock: &Superblock,
+        index: Index,
+        manifest: Manifest,
+        end: CommitMarker,
+        repairs: Vec<(u64, Bytes)>,
+    ) -> Self {
+        let contents = Contents::new(index, manifest, superblock.key(Kind::Table));
+        Self { contents, end, repairs, pending_pages: BTreeMap::new(), corrupt: Vec::new() }
     }
 
-    pub(crate) fn read(device: &mut dyn Device, label: &Label) -> Result<Self, OpenError> {
+    pub(crate) fn read(device: &mut dyn Device, superblock: &Superblock) -> Result<Self, OpenError> {
         let mut repairs = Vec::new();
-        let root = read_root(device, label, &mut repairs)?.ok_or(OpenError::Unrecoverable)?;
-        let catalogue = Catalogue::new(label.key(Kind::Catalogue), root.log);
-        let (index, notes) = catalogue.load(device, &mut repairs)?.ok_or(OpenError::Unrecoverable)?;
-        let end = Seal { round: root.round + 1, sequence: root.sequence };
-        let mut recovered = Self::new(label, index, catalogue, end, repairs);
-        recovered.apply_notes(device, notes)?;
-        root.shadows.into_iter().try_for_each(|reach| recovered.read_shadow(device, reach))?;
-        recovered.replay(device, label, root.round)?;
-        recovered.contents.fold_shadows();
-        recovered.remove_rotten();
+        let record =
+            read_checkpoint_record(device, superblock, &mut repairs)?.ok_or(OpenError::Unrecoverable)?;
+        let manifest = Manifest::new(superblock.key(Kind::Manifest), record.location);
+        let (index, deltas) = manifest.load(device, &mut repairs)?.ok_or(OpenError::Unrecoverable)?;
+        let end = CommitMarker { segment: record.segment + 1, sequence: record.sequence };
+        let mut recovered = Self::new(superblock, index, manifest, end, repairs);
+        recovered.apply_deltas(device, deltas)?;
+        for progress in record.shadows {
+            recovered.read_shadow(device, progress)?;
+        }
+        recovered.replay(device, superblock, record.segment)?;
+        recovered.contents.abort_shadows();
+        recovered.remove_corrupt();
         Ok(recovered)
     }
 
-    /// Leaves the pages dirty, so that the first checkpoint writes them, whole again if a sweep tore them.
-    fn apply_notes(&mut self, device: &mut dyn Device, notes: Found) -> io::Result<()> {
-        for (page, notes) in notes {
-            let Note { object, block, .. } = notes[0];
-            if self.contents.load(device, object, BlockRange::new(block, block + 1))? == Presence::Rotten {
-                self.rotten.push((object, self.contents.index.get(object).and_then(|record| record.table)));
-                self.contents.change(&Change::MarkedClean(page));
+    /// Leaves the pages dirty, so that the first checkpoint writes them. That also repairs a page that a
+    /// flush tore.
+    fn apply_deltas(&mut self, device: &mut dyn Device, deltas: FoundDeltas) -> io::Result<()> {
+        for (page, deltas) in deltas {
+            let Delta { object, block, .. } = deltas[0];
+            if self.contents.load(device, object, BlockRange::new(block, block + 1))? == PageState::Corrupt {
+                self.corrupt.push((object, self.contents.index.get(object).and_then(|record| record.table)));
+                self.contents.change(&Change::DeltasFlushed(page));
             }
-            for note in notes {
-                let _ = self.contents.tables.set(page, note.block, note.entry, false);
+            for delta in deltas {
+                let _ = self.contents.tables.set(page, delta.block, delta.entry, false);
             }
         }
         Ok(())
     }
 
-    /// Rotten data is taken as it is. The first read finds the block damaged.
-    fn read_shadow(&mut self, device: &mut dyn Device, reach: Reach) -> io::Result<()> {
-        let Reach { home, extent, blocks } = reach;
+    /// Corrupt data is taken as it is. The first read finds the block damaged.
+    fn read_shadow(&mut self, device: &mut dyn Device, progress: ShadowProgress) -> io::Result<()> {
+        let ShadowProgress { base, extent, blocks } = progress;
         let (data, mut shadow) =
-            (read_pages(device, extent.page(0), blocks.into())?, Shadow::new(home, extent));
+            (read_pages(device, extent.page(0), blocks.into())?, Shadow::new(base, extent));
         shadow.grow(blocks_of(&data));
         self.contents.shadows.insert(shadow);
-        self.journalled.extend(home.pages().zip(extent.pages()).take(blocks.into()));
+        self.pending_pages.extend(base.pages().zip(extent.pages()).take(blocks.into()));
         Ok(())
     }
 
-    fn replay(&mut self, device: &mut dyn Device, label: &Label, round: u64) -> Result<(), OpenError> {
-        let mut commits = Commit::find_all(device, label, round)?;
-        commits.extend(Commit::find_all(device, label, round + 1)?);
-        let [first, second] = CHECKPOINT_SEALS.map(|page| read_seal(device, label, page, round));
+    fn replay(
+        &mut self,
+        device: &mut dyn Device,
+        superblock: &Superblock,
+        segment: u64,
+    ) -> Result<(), OpenError> {
+        let mut commits = Commit::find_all(device, superblock, segment)?;
+        commits.extend(Commit::find_all(device, superblock, segment + 1)?);
+        let [first, second] = CHECKPOINT_MARKERS.map(|page| read_marker(device, superblock, page, segment));
         let checkpointed = first?.max(second?);
         let followed = commits.last().map(|last| last.header.sequence - 1);
-        let whole =
-            checkpointed.max(read_seal(device, label, JOURNAL_SEAL, round)?).max(followed).unwrap_or(0);
+        let whole = checkpointed
+            .max(read_marker(device, superblock, WAL_MARKER, segment)?)
+            .max(followed)
+            .unwrap_or(0);
 
         for commit in commits {
             let sequence = commit.header.sequence;
@@ -123,17 +144,19 @@ impl Recovered {
             if sequence > whole {
                 if !self.is_whole(&commit, &mut blocks) {
                     // It was torn, unless a checkpoint that we cannot see has written over its data.
-                    return checkpointed.map(drop).ok_or(OpenError::Unrecoverable);
+                    return if checkpointed.is_some() { Ok(()) } else { Err(OpenError::Unrecoverable) };
                 }
-                // It is about to be sealed, and from then on must be as safe as any other.
+                // The commit is about to get a commit marker, and from then on must have both frames like any
+                // other.
                 self.repairs.extend(commit.missing_frames(device)?);
             }
             self.apply(device, commit, blocks)?;
             self.end.sequence = sequence;
         }
         if self.end.sequence < whole {
-            // A durable commit is gone. What came before it is a true state of the past, unless a
-            // checkpoint has mixed later stamps into the tables.
+            // A durable commit is gone. The commits before it form a true earlier state, so the store can go
+            // on and report the loss. That does not hold if a checkpoint has already mixed later stamps into
+            // the tables.
             if checkpointed.is_none_or(|sequence| sequence > self.end.sequence) {
                 return Err(OpenError::Unrecoverable);
             }
@@ -142,15 +165,17 @@ impl Recovered {
         Ok(())
     }
 
-    /// Whether a commit that may have been torn is all there, if need be with one sector mended.
+    /// Whether a commit that may have been torn is all there, if need be with one sector repaired.
     fn is_whole(&mut self, commit: &Commit, blocks: &mut [Block]) -> bool {
         let mut error = commit.parity;
-        blocks.iter().flat_map(|block| &block.bytes).for_each(|bytes| parity::add(&mut error, bytes));
+        for bytes in blocks.iter().flat_map(|block| &block.bytes) {
+            parity::add(&mut error, bytes);
+        }
         let mut bad = blocks.iter_mut().filter(|block| block.is_bad());
         let Some(Block { page, expected, bytes: Some(bytes) }) = bad.next() else { return true };
-        let mended = parity::mend(bytes, &error, |mended| checksum(mended) == *expected);
-        let (Some(mended), None) = (mended, bad.next()) else { return false };
-        *bytes = mended.into();
+        let repaired = parity::repair(bytes, &error, |repaired| checksum(repaired) == *expected);
+        let (Some(repaired), None) = (repaired, bad.next()) else { return false };
+        *bytes = repaired.into();
         self.repairs.push((*page, bytes.clone()));
         true
     }
@@ -175,8 +200,8 @@ impl Recovered {
 
     fn load_tables(&mut self, device: &mut dyn Device, written: &Written) -> io::Result<()> {
         for run in &written.runs {
-            if self.contents.load(device, written.object, run.range)? == Presence::Rotten {
-                self.rotten.push((written.object, written.record.table));
+            if self.contents.load(device, written.object, run.range)? == PageState::Corrupt {
+                self.corrupt.push((written.object, written.record.table));
             }
         }
         Ok(())
@@ -185,7 +210,7 @@ impl Recovered {
     fn apply_shadowed(&mut self, written: &Written, extent: Extent, blocks: impl Iterator<Item = Block>) {
         let mut data = Vec::new();
         for ((page, ..), block) in data_blocks(written).zip(blocks) {
-            self.journalled.insert(page, block.page);
+            self.pending_pages.insert(page, block.page);
             data.push(block.bytes.expect("a shadow is read"));
         }
         self.contents.write_shadowed(written, extent, data);
@@ -194,18 +219,18 @@ impl Recovered {
     fn apply_write(&mut self, written: &Written, blocks: impl Iterator<Item = Block>) {
         let mut data = Vec::new();
         for ((page, _, in_place), block) in data_blocks(written).zip(blocks) {
-            // Rotten data is left out. Its stamp stays, and the first read finds the block damaged.
+            // Corrupt data is left out. Its stamp stays, and the first read finds the block damaged.
             let is_used = !in_place && !block.is_bad();
             if is_used {
-                self.journalled.insert(page, block.page);
+                self.pending_pages.insert(page, block.page);
             }
             data.push(block.bytes.filter(|_| is_used));
         }
         self.contents.write(written, data);
     }
 
-    fn remove_rotten(&mut self) {
-        for (object, table) in std::mem::take(&mut self.rotten) {
+    fn remove_corrupt(&mut self) {
+        for (object, table) in std::mem::take(&mut self.corrupt) {
             if self.contents.index.get(object).is_some_and(|record| record.table == table) {
                 self.contents.change(&Change::Losses(self.contents.index.losses.with(object.slot)));
                 self.contents.change(&Change::remove(object..=object));
@@ -214,33 +239,42 @@ impl Recovered {
     }
 }
 
-/// The newer root. The other is made the same, lest a later recovery fall back on reused space.
-fn read_root(
+/// Returns the newer of the two checkpoint records, and has the other rewritten to match. Otherwise a later
+/// recovery could fall back on the older record, whose space has been reused.
+fn read_checkpoint_record(
     device: &mut dyn Device,
-    label: &Label,
+    superblock: &Superblock,
     repairs: &mut Vec<(u64, Bytes)>,
-) -> io::Result<Option<Root>> {
-    let mut roots = Vec::new();
-    for page in ROOTS {
-        roots.push(Root::decode(label, &read_pages(device, page, ROOT_PAGES)?));
+) -> io::Result<Option<CheckpointRecord>> {
+    let mut records = Vec::new();
+    for page in CHECKPOINT_RECORDS {
+        records
+            .push(CheckpointRecord::decode(superblock, &read_pages(device, page, CHECKPOINT_RECORD_PAGES)?));
     }
-    let Some(newest) = roots.iter().flatten().max_by_key(|root| root.round) else { return Ok(None) };
-    let stale = ROOTS
+    let Some(newest) = records.iter().flatten().max_by_key(|record| record.segment) else { return Ok(None) };
+    let stale = CHECKPOINT_RECORDS
         .into_iter()
-        .zip(&roots)
-        .filter(|(_, root)| root.as_ref().is_none_or(|root| root.round < newest.round));
-    repairs.extend(stale.map(|(page, _)| (page, newest.encode(label))));
+        .zip(&records)
+        .filter(|(_, record)| record.as_ref().is_none_or(|record| record.segment < newest.segment));
+    repairs.extend(stale.map(|(page, _)| (page, newest.encode(superblock))));
     Ok(Some(newest.clone()))
 }
 
-/// The last commit that the seal covers, zero if it is from before the round, or None if it is bad.
-fn read_seal(device: &mut dyn Device, label: &Label, page: u64, round: u64) -> io::Result<Option<u64>> {
-    let seal = label.key(Kind::Seal).and(page).decode::<Seal>(&read_pages(device, page, 1)?);
-    Ok(seal.map(|seal| if seal.round < round { 0 } else { seal.sequence }))
+/// The last commit that the commit marker covers, zero if it is from before the segment, or None if it is
+/// bad.
+fn read_marker(
+    device: &mut dyn Device,
+    superblock: &Superblock,
+    page: u64,
+    segment: u64,
+) -> io::Result<Option<u64>> {
+    let marker =
+        superblock.key(Kind::CommitMarker).and(page).decode::<CommitMarker>(&read_pages(device, page, 1)?);
+    Ok(marker.map(|marker| if marker.segment < segment { 0 } else { marker.sequence }))
 }
 
 fn read_blocks(device: &mut dyn Device, commit: &Commit, also_in_place: bool) -> io::Result<Vec<Block>> {
-    let mut journal_page = commit.first_data_page();
+    let mut wal_page = commit.first_data_page();
     let mut blocks = Vec::new();
     for item in &commit.items {
         let (written, shadow) = match item {
@@ -252,9 +286,9 @@ fn read_blocks(device: &mut dyn Device, commit: &Commit, also_in_place: bool) ->
             let page = match shadow {
                 Some(first_page) => first_page + extent_page % EXTENT_PAGES,
                 None if in_place => extent_page,
-                None => journal_page,
+                None => wal_page,
             };
-            journal_page += u64::from(!in_place);
+            wal_page += u64::from(!in_place);
             let bytes = (also_in_place || !in_place || shadow.is_some())
                 .then(|| read_pages(device, page, 1))
                 .transpose()?;

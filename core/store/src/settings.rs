@@ -1,4 +1,4 @@
-//! Whose store it is, and how much it may use.
+//! The engine's settings: whose store it is, and how much it may use.
 
 use std::time::Duration;
 
@@ -13,11 +13,11 @@ pub struct Settings {
     pub identity: Identity,
     /// The id to take if the device has to be formatted. Draw it at random for every start.
     pub fresh_id: StoreId,
-    /// The most data to hold. In a file, the journal and a sixty-fourth for metadata come on top.
+    /// The most data to hold. In a file, the write-ahead log and a sixty-fourth for metadata come on top.
     pub capacity_bytes: u64,
     /// The most objects to hold, counting each layer's apart. Each takes over 100 bytes of memory.
     pub max_objects: u64,
-    /// A checkpoint starts once this much waits for one.
+    /// A checkpoint starts once this much is waiting for one.
     pub checkpoint_bytes: u64,
     /// How many requests a checkpoint keeps in flight while it is in no hurry. At least one.
     pub checkpoint_depth: u64,
@@ -25,15 +25,17 @@ pub struct Settings {
     pub read_depth_bytes: u64,
     /// Writes wait once this much has piled up behind a running checkpoint.
     pub backlog_bytes: u64,
-    /// Memory for the stamp tables that were used last, or have notes. Long chains of layers may take a third more.
+    /// Memory for the table pages that were used last or have deltas. Long chains of layers may take a third
+    /// more.
     pub cache_bytes: u64,
-    /// Writes of this size skip the journal where they replace no data, or can go to a shadow.
+    /// Writes of this size skip the write-ahead log where they replace no data, or can go to a shadow.
     pub large_write_bytes: u64,
-    /// How many extents shadows may have, in a store with room for sixteen times as many. Each holds its data in memory too.
+    /// The most extents that shadows may take, and no more than one in sixteen. Each shadow also keeps its
+    /// data in memory.
     pub max_shadows: u64,
-    /// A shadow is folded once it has not grown for so long.
+    /// A shadow is aborted once it has not grown for this long.
     pub shadow_idle_timeout: Duration,
-    /// The extents that shadows have left are discarded once none has begun for so long.
+    /// The extents that are kept for shadows are discarded once no shadow has begun for this long.
     pub spare_extent_timeout: Duration,
 }
 

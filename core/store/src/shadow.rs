@@ -1,12 +1,14 @@
-//! An object that is overwritten from its start to its end is written once, to another extent.
+//! Shadow paging for sequential overwrites: the data is written once, to another extent, and not to the
+//! write-ahead log and then again in place.
 //!
-//! That extent is the *shadow* of the object's own, its *home*. Each commit puts its part straight
-//! there, and the one with the last block makes the shadow the home. Until then the shadow only stands
-//! in for the journal: its data is kept in memory too, and recovery reads it back. So if the writer
-//! stops, or anything else writes to the object, the shadow is *folded*: a checkpoint takes the data
-//! home like any other, and nothing is lost but the saving.
+//! That other extent is the *shadow* of the object's *base* extent. Each commit writes its part straight to
+//! the shadow, and the commit with the object's last block makes the shadow the new base. Until then the
+//! shadow only stands in for the write-ahead log: its data is also kept in memory, and recovery reads it
+//! back. If the sequential writes stop, or anything else writes to the object, the shadow is *aborted*. A
+//! checkpoint then writes its data to the base extent like any other data, and only the saving is lost.
 //!
-//! A fold needs no record in the journal. Recovery folds at the object's next write, or at its own end.
+//! An abort needs no entry in the write-ahead log. Recovery aborts a shadow at the object's next write, or
+//! else at the end of the replay.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,13 +20,13 @@ use serde::{Deserialize, Serialize};
 use crate::contents::Pending;
 use crate::layout::{EXTENT_PAGES, Extent};
 
-/// By the first page of their homes.
+/// The open shadows, by the first page of their base extents.
 #[derive(Debug, Default)]
 pub(crate) struct Shadows(BTreeMap<u64, Shadow>);
 
 #[derive(Debug)]
 pub(crate) struct Shadow {
-    pub(crate) home: Extent,
+    pub(crate) base: Extent,
     pub(crate) extent: Extent,
     /// From the object's first block on.
     pub(crate) blocks: Vec<Pending>,
@@ -32,51 +34,52 @@ pub(crate) struct Shadow {
     idle_since: Option<Time>,
 }
 
-/// How far a shadow had come when a round ended.
+/// How far a shadow had come when a segment ended.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Reach {
-    pub(crate) home: Extent,
+pub(crate) struct ShadowProgress {
+    pub(crate) base: Extent,
     pub(crate) extent: Extent,
     pub(crate) blocks: u16,
 }
 
 impl Shadows {
-    pub(crate) fn reach(&self, home: Extent) -> Option<Reach> {
-        self.0.get(&home.page(0)).map(Shadow::reach)
+    pub(crate) fn progress(&self, base: Extent) -> Option<ShadowProgress> {
+        self.0.get(&base.page(0)).map(Shadow::progress)
     }
 
-    pub(crate) fn reaches(&self) -> Vec<Reach> {
-        self.0.values().map(Shadow::reach).collect()
+    pub(crate) fn all_progress(&self) -> Vec<ShadowProgress> {
+        self.0.values().map(Shadow::progress).collect()
     }
 
-    /// What a page of a home would become if its shadow were folded.
+    /// What a page of a base extent would become if its shadow were aborted.
     pub(crate) fn pending(&self, page: u64) -> Option<&Pending> {
         let block = page % EXTENT_PAGES;
         self.0.get(&(page - block))?.blocks.get(usize::try_from(block).ok()?)
     }
 
     pub(crate) fn insert(&mut self, shadow: Shadow) {
-        self.0.insert(shadow.home.page(0), shadow);
+        self.0.insert(shadow.base.page(0), shadow);
     }
 
-    pub(crate) fn remove(&mut self, home: Extent) -> Option<Shadow> {
-        self.0.remove(&home.page(0))
+    pub(crate) fn remove(&mut self, base: Extent) -> Option<Shadow> {
+        self.0.remove(&base.page(0))
     }
 
     pub(crate) fn pop(&mut self) -> Option<Shadow> {
         self.0.pop_first().map(|(_, shadow)| shadow)
     }
 
-    /// Takes out one that has not grown for so long.
-    pub(crate) fn pop_idle(&mut self, now: Time, patience: Duration) -> Option<Shadow> {
-        let is_idle = |_: &_, shadow: &mut Shadow| *shadow.idle_since.get_or_insert(now) + patience <= now;
+    /// Removes and returns a shadow that has not grown for `idle_timeout`.
+    pub(crate) fn pop_idle(&mut self, now: Time, idle_timeout: Duration) -> Option<Shadow> {
+        let is_idle =
+            |_: &_, shadow: &mut Shadow| *shadow.idle_since.get_or_insert(now) + idle_timeout <= now;
         self.0.extract_if(.., is_idle).next().map(|(_, shadow)| shadow)
     }
 }
 
 impl Shadow {
-    pub(crate) fn new(home: Extent, extent: Extent) -> Self {
-        Self { home, extent, blocks: Vec::new(), idle_since: None }
+    pub(crate) fn new(base: Extent, extent: Extent) -> Self {
+        Self { base, extent, blocks: Vec::new(), idle_since: None }
     }
 
     pub(crate) fn grow(&mut self, blocks: impl IntoIterator<Item = Bytes>) {
@@ -84,8 +87,8 @@ impl Shadow {
         self.idle_since = None;
     }
 
-    pub(crate) fn reach(&self) -> Reach {
+    pub(crate) fn progress(&self) -> ShadowProgress {
         let blocks = self.blocks.len().try_into().expect("an object has few blocks");
-        Reach { home: self.home, extent: self.extent, blocks }
+        ShadowProgress { base: self.base, extent: self.extent, blocks }
     }
 }

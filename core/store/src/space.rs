@@ -1,6 +1,6 @@
-//! Which extents and tables are free.
+//! The allocator of extents and tables.
 //!
-//! Nothing here is stored: it follows from the index. A place comes back only after the checkpoint
+//! Its state is not stored, because it follows from the index. A place is reused only after the checkpoint
 //! that frees it, because until then recovery could replay an old write into it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,7 +24,8 @@ pub(crate) struct Space {
     /// Freed for good, but not yet discarded.
     to_discard: VecDeque<Place>,
     discarding: usize,
-    /// Free, but not discarded: a file system takes about as long over new space as over a second write.
+    /// Free extents that are kept allocated for the next shadow. A file system takes about as long to
+    /// allocate new space as to write the data a second time, which would cancel the shadow's benefit.
     spares: Vec<Extent>,
     /// How many extents have gone to shadows, and have not come back as spares.
     lent: u64,
@@ -36,7 +37,7 @@ pub(crate) struct Space {
 enum Demand {
     Now,
     At(Time),
-    /// So spares are discarded like any other free extent.
+    /// Spare extents are discarded like any other free extent.
     LongAgo,
 }
 
@@ -97,10 +98,12 @@ impl Space {
         );
     }
 
+    /// Whether an extent and a table, as asked for, can be allocated without using what is kept for the
+    /// manifest.
     pub(crate) fn has(&self, extent: bool, table: bool) -> bool {
         let wanted = u64::from(extent) + u64::from(table && self.free_tables.is_empty());
         let free = (self.free_extents.len() + self.untouched.len() + self.spares.len()) as u64;
-        wanted <= free.saturating_sub(self.limits.catalogue_extents)
+        wanted <= free.saturating_sub(self.limits.manifest_extents)
     }
 
     pub(crate) fn take_extent(&mut self) -> Extent {
@@ -110,21 +113,22 @@ impl Space {
 
     /// An extent for a shadow, if one can be spared. A [`Place::Spare`] must come back for it.
     pub(crate) fn lend(&mut self) -> Option<Extent> {
-        (self.lent < self.limits.shadows() && self.has(true, true)).then(|| {
-            (self.lent, self.demand) = (self.lent + 1, Demand::Now);
-            self.spares.pop().unwrap_or_else(|| self.take_extent())
-        })
+        if self.lent >= self.limits.shadows() || !self.has(true, true) {
+            return None;
+        }
+        (self.lent, self.demand) = (self.lent + 1, Demand::Now);
+        Some(self.spares.pop().unwrap_or_else(|| self.take_extent()))
     }
 
     pub(crate) fn keeps_spares(&self) -> bool {
         self.demand != Demand::LongAgo
     }
 
-    /// Gives up the spares once no shadow has wanted one for so long.
-    pub(crate) fn expire(&mut self, now: Time, patience: Duration) {
+    /// Discards the spare extents once no shadow has wanted one for `idle_timeout`.
+    pub(crate) fn expire(&mut self, now: Time, idle_timeout: Duration) {
         match self.demand {
             Demand::Now => self.demand = Demand::At(now),
-            Demand::At(then) if then + patience <= now => self.give_up_spares(),
+            Demand::At(then) if then + idle_timeout <= now => self.give_up_spares(),
             Demand::At(_) | Demand::LongAgo => {}
         }
     }
@@ -155,7 +159,7 @@ impl Space {
         }
     }
 
-    /// Whether places are on their way back, or will be once the shadows are folded.
+    /// Whether places are on their way back, or will be once the shadows are aborted.
     pub(crate) fn expects_more(&self) -> bool {
         self.lent > 0 || self.discarding > 0 || !self.to_discard.is_empty()
     }
@@ -182,7 +186,9 @@ impl Space {
         self.free_tables.insert(table);
         if *count == 0 {
             self.table_counts.remove(&extent);
-            extent.tables().for_each(|table| _ = self.free_tables.remove(&table));
+            for table in extent.tables() {
+                self.free_tables.remove(&table);
+            }
             self.free_extents.insert(extent);
         }
     }

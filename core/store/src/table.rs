@@ -1,7 +1,7 @@
 //! An object's table: the version of each block, and the checksum of its data.
 //!
 //! A page is seven sectors of entries and one of parity. Each sector has its own checksum, so a
-//! torn page is a harmless mix of old and new sectors, and one rotten sector is rebuilt.
+//! torn page is a harmless mix of old and new sectors, and one corrupt sector is rebuilt.
 
 use std::ops::RangeInclusive;
 
@@ -38,9 +38,9 @@ pub(crate) struct Entry {
 /// How a page came back from the device.
 #[derive(Debug)]
 pub(crate) enum Loaded {
-    Sound(TablePage),
-    Mended(TablePage),
-    Rotten,
+    Intact(TablePage),
+    Repaired(TablePage),
+    Corrupt,
 }
 
 pub(crate) fn checksum(block: &[u8]) -> u32 {
@@ -78,21 +78,23 @@ pub(crate) fn page_key(tables: Key, object: ObjectId, page: u64) -> Key {
 impl TablePage {
     pub(crate) fn filled(key: Key, entry: Entry) -> Self {
         let mut page = Self { key, bytes: vec![0; PARITY_AT].into() };
-        (0..PAGE_ENTRIES).for_each(|block| page.set(block, entry));
+        for block in 0..PAGE_ENTRIES {
+            page.set(block, entry);
+        }
         page
     }
 
     pub(crate) fn decode(key: Key, page: &[u8]) -> Loaded {
-        let is_sound = |entries: &[u8]| {
+        let is_intact = |entries: &[u8]| {
             let mut sectors = (0..).zip(entries.chunks(SECTOR_BYTES));
             sectors.all(|(number, sector)| sector[CHECKSUM_AT..] == sector_checksum(key, number, sector))
         };
         let (entries, error) = (&page[..PARITY_AT], parity::of(page));
-        match is_sound(entries) {
-            true if error == [0; SECTOR_BYTES] => Loaded::Sound(Self { key, bytes: entries.into() }),
-            true => Loaded::Mended(Self { key, bytes: entries.into() }),
-            false => parity::mend(entries, &error, is_sound)
-                .map_or(Loaded::Rotten, |mended| Loaded::Mended(Self { key, bytes: mended.into() })),
+        match is_intact(entries) {
+            true if error == [0; SECTOR_BYTES] => Loaded::Intact(Self { key, bytes: entries.into() }),
+            true => Loaded::Repaired(Self { key, bytes: entries.into() }),
+            false => parity::repair(entries, &error, is_intact)
+                .map_or(Loaded::Corrupt, |repaired| Loaded::Repaired(Self { key, bytes: repaired.into() })),
         }
     }
 

@@ -1,4 +1,5 @@
-//! The changes that are not durable yet, and that nobody may hear of (quorum-read and write-barrier rules).
+//! The changes that are not durable yet. No reply or digest may reveal them, because a crash could undo them
+//! (quorum-read and write-barrier rules).
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -7,7 +8,7 @@ use paddock_types::{BlockRange, Digest, ObjectId, SlotId};
 use smallvec::SmallVec;
 
 #[derive(Debug, Default)]
-pub(crate) struct Unsettled {
+pub(crate) struct Uncommitted {
     writes: BTreeMap<ObjectId, SmallVec<[Write; 1]>>,
     /// The last commit that removes objects from each slot.
     removals: BTreeMap<SlotId, u64>,
@@ -21,7 +22,7 @@ struct Write {
     difference: Digest,
 }
 
-impl Unsettled {
+impl Uncommitted {
     pub(crate) fn write(&mut self, sequence: u64, object: ObjectId, range: BlockRange, difference: Digest) {
         self.writes.entry(object).or_default().push(Write { sequence, range, difference });
     }
@@ -31,14 +32,15 @@ impl Unsettled {
         self.writes.retain(|object, _| !objects.contains(object));
     }
 
-    /// The commit that must be durable before anything is said about these blocks, or zero.
+    /// The commit that must be durable before anything is revealed about these blocks, or zero if there is
+    /// none.
     pub(crate) fn last_change(&self, object: ObjectId, range: BlockRange) -> u64 {
         let writes =
             self.writes.get(&object).into_iter().flatten().filter(|write| write.range.overlaps(range));
         writes.map(|write| write.sequence).chain(self.removals.get(&object.slot).copied()).max().unwrap_or(0)
     }
 
-    /// What must be taken from the digest of these objects to leave the durable one.
+    /// What must be subtracted from the digest of these objects to get their durable digest.
     pub(crate) fn difference(&self, objects: RangeInclusive<ObjectId>) -> Digest {
         self.writes.range(objects).flat_map(|(_, writes)| writes).map(|write| write.difference).sum()
     }
@@ -51,7 +53,7 @@ impl Unsettled {
         }
     }
 
-    pub(crate) fn settle(&mut self, durable: u64) {
+    pub(crate) fn forget_durable(&mut self, durable: u64) {
         self.removals.retain(|_, sequence| *sequence > durable);
         self.writes.retain(|_, writes| {
             writes.retain(|write| write.sequence > durable);

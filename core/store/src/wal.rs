@@ -1,7 +1,7 @@
-//! Group commit. One commit is in flight at a time, while the next one gathers.
+//! The write-ahead log, with group commit. One commit is in flight at a time, while the next one gathers.
 //!
-//! So a commit that is found on the device proves that all before it were durable. When none
-//! follows, a seal does the same.
+//! So a commit that recovery finds on the device proves that all earlier commits were durable. The last
+//! commit has no successor to prove that, so an idle log writes a commit marker for it.
 
 use std::collections::VecDeque;
 
@@ -10,34 +10,35 @@ use paddock_store_api::Action;
 use paddock_types::Epoch;
 use smallvec::SmallVec;
 
-use crate::commit::{self, Header, Item, Seal};
+use crate::commit::{self, CommitMarker, Header, Item};
 use crate::frame::{self, Kind};
-use crate::layout::{FULL_COMMIT_PAGES, JOURNAL_SEAL, PAGE, PAGE_BYTES, SECTOR_BYTES, pages_in};
+use crate::layout::{FULL_COMMIT_PAGES, PAGE, PAGE_BYTES, SECTOR_BYTES, WAL_MARKER, pages_in};
 use crate::pages;
 use crate::parity::{self, Sector};
 use crate::store::Reply;
-use crate::superblock::Label;
+use crate::superblock::Superblock;
 use crate::table::checksum;
 
 #[derive(Debug)]
-pub(crate) struct Journal {
-    label: Label,
-    pub(crate) round: u64,
-    /// How many pages the round's commits take so far.
-    round_pages: u64,
+pub(crate) struct WriteAheadLog {
+    superblock: Superblock,
+    pub(crate) segment: u64,
+    /// How many pages the segment's commits take so far.
+    segment_pages: u64,
     gathering: Batch,
-    in_flight: Option<Flight>,
+    in_flight: Option<CommitInFlight>,
     pub(crate) durable: Durable,
-    sealed: u64,
-    sealing: bool,
+    /// The last commit for which a commit marker has been started.
+    marked_sequence: u64,
+    is_writing_marker: bool,
 }
 
-/// How far the journal has come.
+/// The last durable commit.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Durable {
     pub(crate) sequence: u64,
     pub(crate) boot: Epoch,
-    round: u64,
+    segment: u64,
 }
 
 #[derive(Debug)]
@@ -45,7 +46,7 @@ struct Batch {
     items: Vec<u8>,
     data: Vec<Bytes>,
     data_pages: u64,
-    /// Data that skips the journal, and the page where it starts.
+    /// Data that skips the write-ahead log, and the page where it starts.
     in_place: Vec<(u64, Bytes)>,
     in_place_pages: u64,
     parity: Sector,
@@ -53,7 +54,7 @@ struct Batch {
 }
 
 #[derive(Debug)]
-struct Flight {
+struct CommitInFlight {
     batch: Batch,
     outcome: Durable,
     /// None once the sync has been handed out.
@@ -68,33 +69,36 @@ impl Default for Batch {
 }
 
 impl Batch {
-    /// Roughly what it will take of the journal.
+    /// Roughly what it will take of the write-ahead log.
     fn pages(&self) -> u64 {
         self.data_pages + 2 * self.items.len().div_ceil(PAGE_BYTES) as u64
     }
 }
 
-impl Journal {
-    pub(crate) fn new(label: Label, round: u64, sequence: u64, boot: Epoch) -> Self {
-        let durable = Durable { sequence, boot, round };
+impl WriteAheadLog {
+    pub(crate) fn new(superblock: Superblock, segment: u64, sequence: u64, boot: Epoch) -> Self {
+        let durable = Durable { sequence, boot, segment };
         let gathering = Batch::default();
         Self {
-            label,
-            round,
-            round_pages: 0,
+            superblock,
+            segment,
+            segment_pages: 0,
             gathering,
             in_flight: None,
             durable,
-            sealed: sequence,
-            sealing: false,
+            marked_sequence: sequence,
+            is_writing_marker: false,
         }
     }
 
     pub(crate) fn check_invariants(&self) {
-        assert!(self.sealed <= self.durable.sequence, "a commit marker covers a commit that is not durable");
-        assert!(self.durable.round <= self.round, "a commit is durable in a segment that has not begun");
-        if let Some(flight) = &self.in_flight {
-            assert_eq!(flight.outcome.sequence, self.durable.sequence + 1, "the commits have a gap");
+        assert!(
+            self.marked_sequence <= self.durable.sequence,
+            "a commit marker covers a commit that is not durable"
+        );
+        assert!(self.durable.segment <= self.segment, "a commit is durable in a segment that has not begun");
+        if let Some(commit) = &self.in_flight {
+            assert_eq!(commit.outcome.sequence, self.durable.sequence + 1, "the commits have a gap");
         }
         let Batch { data, data_pages, replies, .. } = &self.gathering;
         assert_eq!(data.iter().map(|data| pages_in(data)).sum::<u64>(), *data_pages);
@@ -109,7 +113,7 @@ impl Journal {
         self.durable.sequence + 1 + u64::from(self.in_flight.is_some())
     }
 
-    /// The commit that ends with the latest change.
+    /// The sequence of the commit that contains the latest change.
     pub(crate) fn latest_sequence(&self) -> u64 {
         self.next_sequence() - u64::from(!self.is_gathering())
     }
@@ -118,12 +122,12 @@ impl Journal {
         !self.gathering.items.is_empty()
     }
 
-    pub(crate) fn has_room_in_commit(&self) -> bool {
+    pub(crate) fn commit_has_space(&self) -> bool {
         self.gathering.pages() + self.gathering.in_place_pages < FULL_COMMIT_PAGES
     }
 
     pub(crate) fn backlog_pages(&self) -> u64 {
-        self.round_pages + self.gathering.pages()
+        self.segment_pages + self.gathering.pages()
     }
 
     pub(crate) fn add(&mut self, item: &Item) {
@@ -155,7 +159,7 @@ impl Journal {
 
     /// The data of a page that is being written in place, or is about to be.
     pub(crate) fn in_place(&self, page: u64) -> Option<Bytes> {
-        let batches = self.in_flight.iter().map(|flight| &flight.batch).chain([&self.gathering]);
+        let batches = self.in_flight.iter().map(|commit| &commit.batch).chain([&self.gathering]);
         batches.flat_map(|batch| &batch.in_place).find_map(|(start, data)| {
             let block = data.chunks(PAGE_BYTES).nth(page.checked_sub(*start)?.try_into().ok()?)?;
             Some(data.slice_ref(block))
@@ -166,15 +170,15 @@ impl Journal {
     pub(crate) fn reply_after(&mut self, sequence: u64, reply: Reply, done: &mut VecDeque<Reply>) {
         match &mut self.in_flight {
             _ if sequence <= self.durable.sequence => done.push_back(reply),
-            Some(flight) if sequence == flight.outcome.sequence => flight.batch.replies.push(reply),
+            Some(commit) if sequence == commit.outcome.sequence => commit.batch.replies.push(reply),
             _ => self.gathering.replies.push(reply),
         }
     }
 
-    /// Gives the tokens of the chosen replies, which no longer wait for their commits.
+    /// Removes the chosen replies from the commits that they are waiting for, and returns their tokens.
     pub(crate) fn withdraw_replies(&mut self, is_chosen: impl Fn(u64) -> bool) -> Vec<u64> {
         let mut tokens = Vec::new();
-        for batch in self.in_flight.iter_mut().map(|flight| &mut flight.batch).chain([&mut self.gathering]) {
+        for batch in self.in_flight.iter_mut().map(|commit| &mut commit.batch).chain([&mut self.gathering]) {
             tokens.extend(batch.replies.extract_if(.., |reply| is_chosen(reply.0)).map(|reply| reply.0));
         }
         tokens
@@ -185,57 +189,60 @@ impl Journal {
         if self.in_flight.is_some() || !self.is_gathering() {
             return None;
         }
-        let (mut batch, area) = (std::mem::take(&mut self.gathering), self.label.journal(self.round));
-        let (sequence, first_page) = (self.next_sequence(), area.start + self.round_pages);
+        let (mut batch, area) = (std::mem::take(&mut self.gathering), self.superblock.wal_area(self.segment));
+        let (sequence, first_page) = (self.next_sequence(), area.start + self.segment_pages);
         let header = Header { sequence, first_page, data_pages: batch.data_pages };
-        let frame = commit::encode(&self.label, self.round, header, &batch.parity, &batch.items);
-        self.round_pages += 2 * pages_in(&frame) + batch.data_pages;
-        assert!(area.start + self.round_pages <= area.end, "a commit overran the journal");
+        let frame = commit::encode(&self.superblock, self.segment, header, &batch.parity, &batch.items);
+        self.segment_pages += 2 * pages_in(&frame) + batch.data_pages;
+        assert!(area.start + self.segment_pages <= area.end, "a commit overran the write-ahead log");
 
         let parts: SmallVec<_> =
             [frame.clone()].into_iter().chain(batch.data.drain(..)).chain([frame]).collect();
         let in_place = batch.in_place.clone().into_iter().map(|(page, data)| pages::write(page, data));
-        let outcome = Durable { sequence, boot, round: self.round };
-        self.in_flight = Some(Flight { batch, outcome, writes_left: Some(1 + in_place.len()) });
+        let outcome = Durable { sequence, boot, segment: self.segment };
+        self.in_flight = Some(CommitInFlight { batch, outcome, writes_left: Some(1 + in_place.len()) });
         Some(in_place.chain([Action::Write { offset: first_page * PAGE, parts }]))
     }
 
-    /// Takes the end of one of the commit's operations, and returns the next if it is due.
+    /// Notes that one device operation of the commit has finished. Returns the sync once all the writes have.
     pub(crate) fn finished(&mut self, done: &mut VecDeque<Reply>) -> Option<Action> {
-        let flight = self.in_flight.as_mut().expect("a commit is in flight");
-        if let Some(left) = flight.writes_left {
-            flight.writes_left = (left > 1).then_some(left - 1);
+        let commit = self.in_flight.as_mut().expect("a commit is in flight");
+        if let Some(left) = commit.writes_left {
+            commit.writes_left = (left > 1).then_some(left - 1);
             return (left == 1).then_some(Action::Sync);
         }
-        self.durable = flight.outcome;
-        done.extend(flight.batch.replies.drain(..));
+        self.durable = commit.outcome;
+        done.extend(commit.batch.replies.drain(..));
         self.in_flight = None;
         None
     }
 
-    /// Seals the last commit if no other is on its way. Nothing waits for the seal, and the next
-    /// sync makes it durable.
-    pub(crate) fn start_seal(&mut self) -> Option<Action> {
-        let Durable { sequence, round, .. } = self.durable;
-        if self.sealing || self.sealed == sequence || self.latest_sequence() > sequence {
+    /// The write of a commit marker for the last commit, if no other commit is on its way. Nothing waits for
+    /// the marker, and the next sync makes it durable.
+    pub(crate) fn start_marker(&mut self) -> Option<Action> {
+        let Durable { sequence, segment, .. } = self.durable;
+        if self.is_writing_marker || self.marked_sequence == sequence || self.latest_sequence() > sequence {
             return None;
         }
-        (self.sealing, self.sealed) = (true, sequence);
+        (self.is_writing_marker, self.marked_sequence) = (true, sequence);
         Some(pages::write(
-            JOURNAL_SEAL,
-            self.label.key(Kind::Seal).and(JOURNAL_SEAL).encode(&Seal { round, sequence }),
+            WAL_MARKER,
+            self.superblock
+                .key(Kind::CommitMarker)
+                .and(WAL_MARKER)
+                .encode(&CommitMarker { segment, sequence }),
         ))
     }
 
-    pub(crate) fn seal_finished(&mut self) {
-        self.sealing = false;
+    pub(crate) fn marker_finished(&mut self) {
+        self.is_writing_marker = false;
     }
 
-    /// Starts the next round, and returns what seals the one that ends.
-    pub(crate) fn end_round(&mut self) -> Seal {
-        assert!(!self.is_gathering(), "a round ended in the middle of a commit");
-        let seal = Seal { round: self.round, sequence: self.latest_sequence() };
-        (self.round, self.round_pages) = (self.round + 1, 0);
-        seal
+    /// Starts the next segment, and returns the commit marker for the one that ends.
+    pub(crate) fn end_segment(&mut self) -> CommitMarker {
+        assert!(!self.is_gathering(), "a segment ended in the middle of a commit");
+        let marker = CommitMarker { segment: self.segment, sequence: self.latest_sequence() };
+        (self.segment, self.segment_pages) = (self.segment + 1, 0);
+        marker
     }
 }

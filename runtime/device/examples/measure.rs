@@ -210,7 +210,10 @@ fn noise(length: usize) -> Bytes {
 
 fn footprint(path: &Path) -> String {
     let [now, peak] = ["VmRSS:", "VmHWM:"].map(|name| field("/proc/self/status", name) >> 10);
-    format!("{now} MiB of memory (peak {peak}), {} KiB on disk", fs::metadata(path).unwrap().blocks() / 2)
+    format!(
+        "{now} MiB of memory (peak {peak}), {} KiB on the drive",
+        fs::metadata(path).unwrap().blocks() / 2
+    )
 }
 
 /// Reads, writes and KiB written: by the folder's device for anybody, or else by our system calls.

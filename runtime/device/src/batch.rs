@@ -1,5 +1,5 @@
-//! Device operations that their caller performs itself. It needs neither the driver nor the store for
-//! that, so other threads can use both meanwhile.
+//! Device operations that the caller performs itself, with blocking calls. That needs neither the driver nor
+//! the store, so other threads can use both meanwhile.
 
 use std::io;
 use std::sync::Arc;
@@ -15,18 +15,18 @@ pub struct Batch {
     ios: Vec<Io>,
 }
 
-/// What became of a batch.
+/// The results of a batch, which must be handed to the store.
 #[must_use]
 pub struct Outcomes(Vec<(IoId, Outcome)>);
 
 impl Batch {
     pub(crate) fn gather(
         file: &Arc<StoreFile>,
-        most_bytes: u64,
+        max_bytes: u64,
         mut poll: impl FnMut() -> Option<Io>,
     ) -> Option<Self> {
         let (mut ios, mut bytes) = (Vec::new(), 0);
-        while bytes < most_bytes
+        while bytes < max_bytes
             && let Some(io) = poll()
         {
             bytes += cost_bytes(&io);
@@ -51,7 +51,9 @@ impl Batch {
 
 impl Outcomes {
     pub fn hand_to(self, store: &mut impl BlockStore) {
-        self.0.into_iter().for_each(|(id, outcome)| store.complete(id, outcome));
+        for (id, outcome) in self.0 {
+            store.complete(id, outcome);
+        }
     }
 }
 

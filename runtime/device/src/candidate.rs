@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
-/// Partition tables, file systems, RAID and volume managers all leave their watermarks this near an end.
+/// Partition tables, file systems, RAID and volume managers all leave their signatures this near an end.
 const END_BYTES: usize = 1 << 20;
 /// Enough for a store's own records and a little data.
-const LEAST_BYTES: u64 = 256 << 20;
+const MIN_BYTES: u64 = 256 << 20;
 
-/// While it exists, nothing can mount the device and no node can open it.
+/// While this value exists, nothing can mount the device and no node can open it.
 #[derive(Debug)]
 pub struct Candidate {
     path: PathBuf,
@@ -45,7 +45,7 @@ impl Candidate {
         }
         let mut file = exclusively().open(path).map_err(failed)?;
         let bytes = file.seek(SeekFrom::End(0)).map_err(failed)?;
-        if bytes < LEAST_BYTES {
+        if bytes < MIN_BYTES {
             return Err(CandidateError::TooSmall(path.into()));
         }
         Ok(Self { path: path.into(), file, bytes })
@@ -63,7 +63,8 @@ impl Candidate {
         Ok(ends.iter().flatten().all(|&byte| byte == 0))
     }
 
-    /// Makes it blank. What lies between its ends stays until it is overwritten, and no store reads it.
+    /// Makes the device blank by zeroing both its ends. The rest stays until it is overwritten, and no store
+    /// reads it.
     pub fn erase(&self) -> Result<(), CandidateError> {
         let zeroes = vec![0; END_BYTES];
         let written = self.ends().into_iter().try_for_each(|offset| self.file.write_all_at(&zeroes, offset));

@@ -13,16 +13,17 @@ use rustc_hash::FxHashMap;
 use crate::pool::Pool;
 use crate::queue::Queue;
 use crate::ring::Ring;
-use crate::space_monitor::Room;
+use crate::space_monitor::SpaceMonitor;
 use crate::timings::Kind;
 use crate::{Batch, FileError, Progress, StoreFile};
 
 /// Background work of this size takes about a quarter of a millisecond in memory.
 const SLICE_BYTES: u64 = 256 << 10;
-const LONGEST_SLICE_BYTES: u64 = 4 << 20;
-/// What a batch reads is still in the processor's cache when its checksums are tested.
+const MAX_SLICE_BYTES: u64 = 4 << 20;
+/// Small enough that what a batch reads is still in the processor's cache when its checksums are verified.
 const BATCH_BYTES: u64 = 512 << 10;
-/// Inline there is no queue for guests to wait in, and short batches only pass the lock about.
+/// The background depth with [`Backend::Inline`]. There is no device queue for guests to wait in, and short
+/// batches would only make threads exchange the lock more often.
 const INLINE_DEPTH: u64 = 32;
 
 /// Connects a store to its file. After any error, both must be given up.
@@ -31,12 +32,12 @@ pub struct Driver {
     backend: Backend,
     /// None if operations are done inline.
     queue: Option<Box<dyn Queue>>,
-    /// What the queue has, and since when.
+    /// The operations in the queue, and when each was submitted.
     pending: FxHashMap<IoId, (Kind, Instant)>,
     /// What inline commits have written since the last slice of background work.
     written_bytes: u64,
     progress: Progress,
-    room: Room,
+    space_monitor: SpaceMonitor,
 }
 
 /// One turn's share of background work.
@@ -46,7 +47,7 @@ pub struct Slice {
 }
 
 impl Slice {
-    /// If so, there may be more to do: take another turn without sleeping.
+    /// Whether the slice is used up. There may then be more to do, so take another turn without sleeping.
     pub fn is_spent(&self) -> bool {
         self.bytes_left == 0
     }
@@ -85,8 +86,8 @@ impl Driver {
         let file = Arc::new(file);
         let failed = |cause| FileError::Io { path: path.into(), cause };
         let (backend, queue) = start(wanted, &file).map_err(failed)?;
-        let mut room = Room::new().map_err(failed)?;
-        room.look(&file, &mut store).map_err(failed)?;
+        let mut space_monitor = SpaceMonitor::new().map_err(failed)?;
+        space_monitor.update(&file, &mut store).map_err(failed)?;
         Ok((
             Self {
                 file,
@@ -95,7 +96,7 @@ impl Driver {
                 pending: FxHashMap::default(),
                 written_bytes: 0,
                 progress: Progress::new(),
-                room,
+                space_monitor,
             },
             store,
         ))
@@ -105,18 +106,19 @@ impl Driver {
         self.backend
     }
 
-    /// For heartbeats and metrics. A batch that hangs shows in the thread that performs it instead.
+    /// For heartbeats and metrics. A hanging [`Batch`] does not show here, but stalls the thread that
+    /// performs it.
     pub fn progress(&self) -> Progress {
         self.progress.clone()
     }
 
-    /// Has an idle loop woken now and then, so that the store hears when its file system fills or empties.
+    /// Wakes an idle loop periodically, so that the store learns when its file system fills or empties.
     pub fn register_alarm(&self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut SourceFd(&self.room.alarm()), token, Interest::READABLE)
+        registry.register(&mut SourceFd(&self.space_monitor.alarm()), token, Interest::READABLE)
     }
 
-    /// Has the loop woken with this token when operations finish. The event itself needs no handling,
-    /// but the loop must take an interrupted poll for a wake-up too.
+    /// Wakes the loop with this token when operations finish. The event itself needs no handling, but the
+    /// loop must treat an interrupted poll as a wake-up too.
     pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
         let Some(queue) = &self.queue else { return Ok(()) };
         registry.register(&mut SourceFd(&queue.signal()), token, Interest::READABLE)
@@ -125,7 +127,7 @@ impl Driver {
     /// Starts what submitted operations wait for, and hands the store what has finished.
     /// Operations that are done inline come back as a batch.
     pub fn drive<S: BlockStore>(&mut self, store: &mut S) -> io::Result<Option<Batch>> {
-        self.room.look(&self.file, store)?;
+        self.space_monitor.update(&self.file, store)?;
         let batch = self.gather(store, S::poll_io, BATCH_BYTES)?;
         self.written_bytes += batch.as_ref().map_or(0, Batch::written_bytes);
         Ok(batch)
@@ -133,10 +135,10 @@ impl Driver {
 
     /// How much background work is due before the links get their next turn.
     pub fn slice(&mut self) -> Slice {
-        // A checkpoint writes a table page for each page of data at worst. If it fell behind the
-        // commits, writes would have to wait for all the rest of it at once.
+        // In the worst case a checkpoint writes a page of metadata for each page of data. If it fell behind
+        // the commits, a write would eventually have to wait for all the rest of the checkpoint at once.
         let bytes = SLICE_BYTES + 3 * std::mem::take(&mut self.written_bytes);
-        Slice { bytes_left: bytes.min(LONGEST_SLICE_BYTES) }
+        Slice { bytes_left: bytes.min(MAX_SLICE_BYTES) }
     }
 
     /// Like [`Self::drive`], but with background work too, for as long as the slice lasts.
@@ -155,12 +157,12 @@ impl Driver {
         &mut self,
         store: &mut S,
         poll: impl Fn(&mut S) -> Option<Io>,
-        most_bytes: u64,
+        max_bytes: u64,
     ) -> io::Result<Option<Batch>> {
         if self.queue.is_some() {
             return self.exchange(store, poll).map(|()| None);
         }
-        Ok(Batch::gather(&self.file, most_bytes, || poll(store)))
+        Ok(Batch::gather(&self.file, max_bytes, || poll(store)))
     }
 
     fn exchange<S: BlockStore>(
@@ -181,9 +183,9 @@ impl Driver {
             queue.push(io);
         }
         if self.pending.is_empty() {
-            self.progress.rest();
+            self.progress.set_idle();
         } else if wait_begins {
-            self.progress.wait_from_now();
+            self.progress.start_waiting();
         }
         queue.flush()
     }

@@ -110,7 +110,7 @@ impl StoreFile {
 
     /// `None` if there is no overflow area.
     fn with_overflow<T>(&self, act: impl FnOnce(&mut Overflow<File>) -> T) -> Option<T> {
-        let mut guard = self.overflow.lock().expect("no replica panics");
+        let mut guard = self.overflow.lock().expect("no thread panics while it holds the lock");
         let overflow = guard.as_mut()?;
         let result = act(overflow);
         self.is_overflowing.store(overflow.is_in_use(), Ordering::Release);
@@ -130,9 +130,10 @@ impl StoreFile {
         self.with_overflow(|overflow| overflow.free_bytes()).unwrap_or(0)
     }
 
-    /// Creates the overflow area if it is missing, and brings it as close to this size as the file system allows.
+    /// Creates the overflow area if it is missing, and brings it as close to this size as the file system
+    /// allows.
     pub(crate) fn resize_overflow(&self, wanted_bytes: u64) -> io::Result<()> {
-        let mut overflow = self.overflow.lock().expect("no replica panics");
+        let mut overflow = self.overflow.lock().expect("no thread panics while it holds the lock");
         if overflow.is_none() && wanted_bytes > 0 {
             let mut options = OpenOptions::new();
             let file = options.read(true).write(true).create(true).mode(0o600).open(&self.overflow_path)?;
@@ -150,7 +151,7 @@ impl StoreFile {
         }
     }
 
-    /// If so, the operation must go through [`Self::execute_with_overflow`].
+    /// Whether the operation must go through [`Self::execute_with_overflow`].
     pub(crate) fn needs_overflow(&self, action: &Action) -> bool {
         if !self.is_overflowing() {
             return false;
@@ -164,7 +165,8 @@ impl StoreFile {
         self.with_overflow(|overflow| overflow.maps_any(offset..offset + length)) == Some(true)
     }
 
-    /// For an operation that needs the overflow area, and for a write that got `ENOSPC`. It aligns its own buffers.
+    /// For an operation that needs the overflow area, and for a write that got `ENOSPC`. It aligns its own
+    /// buffers.
     pub(crate) fn execute_with_overflow(&self, action: &Action) -> io::Result<Outcome> {
         let outcome = self.with_overflow(|overflow| {
             match action {
@@ -190,7 +192,7 @@ impl StoreFile {
         }
     }
 
-    /// Whether no operation ever waits for a disk.
+    /// Whether the file is on a tmpfs, so that no operation ever waits for a drive.
     pub(crate) fn is_in_memory(&self) -> bool {
         self.in_memory
     }

@@ -1,7 +1,9 @@
-//! Carries out a store's device operations on a file or block device, from its owner's event loop.
+//! Performs a store's device operations on a file or block device, from the caller's event loop. It works
+//! with any [`BlockStore`](paddock_store_api::BlockStore).
 //!
 //! Each turn of the loop submits operations, calls [`Driver::drive`], sends the replies, and calls
-//! [`Driver::drive_background`] just before it sleeps. It performs each [`Batch`] that they return, and calls them again.
+//! [`Driver::drive_background`] just before it sleeps. When either call returns a [`Batch`], the loop
+//! performs the batch and repeats the call.
 
 mod batch;
 mod candidate;

@@ -67,6 +67,8 @@ impl Drop for Pool {
     /// Waits for the threads, so that the file is unlocked once the driver is gone.
     fn drop(&mut self) {
         self.work = mpsc::channel().0;
-        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+        for thread in self.threads.drain(..) {
+            let _ = thread.join();
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Lets another thread see that the device hangs, so that heartbeats can stop (lease rule), and how long it takes otherwise.
+//! Shows other threads whether the drive is making progress. Heartbeats stop while it hangs (lease rule).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -35,12 +35,12 @@ impl Progress {
         self.origin.elapsed().saturating_sub(Duration::from_micros(since))
     }
 
-    pub(crate) fn wait_from_now(&self) {
+    pub(crate) fn start_waiting(&self) {
         let now = self.origin.elapsed().as_micros().try_into().unwrap_or(IDLE);
         self.waiting_since.store(now, Ordering::Relaxed);
     }
 
-    pub(crate) fn rest(&self) {
+    pub(crate) fn set_idle(&self) {
         self.waiting_since.store(IDLE, Ordering::Relaxed);
     }
 }

@@ -1,4 +1,5 @@
-//! A way to carry out operations while the loop does other things.
+//! The interface of the asynchronous backends, which perform operations while the event loop does other
+//! things.
 
 use std::io;
 use std::os::fd::RawFd;

@@ -36,7 +36,8 @@ struct Request {
     start: usize,
     /// Where the kernel is to go on after a short read or write.
     next: usize,
-    /// The operation needed the overflow area, and was done with blocking calls. The kernel only wakes the loop.
+    /// The operation needed the overflow area, and was done with blocking calls. The kernel only wakes the
+    /// loop.
     outcome: Option<io::Result<Outcome>>,
 }
 
@@ -71,7 +72,7 @@ impl Queue for Ring {
             #[expect(unsafe_code, reason = "the kernel borrows the buffer")]
             // SAFETY: the entry points into a heap buffer that stays in `requests`, untouched, until
             // its completion has been seen; `drop` waits for that too. `file` keeps the descriptor open.
-            unsafe { self.ring.submission().push(&entry) }.expect("the ring has room for its depth");
+            unsafe { self.ring.submission().push(&entry) }.expect("the ring has space for its depth");
             self.in_kernel += 1;
         }
         while !self.ring.submission().is_empty() {
@@ -134,7 +135,9 @@ impl Request {
         let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
         buffer.resize(start, 0);
         if let Action::Write { parts, .. } = &io.action {
-            parts.iter().for_each(|part| buffer.extend_from_slice(part));
+            for part in parts {
+                buffer.extend_from_slice(part);
+            }
         }
         buffer.resize(start + length, 0);
         Self { io, buffer, start, next: start, outcome: None }

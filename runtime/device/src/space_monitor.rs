@@ -1,4 +1,5 @@
-//! Watches the file system under a store. Its file is thin, so that can fill up before the store does.
+//! Watches the free space of the file system under a store, and sizes the overflow area. The store's file is
+//! sparse, so the file system can fill up before the store does.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
@@ -13,38 +14,41 @@ const BUSY_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_PERIOD: Duration = Duration::from_secs(2);
 /// The pause between two steps of emptying the overflow area.
 const COPY_PERIOD: Duration = Duration::from_millis(10);
-/// A thirty-second of the file system, up to this, is left for the group's log and for other programs.
-const MOST_LEFT_BYTES: u64 = 1 << 30;
+/// A thirty-second of the file system, up to this much, is left for the consensus log and for other programs.
+const MAX_LEFT_BYTES: u64 = 1 << 30;
 /// The overflow area follows the store's backlog in steps of this size. Its least size covers the remainder.
 const BACKLOG_STEP_BYTES: u64 = 4 << 20;
-/// It shrinks only when the backlog has been smaller for this long, so that it is not resized with every checkpoint.
-const BACKLOG_MEMORY: Duration = Duration::from_secs(10);
+/// It shrinks only when the backlog has been smaller for this long, so that it is not resized with every
+/// checkpoint.
+const BACKLOG_PEAK_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
-pub(crate) struct Room {
+pub(crate) struct SpaceMonitor {
     due: Instant,
     /// The largest recent backlog, and when it was seen.
     peak: (u64, Instant),
     alarm: OwnedFd,
 }
 
-impl Room {
+impl SpaceMonitor {
     pub(crate) fn new() -> io::Result<Self> {
         let alarm = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         Ok(Self { due: Instant::now(), peak: (0, Instant::now()), alarm })
     }
 
-    /// Becomes readable anew when nobody has looked for a while.
+    /// Becomes readable when [`Self::update`] has not been called for a while.
     pub(crate) fn alarm(&self) -> RawFd {
         self.alarm.as_raw_fd()
     }
 
-    /// Tends the overflow area and tells the store how much its file may still grow, unless that has just been done.
-    pub(crate) fn look(&mut self, file: &StoreFile, store: &mut impl BlockStore) -> io::Result<()> {
+    /// Resizes and empties the overflow area, and tells the store how much its file may still grow. Does
+    /// nothing if that has just been done.
+    pub(crate) fn update(&mut self, file: &StoreFile, store: &mut impl BlockStore) -> io::Result<()> {
         let now = Instant::now();
         let is_due = now >= self.due;
-        let has_grown = self.follow_backlog(now, store);
-        // A guest that writes fast would use up the overflow area before the next look is due.
+        let has_grown = self.track_backlog(now, store);
+        // Do not wait for the next period if the overflow area is being used, or a fast guest would exhaust
+        // it first.
         if !file.take_overflowed() && !is_due && !has_grown {
             return Ok(());
         }
@@ -53,8 +57,9 @@ impl Room {
             self.due = Instant::now() + if has_copied { COPY_PERIOD } else { BUSY_PERIOD };
             self.set_alarm(if has_copied { COPY_PERIOD } else { IDLE_PERIOD })?;
         }
-        // A quota, or space that the file system has set aside, shows only when an allocation fails.
-        // Any other failure, such as that of a file system that cannot allocate ahead, only leaves the area smaller.
+        // A quota, or space that the file system has set aside, shows only when an allocation fails. Any
+        // other failure, such as that of a file system that cannot allocate ahead, only leaves the area
+        // smaller.
         let resized = file.resize_overflow(store.wanted_overflow_bytes() + self.peak.0);
         let is_full = resized.is_err_and(|error| is_no_space(&error)) || file.is_overflowing();
         let free_bytes = if is_full { 0 } else { free_bytes(file) };
@@ -65,12 +70,12 @@ impl Room {
         Ok(())
     }
 
-    /// Says whether the area must grow. If the file system filled while the backlog was larger than the area, the
-    /// store could never finish its checkpoint, and the node could not start again.
-    fn follow_backlog(&mut self, now: Instant, store: &impl BlockStore) -> bool {
+    /// Says whether the area must grow. If the file system filled while the backlog was larger than the area,
+    /// the store could never finish its checkpoint, and the node could not start again.
+    fn track_backlog(&mut self, now: Instant, store: &impl BlockStore) -> bool {
         let bytes = store.backlog_bytes() / BACKLOG_STEP_BYTES * BACKLOG_STEP_BYTES;
         let (peak_bytes, seen_at) = self.peak;
-        if bytes >= peak_bytes || now - seen_at > BACKLOG_MEMORY {
+        if bytes >= peak_bytes || now - seen_at > BACKLOG_PEAK_TIMEOUT {
             self.peak = (bytes, now);
         }
         bytes > peak_bytes
@@ -90,5 +95,5 @@ fn free_bytes(file: &StoreFile) -> u64 {
         return u64::MAX;
     };
     let [all, free] = [space.f_blocks, space.f_bavail].map(|blocks| blocks.saturating_mul(space.f_frsize));
-    free.saturating_sub((all / 32).min(MOST_LEFT_BYTES))
+    free.saturating_sub((all / 32).min(MAX_LEFT_BYTES))
 }

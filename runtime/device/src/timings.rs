@@ -1,4 +1,5 @@
-//! How long the device takes, so that an operator can tell a slow disk from a slow node.
+//! Histograms of the latency of device operations, so that an operator can tell a slow drive from a slow
+//! node.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -10,11 +11,12 @@ const FIRST_END: Duration = Duration::from_micros(250);
 const BUCKETS: usize = 9;
 const KINDS: [&str; 4] = ["read", "write", "discard", "sync"];
 
-/// From handing an operation to the kernel until its end is seen. Those on a file in memory are not timed.
+/// The time from handing an operation to the kernel until its completion is seen. Operations on a file in
+/// memory are not timed.
 #[derive(Debug, Default)]
 pub struct Timings([Timing; KINDS.len()]);
 
-/// Of one kind of operation.
+/// The histogram of one kind of operation.
 #[derive(Debug, Default)]
 pub struct Timing {
     micros: AtomicU64,

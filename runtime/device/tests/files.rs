@@ -19,7 +19,7 @@ use paddock_types::{BlockRange, Content, LayerId, Losses, ObjectId, ObjectIndex,
 const BACKENDS: [Backend; 3] = [Backend::Inline, Backend::Ring, Backend::Threads];
 const CAPACITY: u64 = 1 << 30;
 /// Long enough that a lost wake-up fails the test.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn object(index: u16) -> ObjectId {
     ObjectId { index: ObjectIndex(index.into()), ..ObjectId::default() }
@@ -45,14 +45,14 @@ fn run(node: &mut Loop, ops: impl IntoIterator<Item = Op>) -> Vec<Done> {
         (0..).zip(ops).map(|(token, op)| node.store.submit(token, op)).map(|()| None).collect();
     while results.contains(&None) {
         let began = Instant::now();
-        node.turn(PATIENCE, |token, done| results[usize::try_from(token).unwrap()] = Some(done));
-        assert!(began.elapsed() < PATIENCE, "the loop was not woken");
+        node.turn(TIMEOUT, |token, done| results[usize::try_from(token).unwrap()] = Some(done));
+        assert!(began.elapsed() < TIMEOUT, "the loop was not woken");
     }
     results.into_iter().flatten().collect()
 }
 
 #[test]
-fn what_one_engine_wrote_the_next_reads_back() {
+fn what_one_backend_wrote_the_next_reads_back() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("store");
     for (round, backend) in (1..).zip(BACKENDS.into_iter().chain([Backend::Ring])) {
@@ -80,7 +80,7 @@ fn deleted_data_returns_to_the_file_system_and_the_driver_comes_to_rest() {
         run(&mut node, [Op::DropLayer { slot: SlotId(0), layer: LayerId(0) }]);
         let began = Instant::now();
         while taken_bytes() > 1 << 20 || node.driver.progress().stalled_for() > Duration::ZERO {
-            assert!(began.elapsed() < PATIENCE, "{backend:?} keeps {} bytes", taken_bytes());
+            assert!(began.elapsed() < TIMEOUT, "{backend:?} keeps {} bytes", taken_bytes());
             node.turn(Duration::from_millis(10), |_, _| {});
         }
     }
@@ -144,10 +144,10 @@ fn inspection_finds_the_bytes_of_a_block_and_a_read_finds_them_flipped() {
         bytes
     };
     run(&mut Loop::open(file.path(), settings(CAPACITY), None), [write(object(1), range(1), 1, data(1))]);
-    let in_journal = locate().offset.unwrap();
+    let in_wal = locate().offset.unwrap();
     drop(Loop::open(file.path(), settings(CAPACITY), None));
     let in_extent = locate().offset.unwrap();
-    assert!(in_journal != in_extent && bytes_at(in_journal) == data(1) && bytes_at(in_extent) == data(1));
+    assert!(in_wal != in_extent && bytes_at(in_wal) == data(1) && bytes_at(in_extent) == data(1));
 
     file.as_file().write_all_at(&[!data(1)[0]], in_extent).unwrap();
     assert!(!locate().intact);
@@ -199,13 +199,13 @@ fn overflowed(mount: &Mount, backend: Backend) -> PathBuf {
     mount.fill();
     let mut finished = 0;
     while finished < 60 {
-        node.turn(PATIENCE, |_, _| finished += 1);
+        node.turn(TIMEOUT, |_, _| finished += 1);
     }
     path
 }
 
 #[test]
-fn every_engine_starts_reads_and_deletes_on_a_file_system_with_no_free_block_as_root() {
+fn every_backend_starts_reads_and_deletes_on_a_file_system_with_no_free_block_as_root() {
     for backend in BACKENDS {
         let mount = Mount::new();
         let path = overflowed(&mount, backend);

@@ -151,7 +151,9 @@ mod tests {
 
     fn mib_per_second_if_one_answer_is_slow_in(every: u32, decrease: u64) -> u64 {
         let mut rate = Rate::default();
-        (1..10_000).for_each(|answer| rate.adjust(RANGE, (answer % every == 0).then_some(decrease)));
+        for answer in 1..10_000 {
+            rate.adjust(RANGE, (answer % every == 0).then_some(decrease));
+        }
         rate.within(RANGE) >> 20
     }
 

@@ -68,8 +68,8 @@ impl Reason {
     }
 
     /// How much of the store's reserve the resync may use. While this node was absent, read repairs may have
-    /// used half of the other replicas' reserves for stamps (unclean-disk rule). With a smaller reserve_access for
-    /// the same stamps, the node could never catch up in a full cluster.
+    /// used half of the other replicas' reserves for stamps (unclean-disk rule). With a smaller
+    /// reserve_access for the same stamps, the node could never catch up in a full cluster.
     pub(super) fn reserve_access(self) -> ReserveAccess {
         match self {
             Self::CatchUp | Self::Rebuild | Self::Repair | Self::AntiEntropy(_) => {

@@ -162,7 +162,8 @@ impl Task {
             Reason::Repair if !self.damaged.is_empty() => {
                 replicas.can_catch_up_from(&self.resynced) && candidates().next().is_none()
             }
-            // This node's drive could not be checked, and only a verifier has the writes that it may have lost.
+            // This node's drive could not be checked, and only a verifier has the writes that it may have
+            // lost.
             Reason::Read | Reason::CatchUp
                 if cx.view.verifiers(cx.me, id).any(|it| !resynced.contains(&it)) =>
             {

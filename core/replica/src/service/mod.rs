@@ -130,7 +130,8 @@ impl Service {
         assert!(pending().is_sorted_by_key(|it| it.until), "a held request would time out late");
     }
 
-    /// Admits, holds or refuses a request. `held_for` is the reason for which it has been held so far, if it has.
+    /// Admits, holds or refuses a request. `held_for` is the reason for which it has been held so far, if it
+    /// has.
     fn try_request(
         &mut self,
         service_cx: &mut ServiceContext<impl BlockStore>,

@@ -50,17 +50,17 @@ impl BlockStore for Store {
         let records =
             (!range.is_empty()).then(|| self.contents.index.objects.range(range)).into_iter().flatten();
         records
-            .map(|(&object, record)| (object, record.digest - self.unsettled.difference(object..=object)))
+            .map(|(&object, record)| (object, record.digest - self.uncommitted.difference(object..=object)))
             .filter(|&(_, digest)| digest != Digest::EMPTY)
     }
 
     fn slot_digest(&self, slot: SlotId) -> Digest {
-        self.contents.index.slot_digest(slot) - self.unsettled.difference(whole_slot(slot))
+        self.contents.index.slot_digest(slot) - self.uncommitted.difference(whole_slot(slot))
     }
 
     fn watermark(&self) -> Watermark {
-        let durable = self.journal.durable;
-        Watermark { boot: durable.boot, commits: durable.sequence, store: self.label.store }
+        let durable = self.wal.durable;
+        Watermark { boot: durable.boot, commits: durable.sequence, store: self.superblock.store }
     }
 
     fn lost(&self) -> Losses {
@@ -92,18 +92,18 @@ impl BlockStore for Store {
     }
 
     fn expire(&mut self, now: Time) {
-        self.promises.expire(now);
-        self.forget_drawings();
+        self.reservations.expire(now);
+        self.forget_reserve_use();
         self.space.expire(now, self.settings.spare_extent_timeout);
         while let Some(shadow) = self.contents.shadows.pop_idle(now, self.settings.shadow_idle_timeout) {
-            self.contents.fold(shadow);
+            self.contents.abort_shadow(shadow);
         }
     }
 
-    fn set_file_system_space(&mut self, room: FileSystemSpace) {
-        self.space.limits.set_file_system_space(self.stored(), room);
+    fn set_file_system_space(&mut self, allowed: FileSystemSpace) {
+        self.space.limits.set_file_system_space(self.stored(), allowed);
         self.ios.retry_refused();
-        self.queue.stirred = true;
+        self.queue.should_retry = true;
     }
 
     fn free_bytes(&self, reserve_access: ReserveAccess) -> u64 {
@@ -116,8 +116,8 @@ impl BlockStore for Store {
 
     fn prepare_scrub(&mut self) {
         self.contents.tables.trim(0);
-        self.contents.fold_shadows();
-        self.is_hastened = true;
+        self.contents.abort_shadows();
+        self.is_checkpoint_requested = true;
     }
 
     fn waits_for_space(&self) -> bool {
@@ -141,13 +141,13 @@ impl BlockStore for Store {
     }
 
     fn check_invariants(&self) {
-        let durable = self.journal.durable.sequence;
-        self.unsettled.check_invariants(durable, self.journal.latest_sequence());
-        self.journal.check_invariants();
+        let durable = self.wal.durable.sequence;
+        self.uncommitted.check_invariants(durable, self.wal.latest_sequence());
+        self.wal.check_invariants();
         self.space.check_invariants();
-        self.promises.check_invariants();
+        self.reservations.check_invariants();
         self.queue.check_invariants();
-        self.ios.check_invariants(&self.deliveries);
+        self.ios.check_invariants(&self.data_reads);
         if self.checkpoint.is_none() {
             assert_eq!(
                 self.contents.frozen_pages(),

@@ -1,4 +1,5 @@
-//! The store as its users see it. The modules below take an operation through it.
+//! The [`Store`] type. An operation goes through the `queue`, then to `read` and `read_data`, or to `write`
+//! and `admission`. `io` exchanges device operations with the driver.
 
 mod admission;
 mod interface;
@@ -20,52 +21,52 @@ use slab::Slab;
 
 use self::io::Ios;
 use self::queue::Queue;
-use self::read_data::Delivery;
-use self::reservations::Promises;
+use self::read_data::DataRead;
+use self::reservations::Reservations;
 use crate::Settings;
 use crate::chain_cache::ChainCache;
 use crate::checkpoint::Checkpoint;
 use crate::contents::Contents;
 use crate::space::Space;
-use crate::superblock::Label;
-use crate::uncommitted::Unsettled;
-use crate::wal::Journal;
+use crate::superblock::Superblock;
+use crate::uncommitted::Uncommitted;
+use crate::wal::WriteAheadLog;
 
 /// A finished operation and its token.
 pub(crate) type Reply = (u64, Result<Done, OpError>);
 
 /// The extent engine: a write-ahead log in front of 4 MiB extents that are updated in place.
 ///
-/// Use it through [`BlockStore`]. Everything that is submitted between two polls for I/O goes into one
-/// commit, and checkpoints advance as background I/O.
+/// Use it through [`BlockStore`](paddock_store_api::BlockStore). Everything that is submitted between two
+/// polls for I/O goes into one commit, and checkpoints advance as background I/O.
 #[derive(Debug)]
 pub struct Store {
-    label: Label,
+    superblock: Superblock,
     settings: Settings,
     contents: Contents,
-    unsettled: Unsettled,
-    journal: Journal,
+    uncommitted: Uncommitted,
+    wal: WriteAheadLog,
     checkpoint: Option<Checkpoint>,
-    /// The next one is not to wait for more writes.
-    is_hastened: bool,
+    /// The next checkpoint is to start without waiting for more writes.
+    is_checkpoint_requested: bool,
     space: Space,
-    promises: Promises,
-    /// The bytes that each writer has taken from the reserve since that was last whole.
-    drawn: BTreeMap<Requester, u64>,
+    reservations: Reservations,
+    /// The bytes that each requester has taken from the reserve since the reserve was last untouched.
+    reserve_used: BTreeMap<Requester, u64>,
     /// As of the operations submitted, which may still be in the queue.
     assignments: BTreeMap<SlotId, Epoch>,
     queue: Queue,
     chains: ChainCache,
-    deliveries: Slab<Delivery>,
+    data_reads: Slab<DataRead>,
     ios: Ios,
     done: VecDeque<Reply>,
-    /// Where the next single block is copied to.
-    singles: BytesMut,
+    /// The buffer into which the next write of a single block is copied.
+    single_block_buffer: BytesMut,
 }
 
 impl Store {
     fn reply_after(&mut self, sequence: u64, token: u64, result: Result<Done, OpError>) {
-        self.journal.reply_after(sequence, (token, result), &mut self.done);
+        self.wal.reply_after(sequence, (token, result), &mut self.done);
     }
 }
 

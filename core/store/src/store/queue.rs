@@ -1,7 +1,7 @@
 //! Admits operations, in order within each slot.
 //!
-//! An operation takes effect in one step, as soon as its table pages are in memory and the journal
-//! has room. Only its reply waits for the device. Most never touch the queue.
+//! An operation takes effect in one step, as soon as its table pages are in memory and the write-ahead log
+//! has space. Only its reply waits for the device. Most never touch the queue.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -15,8 +15,8 @@ use super::{Attempt, Store};
 use crate::commit::Item;
 use crate::index::{Change, Record};
 use crate::layout::PAGE;
-use crate::limits::SHORT_BACKLOG_PAGES;
-use crate::table_cache::Presence;
+use crate::limits::LOW_SPACE_BACKLOG_PAGES;
+use crate::table_cache::PageState;
 
 /// Tables are fetched ahead for this many operations that wait behind another.
 const LOOK_AHEAD: usize = 256;
@@ -28,15 +28,15 @@ pub(super) struct Queue {
     slots: FxHashSet<SlotId>,
     /// For each boot that has yet to take effect, the losses found since it was submitted.
     losses_since_boots: VecDeque<Losses>,
-    /// Something has happened that a job may have waited for.
-    pub(super) stirred: bool,
+    /// Something has happened that a waiting job may need.
+    pub(super) should_retry: bool,
 }
 
 #[derive(Debug)]
 pub(super) enum Job {
     Op(Op, Requester),
     /// Records that a block failed its checksum. It has no reply.
-    Condemn {
+    MarkDamaged {
         object: ObjectId,
         block: u16,
         stamp: Stamp,
@@ -50,7 +50,7 @@ impl Job {
     fn slot(&self) -> Option<SlotId> {
         match self {
             Self::Op(op, _) => op.slot(),
-            Self::Condemn { object, .. } => Some(object.slot),
+            Self::MarkDamaged { object, .. } => Some(object.slot),
             Self::Answer(_) => None,
         }
     }
@@ -87,10 +87,12 @@ impl Store {
     pub(super) fn accept(&mut self, requester: Requester, token: u64, mut op: Op) {
         match op {
             Op::Write { ref blocks, .. } => {
-                assert!(blocks.is_valid() && blocks.is_complete(), "a write was not vetted")
+                assert!(blocks.is_valid() && blocks.is_complete(), "a write was not validated")
             }
-            Op::Reserve { ref versions, .. } => assert!(versions.is_valid(), "a promise was not vetted"),
-            Op::Read { range, .. } => assert!(range.is_valid(), "a read was not vetted"),
+            Op::Reserve { ref versions, .. } => {
+                assert!(versions.is_valid(), "a space reservation was not validated")
+            }
+            Op::Read { range, .. } => assert!(range.is_valid(), "a read was not validated"),
             Op::BeginAssignment { slot, assignment } => _ = self.assignments.insert(slot, assignment),
             Op::DropSlot { slot, assignment } if self.assignment(slot) == Some(assignment) => {
                 _ = self.assignments.remove(&slot)
@@ -103,13 +105,13 @@ impl Store {
     }
 
     pub(super) fn enqueue(&mut self, token: u64, job: Job) {
-        // Those that have waited get the first go at any new room.
+        // Jobs that are already waiting get any newly freed space first.
         self.retry_waiting();
         let _ = self.admit(self.queue.waiting.len(), token, job);
     }
 
     pub(super) fn retry_waiting(&mut self) {
-        if !std::mem::take(&mut self.queue.stirred) {
+        if !std::mem::take(&mut self.queue.should_retry) {
             return;
         }
         self.queue.slots.clear();
@@ -117,7 +119,9 @@ impl Store {
         let mut ahead = 0;
         for _ in 0..self.queue.waiting.len() {
             let (token, job) = self.queue.waiting.pop_front().expect("the jobs were counted");
-            ahead += usize::from(self.admit(ahead, token, job) == Attempt::Later);
+            if self.admit(ahead, token, job) == Attempt::Later {
+                ahead += 1;
+            }
         }
         self.contents.tables.trim(self.settings.cache_bytes / PAGE);
     }
@@ -131,7 +135,9 @@ impl Store {
         if !is_first && ahead < LOOK_AHEAD {
             self.fetch_ahead(&job);
         }
-        self.queue.slots.extend(job.slot());
+        if let Some(slot) = job.slot() {
+            self.queue.slots.insert(slot);
+        }
         self.queue.waiting.push_back((token, job));
         Attempt::Later
     }
@@ -152,7 +158,7 @@ impl Store {
     fn attempt(&mut self, token: u64, job: &Job) -> Attempt {
         match job {
             Job::Op(op, requester) => self.attempt_op(token, op, *requester),
-            Job::Condemn { object, block, stamp } => self.condemn(*object, *block, *stamp),
+            Job::MarkDamaged { object, block, stamp } => self.mark_damaged(*object, *block, *stamp),
             Job::Answer(blocks) => self.answer_when_durable(token, Done::Blocks(blocks.clone())),
         }
     }
@@ -163,10 +169,10 @@ impl Store {
                 return self.write(token, requester, (object, blocks), reserve_access);
             }
             Op::Reserve { object, ref versions, reserve_access, until } => {
-                return self.promise(token, requester, (object, versions), reserve_access, until);
+                return self.reserve(token, requester, (object, versions), reserve_access, until);
             }
             Op::Release { object, ref versions } => {
-                self.promises.end(requester, object, versions);
+                self.reservations.end(requester, object, versions);
                 self.done.push_back((token, Ok(Done::Ok)));
                 return Attempt::Over;
             }
@@ -174,7 +180,7 @@ impl Store {
                 return self.read(token, requester, &Read { slot, layers, index, range }, with_data);
             }
             Op::Barrier => {}
-            _ if !self.has_room() => return Attempt::Later,
+            _ if !self.can_log_more() => return Attempt::Later,
             Op::BeginAssignment { slot, assignment } => self.empty(slot, Some(assignment)),
             Op::DropSlot { slot, .. } => self.empty(slot, None),
             Op::DropLayer { slot, layer } => self.remove(whole_layer(slot, layer)),
@@ -188,7 +194,7 @@ impl Store {
     }
 
     fn answer_when_durable(&mut self, token: u64, done: Done) -> Attempt {
-        self.reply_after(self.journal.latest_sequence(), token, Ok(done));
+        self.reply_after(self.wal.latest_sequence(), token, Ok(done));
         Attempt::Over
     }
 
@@ -197,18 +203,20 @@ impl Store {
         self.change(Change::Assignment(slot, assignment));
     }
 
-    /// The object's record, and whether the table pages of these blocks are there. Sends for the others.
-    pub(super) fn fetch(&mut self, object: ObjectId, range: BlockRange) -> (Option<Record>, Presence) {
-        let Some(record) = self.contents.index.get(object) else { return (None, Presence::Present) };
+    /// The object's record, and the state of the table pages of these blocks. Starts to load those that are
+    /// missing.
+    pub(super) fn fetch(&mut self, object: ObjectId, range: BlockRange) -> (Option<Record>, PageState) {
+        let Some(record) = self.contents.index.get(object) else { return (None, PageState::Cached) };
         (
             Some(record),
-            self.contents.touch(record, range, |page| self.ios.load(object, page, self.journal.round)),
+            self.contents.touch(record, range, |page| self.ios.load(object, page, self.wal.segment)),
         )
     }
 
-    /// Gives up an object whose table cannot be trusted, and fails the operation that found it so.
-    pub(super) fn lose(&mut self, object: ObjectId, token: Option<u64>) -> Attempt {
-        if !self.has_room() {
+    /// Removes an object whose table is corrupt, lists its slot as lost, and fails the operation that found
+    /// the corruption.
+    pub(super) fn record_loss(&mut self, object: ObjectId, token: Option<u64>) -> Attempt {
+        if !self.can_log_more() {
             return Attempt::Later;
         }
         for losses in &mut self.queue.losses_since_boots {
@@ -217,38 +225,38 @@ impl Store {
         self.change(Change::Losses(self.contents.index.losses.with(object.slot)));
         self.remove(object..=object);
         if let Some(token) = token {
-            self.reply_after(self.journal.next_sequence(), token, Err(OpError::LostStamps));
+            self.reply_after(self.wal.next_sequence(), token, Err(OpError::LostStamps));
         }
         Attempt::Over
     }
 
     pub(super) fn backlog_pages(&self) -> u64 {
-        self.journal.backlog_pages() + self.contents.backlog_pages()
+        self.wal.backlog_pages() + self.contents.backlog_pages()
     }
 
-    pub(super) fn most_backlog_pages(&self) -> u64 {
-        let most = u64::from(self.label.backlog_pages);
-        if self.space.limits.is_short_of_room() { most.min(SHORT_BACKLOG_PAGES) } else { most }
+    pub(super) fn max_backlog_pages(&self) -> u64 {
+        let max = u64::from(self.superblock.backlog_pages);
+        if self.space.limits.is_low_on_space() { max.min(LOW_SPACE_BACKLOG_PAGES) } else { max }
     }
 
-    /// How much this round may pile up for now.
-    pub(super) fn room_pages(&self) -> u64 {
-        let most = self.most_backlog_pages();
-        most - self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.withheld(most, &self.contents))
+    /// How large the current segment's backlog may grow for now.
+    pub(super) fn allowed_backlog_pages(&self) -> u64 {
+        let max = self.max_backlog_pages();
+        max - self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.withheld(max, &self.contents))
     }
 
-    pub(super) fn has_room(&self) -> bool {
-        self.journal.has_room_in_commit() && self.backlog_pages() < self.room_pages()
+    pub(super) fn can_log_more(&self) -> bool {
+        self.wal.commit_has_space() && self.backlog_pages() < self.allowed_backlog_pages()
     }
 
     fn remove(&mut self, objects: RangeInclusive<ObjectId>) {
-        self.unsettled.remove(self.journal.next_sequence(), objects.clone());
+        self.uncommitted.remove(self.wal.next_sequence(), objects.clone());
         self.chains.removed(objects.start().slot);
         self.change(Change::remove(objects));
     }
 
     pub(super) fn change(&mut self, change: Change) {
         self.contents.change(&change);
-        self.journal.add(&Item::Change(change));
+        self.wal.add(&Item::Change(change));
     }
 }

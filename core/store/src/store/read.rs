@@ -1,4 +1,4 @@
-//! Finds each block's highest version among the layers.
+//! The first half of a read: finds each block's highest version among the layers.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use crate::chain_cache::{Below, Runs};
 use crate::index::Record;
 use crate::layout::Extent;
 use crate::table::{Entry, whole_parts};
-use crate::table_cache::Presence;
+use crate::table_cache::PageState;
 
 #[derive(Debug)]
 pub(super) struct Read<'a> {
@@ -23,7 +23,7 @@ pub(super) struct Read<'a> {
 
 /// The highest version of each block of a range.
 #[derive(Debug)]
-pub(super) struct Finding {
+pub(super) struct ResolvedRead {
     pub(super) range: BlockRange,
     pub(super) winners: SmallVec<[Winner; 1]>,
     /// The commit that makes these versions durable.
@@ -37,10 +37,10 @@ pub(super) struct Winner {
     pub(super) entry: Entry,
 }
 
-/// Why there is no finding.
+/// Why a read cannot be resolved now.
 enum Obstacle {
     Loading,
-    Rotten(ObjectId),
+    Corrupt(ObjectId),
 }
 
 impl Read<'_> {
@@ -60,9 +60,9 @@ impl Store {
             return Attempt::Over;
         }
         match self.deciding_runs(read).and_then(|runs| self.find(read, &runs, read.range)) {
-            Ok(finding) => self.deliver(token, reader, finding, with_data),
+            Ok(resolved) => self.read_data(token, reader, resolved, with_data),
             Err(Obstacle::Loading) => return Attempt::Later,
-            Err(Obstacle::Rotten(object)) => return self.lose(object, Some(token)),
+            Err(Obstacle::Corrupt(object)) => return self.record_loss(object, Some(token)),
         }
         Attempt::Over
     }
@@ -95,23 +95,24 @@ impl Store {
                 return Ok(runs);
             }
             let range = whole_parts(read.range);
-            let Finding { winners, .. } = self.find(read, &throughout(below.layers, range), range)?;
+            let ResolvedRead { winners, .. } = self.find(read, &throughout(below.layers, range), range)?;
             let written =
                 |winner: &Winner| (winner.entry.version != Version::UNWRITTEN).then_some(winner.object.layer);
             self.chains.learn(below, range, winners.iter().map(written));
         }
     }
 
-    fn find(&mut self, read: &Read, runs: &Runs, range: BlockRange) -> Result<Finding, Obstacle> {
+    fn find(&mut self, read: &Read, runs: &Runs, range: BlockRange) -> Result<ResolvedRead, Obstacle> {
         let mut records: SmallVec<[_; 2]> = SmallVec::new();
         let (mut sequence, mut is_loading) = (0, false);
         for &(layer, run) in runs {
             let object = read.object(layer);
-            sequence = self.unsettled.last_change(object, run).max(sequence);
+            sequence = self.uncommitted.last_change(object, run).max(sequence);
             match self.fetch(object, run) {
-                (record, Presence::Present) => records.extend(record.map(|record| (object, record, run))),
-                (_, Presence::Absent) => is_loading = true,
-                (_, Presence::Rotten) => return Err(Obstacle::Rotten(object)),
+                (Some(record), PageState::Cached) => records.push((object, record, run)),
+                (None, PageState::Cached) => {}
+                (_, PageState::NotLoaded) => is_loading = true,
+                (_, PageState::Corrupt) => return Err(Obstacle::Corrupt(object)),
             }
         }
         if is_loading {
@@ -121,7 +122,7 @@ impl Store {
         for (object, record, run) in records {
             let entries = self.contents.entries(record, run);
             if !agree(object, record, run, &entries) {
-                return Err(Obstacle::Rotten(object));
+                return Err(Obstacle::Corrupt(object));
             }
             for (winner, entry) in winners[usize::from(run.start - range.start)..].iter_mut().zip(entries) {
                 if entry.version > winner.entry.version {
@@ -129,7 +130,7 @@ impl Store {
                 }
             }
         }
-        Ok(Finding { range, winners, sequence })
+        Ok(ResolvedRead { range, winners, sequence })
     }
 }
 
@@ -137,7 +138,8 @@ fn throughout(layers: &[LayerId], range: BlockRange) -> Runs {
     layers.iter().map(|&layer| (layer, range)).collect()
 }
 
-/// If the device loses a write, an old table page with sound checksums stays. Only the record can tell.
+/// Whether the table's entries match the object's record. If the drive loses a write, an old table page with
+/// valid checksums remains, and only the record's digest shows that it is stale.
 fn agree(object: ObjectId, record: Record, range: BlockRange, entries: &[Entry]) -> bool {
     let digests =
         range.iter().zip(entries).map(|(block, entry)| Digest::of_block(object, block, entry.version));

@@ -1,4 +1,4 @@
-//! Brings the data of the versions that a read has found, and checks what comes from the device.
+//! The second half of a read: fetches the data of the versions that were found, and verifies its checksums.
 
 use bytes::Bytes;
 use paddock_store_api::{Done, Requester};
@@ -7,20 +7,20 @@ use smallvec::SmallVec;
 
 use super::Store;
 use super::queue::Job;
-use super::read::{Finding, Winner};
+use super::read::{ResolvedRead, Winner};
 use crate::contents::Pending;
 use crate::table::checksum;
 
 #[derive(Debug)]
-pub(super) struct Delivery {
+pub(super) struct DataRead {
     token: u64,
-    finding: Finding,
+    resolved: ResolvedRead,
     /// The data, in order. A piece is empty until the device has given it.
     pieces: SmallVec<[Bytes; 1]>,
     missing: usize,
 }
 
-/// Consecutive pages that are to become one piece of a delivery.
+/// Consecutive pages on the device that make up one piece of the data.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Wanted {
     pub(super) piece: usize,
@@ -29,26 +29,38 @@ pub(super) struct Wanted {
 }
 
 impl Store {
-    pub(super) fn deliver(&mut self, token: u64, reader: Requester, finding: Finding, with_data: bool) {
-        let mut delivery = Delivery { token, finding, pieces: SmallVec::new(), missing: 0 };
-        let wanted = if with_data { self.gather(&mut delivery) } else { SmallVec::new() };
+    pub(super) fn read_data(
+        &mut self,
+        token: u64,
+        reader: Requester,
+        resolved: ResolvedRead,
+        with_data: bool,
+    ) {
+        let mut data_read = DataRead { token, resolved, pieces: SmallVec::new(), missing: 0 };
+        let wanted = if with_data { self.gather(&mut data_read) } else { SmallVec::new() };
         if wanted.is_empty() {
-            return self.reply_after(delivery.finding.sequence, token, Ok(Done::Blocks(delivery.blocks())));
+            return self.reply_after(
+                data_read.resolved.sequence,
+                token,
+                Ok(Done::Blocks(data_read.blocks())),
+            );
         }
-        delivery.missing = wanted.len();
-        let key = self.deliveries.insert(delivery);
-        wanted.into_iter().for_each(|wanted| self.read_piece(reader, key, wanted));
+        data_read.missing = wanted.len();
+        let key = self.data_reads.insert(data_read);
+        for wanted in wanted {
+            self.read_piece(reader, key, wanted);
+        }
     }
 
     /// Takes the data that is in memory, and returns what must come from the device.
-    fn gather(&self, Delivery { finding, pieces, .. }: &mut Delivery) -> SmallVec<[Wanted; 1]> {
+    fn gather(&self, DataRead { resolved, pieces, .. }: &mut DataRead) -> SmallVec<[Wanted; 1]> {
         let mut wanted: SmallVec<[Wanted; 1]> = SmallVec::new();
-        for (block, winner) in finding.range.iter().zip(&finding.winners) {
+        for (block, winner) in resolved.range.iter().zip(&resolved.winners) {
             let Some(extent) = winner.extent.filter(|_| winner.entry.version.has_data()) else { continue };
             let (page, piece) = (extent.page(block), pieces.len());
             let in_memory = match self.contents.pending(page) {
                 Some(Pending::Data(bytes)) => Some(bytes.clone()),
-                Some(Pending::Hole) | None => self.journal.in_place(page),
+                Some(Pending::Hole) | None => self.wal.in_place(page),
             };
             match (in_memory, wanted.last_mut()) {
                 (Some(bytes), _) => pieces.push(bytes),
@@ -65,27 +77,27 @@ impl Store {
     }
 
     pub(super) fn piece_read(&mut self, key: usize, piece: usize, bytes: Bytes) {
-        let delivery = &mut self.deliveries[key];
-        delivery.pieces[piece] = bytes;
-        delivery.missing -= 1;
-        if delivery.missing > 0 {
+        let data_read = &mut self.data_reads[key];
+        data_read.pieces[piece] = bytes;
+        data_read.missing -= 1;
+        if data_read.missing > 0 {
             return;
         }
-        let delivery = self.deliveries.remove(key);
-        let (blocks, Delivery { token, finding, .. }) = (delivery.blocks(), delivery);
-        if blocks.iter().zip(&finding.winners).any(|((_, _, data), winner)| is_damaged(winner, data)) {
-            self.deliver_damaged(token, &finding, &blocks);
+        let data_read = self.data_reads.remove(key);
+        let (blocks, DataRead { token, resolved, .. }) = (data_read.blocks(), data_read);
+        if blocks.iter().zip(&resolved.winners).any(|((_, _, data), winner)| is_damaged(winner, data)) {
+            self.reply_with_damage(token, &resolved, &blocks);
         } else {
-            self.reply_after(finding.sequence, token, Ok(Done::Blocks(blocks)));
+            self.reply_after(resolved.sequence, token, Ok(Done::Blocks(blocks)));
         }
     }
 
-    /// The damage is recorded first, so that whoever hears of it finds it in the digests too.
-    fn deliver_damaged(&mut self, token: u64, finding: &Finding, unchecked: &Blocks) {
-        let mut checked = BlocksBuilder::new(finding.range.start);
-        for ((block, version, data), winner) in unchecked.iter().zip(&finding.winners) {
+    /// Records the damage before replying, so that whoever learns of it finds it in the digests too.
+    fn reply_with_damage(&mut self, token: u64, resolved: &ResolvedRead, unchecked: &Blocks) {
+        let mut checked = BlocksBuilder::new(resolved.range.start);
+        for ((block, version, data), winner) in unchecked.iter().zip(&resolved.winners) {
             if is_damaged(winner, data) {
-                self.enqueue(token, Job::Condemn { object: winner.object, block, stamp: version.stamp });
+                self.enqueue(token, Job::MarkDamaged { object: winner.object, block, stamp: version.stamp });
                 checked.push(Version { content: Content::Damaged, ..version }, None);
             } else {
                 checked.push(version, data);
@@ -99,10 +111,12 @@ fn is_damaged(winner: &Winner, data: Option<&[u8]>) -> bool {
     data.is_some_and(|data| checksum(data) != winner.entry.checksum)
 }
 
-impl Delivery {
+impl DataRead {
     fn blocks(&self) -> Blocks {
-        let mut versions = BlocksBuilder::new(self.finding.range.start);
-        self.finding.winners.iter().for_each(|winner| versions.push(winner.entry.version, None));
+        let mut versions = BlocksBuilder::new(self.resolved.range.start);
+        for winner in &self.resolved.winners {
+            versions.push(winner.entry.version, None);
+        }
         let data = match &self.pieces[..] {
             [only] => only.clone(),
             pieces => pieces.concat().into(),

@@ -1,11 +1,12 @@
-//! Orders the reads of data, so that one gateway's flood of them does not fill the drive's queue for all others.
+//! Orders the reads of data, so that one gateway's flood of them does not fill the drive's queue for all
+//! others.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use paddock_store_api::{Io, Requester};
 
 /// A drive takes about as long for a smaller read as for one of this many pages.
-const LEAST_COST_PAGES: u64 = 4;
+const MIN_COST_PAGES: u64 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct ReadQueue {
@@ -23,9 +24,9 @@ struct Share {
 }
 
 impl ReadQueue {
-    pub(super) fn push(&mut self, reader: Requester, io: Io, pages: usize, most_pages: u64) {
+    pub(super) fn push(&mut self, reader: Requester, io: Io, pages: usize, max_pages: u64) {
         let share = self.shares.entry(reader).or_default();
-        if share.started_pages < most_pages {
+        if share.started_pages < max_pages {
             share.started_pages += cost(pages);
             self.ready.push_back(io);
         } else {
@@ -37,10 +38,10 @@ impl ReadQueue {
         self.ready.pop_front()
     }
 
-    pub(super) fn finish(&mut self, reader: Requester, pages: usize, most_pages: u64) {
+    pub(super) fn finish(&mut self, reader: Requester, pages: usize, max_pages: u64) {
         let share = self.shares.get_mut(&reader).expect("a read that has started has a share");
         share.started_pages -= cost(pages);
-        while share.started_pages < most_pages
+        while share.started_pages < max_pages
             && let Some((io, cost)) = share.waiting.pop_front()
         {
             share.started_pages += cost;
@@ -53,5 +54,5 @@ impl ReadQueue {
 }
 
 fn cost(pages: usize) -> u64 {
-    LEAST_COST_PAGES.max(pages as u64)
+    MIN_COST_PAGES.max(pages as u64)
 }

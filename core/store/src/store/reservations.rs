@@ -1,13 +1,15 @@
-//! Room that is set aside for writes that are about to come.
+//! Space reservations: space that is set aside for writes that are about to arrive.
 //!
-//! Promises live in memory, and lapse. One that is forgotten too soon costs a little of the reserve.
+//! Reservations are kept only in memory, and expire. If one is forgotten too early, its write uses a little
+//! of the reserve.
 //!
-//! A promise costs its gateway nothing, so one gateway could have all the free space promised to it. Therefore a
-//! gateway's promises count in full only against its own writes, and up to a bound against those of others.
+//! A reservation costs its gateway nothing, so one gateway could reserve all the free space. Therefore a
+//! gateway's reservations count in full only against its own writes, and only up to a bound against those of
+//! others.
 //!
-//! A gateway writes a block in one request at a time, so its newest request for a block replaces the promise for any
-//! earlier one. Otherwise each write that was abandoned, or that never reached this store, would count the same blocks
-//! once more, and a store with plenty of room would refuse a guest as full.
+//! A gateway writes a block in one request at a time, so its newest reservation for a block replaces any
+//! earlier one. Otherwise each write that was abandoned, or never reached this store, would count the same
+//! blocks once more, and a store with much free space would refuse a guest as full.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,21 +18,22 @@ use paddock_types::{BlockRange, Blocks, ObjectId, Stamp, Time};
 
 use crate::limits::Amount;
 
-/// Bounds the memory that one gateway's promises take. It is more than a gateway has writes in flight.
-const MOST_PROMISES_PER_WRITER: usize = 1 << 15;
+/// Bounds the memory that one gateway's space reservations take. It is more than a gateway has writes in
+/// flight.
+const MAX_RESERVATIONS_PER_REQUESTER: usize = 1 << 15;
 
 #[derive(Debug, Default)]
-pub(super) struct Promises {
+pub(super) struct Reservations {
     open: BTreeMap<Key, Open>,
     by_expiry: BTreeSet<(Time, Key)>,
     totals: BTreeMap<Requester, Total>,
 }
 
-/// The writer, the object and the first block. One writer's promises never overlap.
+/// The requester, the object and the first block. One requester's reservations never overlap.
 type Key = (Requester, ObjectId, u16);
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Promise {
+pub(super) struct Reservation {
     pub(super) requester: Requester,
     pub(super) amount: Amount,
     pub(super) until: Time,
@@ -38,7 +41,7 @@ pub(super) struct Promise {
 
 #[derive(Clone, Copy, Debug)]
 struct Open {
-    promise: Promise,
+    reservation: Reservation,
     /// The block after the write's last.
     end: u16,
     /// The write's highest stamp.
@@ -47,12 +50,13 @@ struct Open {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Total {
-    promises: usize,
+    reservations: usize,
     amount: Amount,
 }
 
-impl Promises {
-    /// What a write must leave alone: all that is promised to its own writer, and up to a bound for each other.
+impl Reservations {
+    /// What a write must leave alone: all that is reserved to its own requester, and up to a bound for each
+    /// other.
     pub(super) fn held_against(
         &self,
         requester: Option<Requester>,
@@ -62,28 +66,30 @@ impl Promises {
             return Amount::default();
         }
         let bound_bytes = bound_bytes();
-        self.totals.iter().fold(Amount::default(), |sum, (&identity, total)| {
-            sum + if Some(identity) == requester { total.amount } else { total.amount.at_most(bound_bytes) }
+        self.totals.iter().fold(Amount::default(), |sum, (&other, total)| {
+            sum + if Some(other) == requester { total.amount } else { total.amount.at_most(bound_bytes) }
         })
     }
 
     pub(super) fn has_too_many(&self, requester: Requester) -> bool {
-        self.totals.get(&requester).is_some_and(|total| total.promises >= MOST_PROMISES_PER_WRITER)
+        self.totals.get(&requester).is_some_and(|total| total.reservations >= MAX_RESERVATIONS_PER_REQUESTER)
     }
 
-    /// The writer's earlier promises for these blocks must have been ended, with [`Self::end_all`].
-    pub(super) fn make(&mut self, object: ObjectId, write: &Blocks, promise: Promise) {
-        if promise.amount == Amount::default() {
+    /// The requester's earlier space reservations for these blocks must have been ended, with
+    /// [`Self::end_all`].
+    pub(super) fn make(&mut self, object: ObjectId, write: &Blocks, reservation: Reservation) {
+        if reservation.amount == Amount::default() {
             return;
         }
-        let key = (promise.requester, object, write.start);
-        self.open.insert(key, Open { promise, end: write.range().end, stamp: write.highest_stamp() });
-        self.by_expiry.insert((promise.until, key));
-        let total = self.totals.entry(promise.requester).or_default();
-        *total = Total { promises: total.promises + 1, amount: total.amount + promise.amount };
+        let key = (reservation.requester, object, write.start);
+        self.open.insert(key, Open { reservation, end: write.range().end, stamp: write.highest_stamp() });
+        self.by_expiry.insert((reservation.until, key));
+        let total = self.totals.entry(reservation.requester).or_default();
+        *total = Total { reservations: total.reservations + 1, amount: total.amount + reservation.amount };
     }
 
-    /// Ends the promise to this write, and those to older writes that it overlaps. A newer write keeps its promise.
+    /// Ends the reservation for this write, and those for older writes that it overlaps. A newer write keeps
+    /// its own.
     pub(super) fn end(&mut self, requester: Requester, object: ObjectId, write: &Blocks) {
         if !self.open.is_empty() {
             let stamp = write.highest_stamp();
@@ -91,7 +97,7 @@ impl Promises {
         }
     }
 
-    /// Ends every promise to this writer that overlaps the range.
+    /// Ends every reservation of this requester that overlaps the range.
     pub(super) fn end_all(&mut self, requester: Requester, object: ObjectId, range: BlockRange) {
         self.end_overlapping(requester, object, range, |_| true);
     }
@@ -119,10 +125,14 @@ impl Promises {
     /// The index by expiry and the totals agree with the open reservations.
     pub(super) fn check_invariants(&self) {
         let mut totals = BTreeMap::<Requester, Total>::new();
-        for (&key, Open { promise, .. }) in &self.open {
-            assert!(self.by_expiry.contains(&(promise.until, key)), "a space reservation would never expire");
-            let total = totals.entry(promise.requester).or_default();
-            *total = Total { promises: total.promises + 1, amount: total.amount + promise.amount };
+        for (&key, Open { reservation, .. }) in &self.open {
+            assert!(
+                self.by_expiry.contains(&(reservation.until, key)),
+                "a space reservation would never expire"
+            );
+            let total = totals.entry(reservation.requester).or_default();
+            *total =
+                Total { reservations: total.reservations + 1, amount: total.amount + reservation.amount };
         }
         assert_eq!(self.by_expiry.len(), self.open.len());
         assert_eq!(self.totals, totals);
@@ -130,11 +140,12 @@ impl Promises {
 
     fn remove(&mut self, key: Key) {
         let Some(open) = self.open.remove(&key) else { return };
-        let Promise { requester, amount, until } = open.promise;
+        let Reservation { requester, amount, until } = open.reservation;
         self.by_expiry.remove(&(until, key));
-        let total = self.totals.get_mut(&requester).expect("every promise is in its requester's total");
-        *total = Total { promises: total.promises - 1, amount: total.amount - amount };
-        if total.promises == 0 {
+        let total =
+            self.totals.get_mut(&requester).expect("every space reservation is in its requester's total");
+        *total = Total { reservations: total.reservations - 1, amount: total.amount - amount };
+        if total.reservations == 0 {
             self.totals.remove(&requester);
         }
     }

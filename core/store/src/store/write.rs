@@ -1,4 +1,4 @@
-//! Works out which blocks a write replaces, finds space for them, and journals them.
+//! Works out which blocks a write replaces, finds space for them, and adds them to the write-ahead log.
 
 use bytes::{Bytes, BytesMut};
 use paddock_store_api::{Done, OpError, Requester};
@@ -9,23 +9,23 @@ use paddock_types::{
 use smallvec::SmallVec;
 
 use super::admission::Admission;
-use super::reservations::Promise;
+use super::reservations::Reservation;
 use super::{Attempt, Store};
 use crate::commit::{Item, Run, Written};
 use crate::index::{Change, Record};
 use crate::layout::{Extent, blocks_of};
 use crate::limits::Amount;
 use crate::table::part_of;
-use crate::table_cache::Presence;
+use crate::table_cache::PageState;
 
 /// Shorter data is copied: it waits for a checkpoint, and must not pin the large buffer it came in.
-const SHORTEST_KEPT_BYTES: usize = 64 << 10;
+const MIN_KEPT_BYTES: usize = 64 << 10;
 
 /// What a write will do to one object.
 struct Plan {
     object: ObjectId,
     old: Record,
-    /// It has the places of the old one until the write is carried out.
+    /// Its table and extent are those of `old` until the plan is applied.
     new: Record,
     /// Each with the offset of its first block in the write's data.
     runs: SmallVec<[(Run, usize); 1]>,
@@ -76,10 +76,12 @@ impl Store {
     ) -> Attempt {
         let range = blocks.range();
         let plan = match self.fetch(object, range) {
-            (old, Presence::Present) if self.has_room() => self.plan(object, old.unwrap_or_default(), blocks),
-            (_, Presence::Rotten) => return self.lose(object, Some(token)),
+            (old, PageState::Cached) if self.can_log_more() => {
+                self.plan(object, old.unwrap_or_default(), blocks)
+            }
+            (_, PageState::Corrupt) => return self.record_loss(object, Some(token)),
             // The wait may have no end, and reads of the slot would queue behind this write.
-            (old, Presence::Present) if self.ios.waits_for_space() => {
+            (old, PageState::Cached) if self.ios.waits_for_space() => {
                 let plan = self.plan(object, old.unwrap_or_default(), blocks);
                 if !plan.runs.is_empty() {
                     self.done.push_back((token, Err(self.refusal(requester, blocks))));
@@ -89,21 +91,21 @@ impl Store {
             }
             _ => return Attempt::Later,
         };
-        self.promises.end(requester, object, blocks);
+        self.reservations.end(requester, object, blocks);
         let admission = self.admission(requester, self.added(&plan), reserve_access);
         if plan.runs.is_empty() {
-            // The versions that beat it may not be durable themselves.
-            self.reply_after(self.unsettled.last_change(object, range), token, Ok(Done::Ok));
+            // The write changes nothing, but the higher versions that are stored may not be durable yet.
+            self.reply_after(self.uncommitted.last_change(object, range), token, Ok(Done::Ok));
         } else if admission == Admission::Refused {
             self.done.push_back((token, Err(self.refusal(requester, blocks))));
         } else if self.space.has(plan.needs_extent(), plan.needs_table()) {
             if let Admission::Reserve { bytes } = admission {
-                *self.drawn.entry(requester).or_default() += bytes;
+                *self.reserve_used.entry(requester).or_default() += bytes;
             }
-            self.carry_out(plan, range, &blocks.data);
-            self.reply_after(self.journal.next_sequence(), token, Ok(Done::Ok));
+            self.apply_plan(plan, range, &blocks.data);
+            self.reply_after(self.wal.next_sequence(), token, Ok(Done::Ok));
         } else if self.is_freeing_space() {
-            self.contents.fold_shadows();
+            self.contents.abort_shadows();
             self.space.give_up_spares();
             return Attempt::Later;
         } else {
@@ -112,7 +114,7 @@ impl Store {
         Attempt::Over
     }
 
-    pub(super) fn promise(
+    pub(super) fn reserve(
         &mut self,
         token: u64,
         requester: Requester,
@@ -121,47 +123,49 @@ impl Store {
         until: Time,
     ) -> Attempt {
         let plan = match self.fetch(object, versions.range()) {
-            (old, Presence::Present) => self.plan(object, old.unwrap_or_default(), versions),
-            (_, Presence::Rotten) => return self.lose(object, Some(token)),
-            (_, Presence::Absent) => return Attempt::Later,
+            (old, PageState::Cached) => self.plan(object, old.unwrap_or_default(), versions),
+            (_, PageState::Corrupt) => return self.record_loss(object, Some(token)),
+            (_, PageState::NotLoaded) => return Attempt::Later,
         };
-        self.promises.end_all(requester, object, versions.range());
+        self.reservations.end_all(requester, object, versions.range());
         let has_places = self.space.has(plan.needs_extent(), plan.needs_table()) || self.is_freeing_space();
         let amount = self.added(&plan);
         let fits = has_places
-            && !self.promises.has_too_many(requester)
+            && !self.reservations.has_too_many(requester)
             && self.admission(requester, amount, reserve_access) != Admission::Refused;
         if fits {
-            self.promises.make(object, versions, Promise { requester, amount, until });
+            self.reservations.make(object, versions, Reservation { requester, amount, until });
         }
         self.done
             .push_back((token, if fits { Ok(Done::Ok) } else { Err(self.refusal(requester, versions)) }));
         Attempt::Over
     }
 
-    /// A guest discards in order to free space, so a discard that lacks only the ballast waits and does not fail.
+    /// A guest discards in order to free space, so a discard that lacks only the overflow area waits and does
+    /// not fail.
     fn refusal(&self, requester: Requester, blocks: &Blocks) -> OpError {
         let is_discard = requester != Requester::Local && !blocks.versions().any(Version::has_data);
-        if is_discard && (self.ios.waits_for_space() || self.space.limits.lacks_ballast(self.stored())) {
+        if is_discard && (self.ios.waits_for_space() || self.space.limits.is_overflow_area_low(self.stored()))
+        {
             OpError::AwaitsSpace
         } else {
             OpError::Full
         }
     }
 
-    /// Watermarks a block as damaged, unless it has been written since it was read.
-    pub(super) fn condemn(&mut self, object: ObjectId, block: u16, stamp: Stamp) -> Attempt {
+    /// Marks a block as damaged, unless it has been overwritten since the read that found the damage.
+    pub(super) fn mark_damaged(&mut self, object: ObjectId, block: u16, stamp: Stamp) -> Attempt {
         let range = BlockRange::new(block, block + 1);
         let record = match self.fetch(object, range) {
-            (record, Presence::Present) if self.has_room() => record.unwrap_or_default(),
-            (_, Presence::Rotten) => return self.lose(object, None),
+            (record, PageState::Cached) if self.can_log_more() => record.unwrap_or_default(),
+            (_, PageState::Corrupt) => return self.record_loss(object, None),
             _ => return Attempt::Later,
         };
         let old = self.contents.entries(record, range)[0].version;
         if old == (Version { stamp, content: Content::Data }) {
             let mut plan = Plan::new(object, record);
             plan.replace(block, old, Version { stamp, content: Content::Damaged }, 0, false);
-            self.carry_out(plan, range, &Bytes::new());
+            self.apply_plan(plan, range, &Bytes::new());
         }
         Attempt::Over
     }
@@ -181,7 +185,9 @@ impl Store {
             }
             data_at += usize::from(version.has_data()) * BLOCK_BYTES;
         }
-        plan.runs.iter_mut().for_each(|(run, _)| run.in_place &= self.is_large(run.range.bytes()));
+        for (run, _) in &mut plan.runs {
+            run.in_place &= self.is_large(run.range.bytes());
+        }
         plan
     }
 
@@ -206,62 +212,64 @@ impl Store {
         !self.contents.freed.is_empty() || in_checkpoint || self.space.expects_more()
     }
 
-    fn carry_out(&mut self, plan: Plan, range: BlockRange, data: &Bytes) {
+    fn apply_plan(&mut self, plan: Plan, range: BlockRange, data: &Bytes) {
         let Plan { object, old, new, .. } = plan;
-        self.unsettled.write(self.journal.next_sequence(), object, range, new.digest - old.digest);
+        self.uncommitted.write(self.wal.next_sequence(), object, range, new.digest - old.digest);
         self.chains.written(object);
         if let Some(zeroed) = plan.zeroes_all() {
             return self
                 .change(Change::Object(object, Record { digest: new.digest, zeroed, ..Record::default() }));
         }
         if let Some(shadow) = self.find_shadow(&plan) {
-            return self.journal_shadowed(&plan, shadow, data);
+            return self.log_shadowed(&plan, shadow, data);
         }
         let table = Some(old.table.unwrap_or_else(|| self.space.take_table()));
         let extent = (new.data_blocks > 0).then(|| old.extent.unwrap_or_else(|| self.space.take_extent()));
-        self.journal_runs(object, Record { table, extent, ..new }, &plan.runs, data);
+        self.log_runs(object, Record { table, extent, ..new }, &plan.runs, data);
     }
 
-    /// A large overwrite at the start of a full object begins a shadow, and those that follow on go there too.
+    /// A large overwrite at the start of a full object begins a shadow, and those that follow on go there
+    /// too.
     fn find_shadow(&mut self, plan: &Plan) -> Option<Extent> {
         let [(Run { range, version, .. }, _)] = plan.runs[..] else { return None };
-        let home = plan.old.extent.filter(|_| plan.old.data_blocks == OBJECT_BLOCKS && version.has_data())?;
+        let base = plan.old.extent.filter(|_| plan.old.data_blocks == OBJECT_BLOCKS && version.has_data())?;
         let is_worth_a_request = self.is_large(range.bytes()) || range.end == OBJECT_BLOCKS;
         match range.start {
             _ if !is_worth_a_request => None,
             0 => self.space.lend(),
-            start => self.contents.shadows.reach(home).filter(|it| it.blocks == start).map(|it| it.extent),
+            start => self.contents.shadows.progress(base).filter(|it| it.blocks == start).map(|it| it.extent),
         }
     }
 
-    fn journal_shadowed(&mut self, plan: &Plan, shadow: Extent, data: &Bytes) {
+    fn log_shadowed(&mut self, plan: &Plan, shadow: Extent, data: &Bytes) {
         let (run, data_at) = plan.runs[0];
         let extent = if run.range.end == OBJECT_BLOCKS { Some(shadow) } else { plan.old.extent };
         let mut written =
             Written::new(plan.object, Record { extent, ..plan.new }, [Run { in_place: true, ..run }]);
         let bytes = self.keep(data, data_at, run);
-        self.journal.add_data(bytes.clone(), Some(shadow.page(run.range.start)), &mut written.checksums);
+        self.wal.add_data(bytes.clone(), Some(shadow.page(run.range.start)), &mut written.checksums);
         self.contents.write_shadowed(&written, shadow, blocks_of(&bytes));
-        self.journal.add(&Item::Shadowed(written, shadow));
+        self.wal.add(&Item::Shadowed(written, shadow));
     }
 
-    /// The data of a run. Single blocks share a buffer: they leave with the same checkpoint, and it spares the allocator.
+    /// The data of a run, in a buffer that may be kept until the checkpoint. Single blocks share a buffer,
+    /// which saves allocations, and the same checkpoint frees them all.
     fn keep(&mut self, data: &Bytes, data_at: usize, run: Run) -> Bytes {
         let slice = &data[data_at..][..run.range.bytes()];
         match slice.len() {
             BLOCK_BYTES => {
-                if self.singles.capacity() == 0 {
-                    self.singles = BytesMut::with_capacity(SHORTEST_KEPT_BYTES);
+                if self.single_block_buffer.capacity() == 0 {
+                    self.single_block_buffer = BytesMut::with_capacity(MIN_KEPT_BYTES);
                 }
-                self.singles.extend_from_slice(slice);
-                self.singles.split().freeze()
+                self.single_block_buffer.extend_from_slice(slice);
+                self.single_block_buffer.split().freeze()
             }
-            ..SHORTEST_KEPT_BYTES => Bytes::copy_from_slice(slice),
+            ..MIN_KEPT_BYTES => Bytes::copy_from_slice(slice),
             _ => data.slice_ref(slice),
         }
     }
 
-    fn journal_runs(&mut self, object: ObjectId, record: Record, runs: &[(Run, usize)], data: &Bytes) {
+    fn log_runs(&mut self, object: ObjectId, record: Record, runs: &[(Run, usize)], data: &Bytes) {
         let mut written = Written::new(object, record, runs.iter().map(|&(run, _)| run));
         let mut pending: SmallVec<[_; 1]> = SmallVec::new();
         for &(run, data_at) in runs.iter().filter(|(run, _)| run.version.has_data()) {
@@ -269,9 +277,9 @@ impl Store {
             pending.extend(blocks_of(&bytes).map(|block| (!run.in_place).then_some(block)));
             let in_place_at =
                 record.extent.filter(|_| run.in_place).map(|extent| extent.page(run.range.start));
-            self.journal.add_data(bytes, in_place_at, &mut written.checksums);
+            self.wal.add_data(bytes, in_place_at, &mut written.checksums);
         }
         self.contents.write(&written, pending);
-        self.journal.add(&Item::Write(written));
+        self.wal.add(&Item::Write(written));
     }
 }

@@ -10,7 +10,7 @@ use paddock_types::{BlockRange, Epoch, Losses, SlotId};
 
 use crate::{Bench, first_table_offset, settings};
 
-/// It has one block in each of so many objects, checkpoints often, and can keep notes on 48 pages.
+/// It has one block in each of so many objects, checkpoints often, and can keep deltas on 48 pages.
 fn with_objects(objects: u32) -> Bench {
     let mut bench =
         Bench::new(Settings { cache_bytes: MIB / 4, backlog_bytes: MIB, ..settings(1024 * MIB).tiny() });
@@ -19,7 +19,7 @@ fn with_objects(objects: u32) -> Bench {
     bench
 }
 
-/// Ends the round, without a write to any table.
+/// Ends the segment, without a write to any table.
 fn checkpoint(bench: &mut Bench) {
     (1..=8).for_each(|epoch| bench.apply(Op::BeginAssignment { slot: SlotId(9), assignment: Epoch(epoch) }));
 }
@@ -47,7 +47,7 @@ fn scatter(bench: &mut Bench, objects: u32, writes: u64) -> usize {
 }
 
 #[test]
-fn most_small_writes_cost_no_table_page_and_the_catalogue_stays_short() {
+fn most_small_writes_cost_no_table_page_and_the_manifest_stays_short() {
     let mut bench = with_objects(40);
     let pages = scatter(&mut bench, 40, 10_000);
     assert!((1..5_000).contains(&pages), "{pages} table pages");
@@ -71,7 +71,7 @@ fn no_more_pages_wait_in_memory_than_the_cache_allows() {
 }
 
 #[test]
-fn a_noted_page_that_rots_is_one_listed_loss_however_often_the_store_starts() {
+fn a_corrupt_page_with_deltas_is_one_listed_loss_however_often_the_store_starts() {
     let mut bench = with_objects(2);
     let table = first_table_offset(&bench);
     bench.apply(write(object(0, 0, 0), 0..1, version(2, Data)));
@@ -85,7 +85,7 @@ fn a_noted_page_that_rots_is_one_listed_loss_however_often_the_store_starts() {
 }
 
 #[test]
-fn a_scrub_has_noted_pages_written_again_so_that_their_rot_is_gone() {
+fn a_scrub_has_pages_with_deltas_written_again_so_that_their_corruption_is_gone() {
     let mut bench = with_objects(1);
     let table = first_table_offset(&bench);
     bench.apply(write(object(0, 0, 0), 0..1, version(2, Data)));
@@ -98,7 +98,7 @@ fn a_scrub_has_noted_pages_written_again_so_that_their_rot_is_gone() {
 }
 
 #[test]
-fn an_old_note_does_not_undo_a_large_write() {
+fn an_old_delta_does_not_undo_a_large_write() {
     let mut bench = with_objects(1);
     bench.apply(write(object(0, 0, 0), 0..1, version(2, Data)));
     checkpoint(&mut bench);

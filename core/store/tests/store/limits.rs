@@ -12,7 +12,7 @@ use paddock_types::{LayerId, ReserveAccess, SlotId, Time};
 use crate::{Bench, settings};
 
 #[test]
-fn a_store_that_is_short_of_room_refills_what_it_has_deleted_if_that_is_still_free() {
+fn a_store_that_is_low_on_space_refills_what_it_has_deleted_if_that_is_still_free() {
     let mut bench = Bench::new(Settings { backlog_bytes: 64 * MIB, ..settings(1024 * MIB) });
     let whole = |index| write(object(0, 0, index), 0..1024, version(1, Data));
     let leave = |bench: &mut Bench, free_bytes| {
@@ -44,7 +44,7 @@ fn the_limit_on_objects_shows_and_keeps_a_reserve() {
 fn a_store_whose_checkpoint_finds_no_space_refuses_writes_serves_reads_and_goes_on_when_there_is() {
     let mut bench = Bench::new(settings(64 * MIB));
     let overwrite = |sequence| write(object(0, 0, 0), 0..1, version(sequence, Data));
-    // The journal gets enough pages, so that only the catalogue needs new ones.
+    // The write-ahead log gets enough pages, so that only the manifest needs new ones.
     (1..400).for_each(|sequence| bench.apply(overwrite(sequence)));
     bench.device.fill_file_system(Time::ZERO, FileSystemSpace::default(), Duration::from_secs(1));
     bench.device.run(Time::ZERO + Duration::from_secs(1), &mut bench.store).unwrap();

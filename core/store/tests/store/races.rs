@@ -12,8 +12,8 @@ use paddock_types::{Epoch, Losses, SlotId, Time};
 
 use crate::{Bench, Extents, first_table_offset, settings};
 
-const CHECKPOINT_SEALS: [u64; 2] = [9 * 4096, 24 * 4096];
-const ROOTS: [u64; 2] = [4096, 17 * 4096];
+const CHECKPOINT_MARKERS: [u64; 2] = [9 * 4096, 24 * 4096];
+const CHECKPOINT_RECORDS: [u64; 2] = [4096, 17 * 4096];
 
 #[test]
 fn a_loss_outlives_a_boot_submitted_before_it_was_found_and_any_compaction() {
@@ -47,7 +47,7 @@ fn a_loss_that_is_found_just_as_a_boot_is_submitted_outlives_it() {
 }
 
 #[test]
-fn a_commit_found_in_the_page_cache_is_not_sealed_before_it_is_durable() {
+fn a_commit_found_in_the_page_cache_is_given_no_commit_marker_before_it_is_durable() {
     for seed in 0..200 {
         let mut bench = Bench::on(MemoryDevice::new(seed), settings(64 * MIB));
         bench.store.submit(0, write(object(0, 0, 0), 0..4, version(1, Data)));
@@ -61,7 +61,7 @@ fn a_commit_found_in_the_page_cache_is_not_sealed_before_it_is_durable() {
 }
 
 #[test]
-fn a_journal_lost_in_the_middle_of_a_checkpoint_leaves_no_digest_that_lies() {
+fn a_write_ahead_log_lost_in_the_middle_of_a_checkpoint_leaves_no_digest_that_lies() {
     for steps in 2..16 {
         let mut bench = one_block::<Extents>();
         bench.store.submit(0, write(object(0, 0, 0), 0..20, version(2, Data)));
@@ -70,8 +70,8 @@ fn a_journal_lost_in_the_middle_of_a_checkpoint_leaves_no_digest_that_lies() {
             bench.device.step(Time::ZERO, &mut bench.store).unwrap();
         }
         bench.device.kill();
-        let journal = bench.device.pages().into_iter().filter(|page| (32 * 4096..12 * MIB).contains(page));
-        journal.for_each(|page| bench.device.damage(page, &[0xFF; 4096]));
+        let wal = bench.device.pages().into_iter().filter(|page| (32 * 4096..12 * MIB).contains(page));
+        wal.for_each(|page| bench.device.damage(page, &[0xFF; 4096]));
         bench.reopen();
         bench.apply(Op::Boot { epoch: Epoch(2) });
         bench.contents(SlotId(0)).unwrap();
@@ -86,7 +86,7 @@ fn a_commit_that_counts_although_one_frame_was_torn_gets_it_back() {
     bench.device.perform(&Action::Sync).unwrap();
     let data = bench.offset_of(object(0, 0, 0));
     bench.device.damage(data + 4096, &[0xFF; 512]);
-    // Recovery gets as far as the seal, and then the other frame rots.
+    // Recovery gets as far as the commit marker, and then the other frame becomes corrupt.
     Store::open(&mut Dying { device: &mut bench.device, changes_left: 5 }, bench.settings).unwrap_err();
     bench.device.damage(data - 4096, &[0xFF; 512]);
     bench.lose_power();
@@ -95,7 +95,9 @@ fn a_commit_that_counts_although_one_frame_was_torn_gets_it_back() {
 
 #[test]
 fn a_commit_that_its_checkpoint_has_written_over_is_not_taken_for_torn() {
-    for (changes_left, corrupt) in (1..10).flat_map(|changes| CHECKPOINT_SEALS.map(|seal| (changes, seal))) {
+    for (changes_left, corrupt) in
+        (1..10).flat_map(|changes| CHECKPOINT_MARKERS.map(|marker| (changes, marker)))
+    {
         let mut bench = Bench::new(settings(64 * MIB));
         bench.store.submit(0, write(object(0, 0, 0), 0..16, version(1, Data)));
         bench.store.submit(1, write(object(0, 0, 0), 0..2, version(2, Data)));
@@ -110,17 +112,17 @@ fn a_commit_that_its_checkpoint_has_written_over_is_not_taken_for_torn() {
     }
 }
 
-/// A large store's root has several sectors, so a torn one is no root at all.
+/// A large store's checkpoint record has several sectors, so a torn one is no checkpoint record at all.
 #[test]
-fn the_power_never_tears_both_roots() {
+fn the_power_never_tears_both_checkpoint_records() {
     struct Watcher(MemoryDevice, Vec<u64>);
     impl Device for Watcher {
         fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
             match action {
-                Action::Write { offset, .. } if ROOTS.contains(offset) => self.1.push(*offset),
+                Action::Write { offset, .. } if CHECKPOINT_RECORDS.contains(offset) => self.1.push(*offset),
                 Action::Sync => {
                     let mut torn = self.0.clone();
-                    self.1.drain(..).for_each(|root| torn.damage(root, &[0xFF; 64]));
+                    self.1.drain(..).for_each(|record| torn.damage(record, &[0xFF; 64]));
                     assert_eq!(Inspection::open(torn).unwrap().objects().count(), 1);
                 }
                 _ => {}
@@ -133,10 +135,13 @@ fn the_power_never_tears_both_roots() {
         }
     }
     let Bench { device, settings, .. } = one_block::<Extents>();
-    for corrupt in ROOTS {
+    for corrupt in CHECKPOINT_RECORDS {
         let mut watcher = Watcher(device.clone(), Vec::new());
         watcher.0.damage(corrupt, &[0x55; 64]);
         Store::open(&mut watcher, settings).unwrap();
-        assert!(watcher.1.is_empty(), "the journal is reused while a root that points to it may come back");
+        assert!(
+            watcher.1.is_empty(),
+            "the write-ahead log is reused while a checkpoint record that points to it may come back"
+        );
     }
 }

@@ -19,13 +19,14 @@ fn with_full_objects(device: MemoryDevice, objects: u32) -> Bench {
     bench
 }
 
-/// Ends the round, by leaving space to give back.
+/// Ends the segment, by leaving space to give back.
 fn checkpoint(bench: &mut Bench) {
     bench.apply(write(object(99, 0, 0), 0..1, version(1, Data)));
     bench.apply(Op::DropLayer { slot: SlotId(99), layer: LayerId(0) });
 }
 
-/// Overwrites these blocks of each object, 256 KiB at a time and in turn. Returns the MiB that the device took.
+/// Overwrites these blocks of each object, 256 KiB at a time and in turn. Returns the MiB that the device
+/// took.
 fn overwrite(bench: &mut Bench, slots: Range<u32>, blocks: Range<u16>, sequence: u64) -> usize {
     let mut bytes = 0;
     for (start, slot) in blocks.step_by(64).flat_map(|start| slots.clone().map(move |slot| (start, slot))) {
@@ -77,14 +78,14 @@ fn half_an_overwrite_outlasts_a_checkpoint_and_then_the_power() {
 }
 
 #[test]
-fn the_shadow_of_a_writer_that_stops_is_folded_and_of_one_that_goes_on_is_not() {
+fn the_shadow_of_a_writer_that_stops_is_aborted_and_of_one_that_goes_on_is_not() {
     let mut bench = with_full_objects(MemoryDevice::new(1), 1);
-    let (home, mut now) = (bench.offset_of(object(0, 0, 0)), Time::ZERO);
+    let (base, mut now) = (bench.offset_of(object(0, 0, 0)), Time::ZERO);
     let mut wait = |bench: &mut Bench| {
         now += Duration::from_millis(600);
         bench.store.expire(now);
         checkpoint(bench);
-        bench.offset_of(object(0, 0, 0)) == home
+        bench.offset_of(object(0, 0, 0)) == base
     };
     for start in [0, 64, 128] {
         overwrite(&mut bench, 0..1, start..start + 64, 2);
@@ -110,13 +111,13 @@ fn the_space_that_shadows_took_is_given_back_once_no_more_begin() {
 #[test]
 fn a_shadow_that_comes_to_nothing_causes_no_checkpoint_of_its_own() {
     let mut bench = with_full_objects(MemoryDevice::new(1), 1);
-    let root = bench.device.page(4096);
+    let record = bench.device.page(4096);
     (2..10).for_each(|sequence| _ = overwrite(&mut bench, 0..1, 0..64, sequence));
-    assert!(bench.device.page(4096) == root);
+    assert!(bench.device.page(4096) == record);
 }
 
 #[test]
-fn rot_in_a_shadow_costs_one_block() {
+fn corruption_in_a_shadow_costs_one_block() {
     let mut bench = with_full_objects(MemoryDevice::new(1), 1);
     overwrite(&mut bench, 0..1, 0..64, 2);
     checkpoint(&mut bench);
@@ -128,7 +129,7 @@ fn rot_in_a_shadow_costs_one_block() {
 }
 
 #[test]
-fn a_scrub_has_shadows_folded_so_that_their_rot_is_gone() {
+fn a_scrub_has_shadows_aborted_so_that_their_corruption_is_gone() {
     let mut bench = with_full_objects(MemoryDevice::new(1), 1);
     overwrite(&mut bench, 0..1, 0..64, 2);
     bench.device.damage(bench.offset_of(object(0, 0, 0)), &[1]);

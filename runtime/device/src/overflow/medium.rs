@@ -45,7 +45,7 @@ impl Medium for File {
     fn write_page(&self, offset: u64, page: &Page) -> io::Result<()> {
         match retry_on_intr(|| rustix::io::pwrite(self, &page.0, offset))? {
             PAGE_BYTES => Ok(()),
-            // A file system with small blocks had room for a part.
+            // A file system with small blocks had space for a part.
             _ => Err(Errno::NOSPC.into()),
         }
     }
@@ -63,7 +63,8 @@ impl Medium for File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        // Nobody knows what a failed sync has lost, so it must not pass for a lack of space that can be waited out.
+        // Nobody knows what a failed sync has lost, so it must not pass for a lack of space that can be
+        // waited out.
         self.sync_data().map_err(io::Error::other)
     }
 

@@ -1,4 +1,5 @@
-//! Cuts the power, or kills the process, at every kind of step, on files that keep only some of what was not synced.
+//! Cuts the power, or kills the process, at every kind of step, on files that keep only some of what was not
+//! synced.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -165,7 +166,7 @@ impl Bench {
                 self.last_label += 1;
                 let label = self.last_label;
                 self.allowed.get_mut(&offset).into_iter().flatten().for_each(|labels| labels.push(label));
-                // As if the search had come round, so that a slot is reused as soon as that is allowed.
+                // As if the search had come segment, so that a cell is reused as soon as that is allowed.
                 overflow.cursor = 0;
                 overflow.write(&self.store, offset, &page_of(label))?;
                 self.current.insert(offset, [label; SECTORS]);
@@ -182,8 +183,11 @@ impl Bench {
                 self.synced();
                 // Without the overflow file a page must be right or zeroes, and never an older version.
                 for (&offset, &wanted) in &self.current {
-                    let home = labels(&self.store.current(offset).unwrap_or(Page::ZERO).0);
-                    assert!(home == wanted || home == [0; SECTORS], "{home:?} lies under {wanted:?}");
+                    let in_store = labels(&self.store.current(offset).unwrap_or(Page::ZERO).0);
+                    assert!(
+                        in_store == wanted || in_store == [0; SECTORS],
+                        "{in_store:?} lies under {wanted:?}"
+                    );
                 }
             }
             13 => self.store.free_pages.set(rng.u64(..4)),
@@ -198,8 +202,8 @@ fn a_crash_at_any_step_keeps_what_was_synced_and_leaves_every_other_sector_old_o
     for seed in 0..300 {
         let (mut bench, mut rng) = (Bench::new(), Rng::with_seed(seed));
         for _ in 0..40 {
-            let most_steps = if rng.bool() { 10 } else { 100 };
-            bench.store.fuse.set(rng.u64(..most_steps));
+            let max_steps = if rng.bool() { 10 } else { 100 };
+            bench.store.fuse.set(rng.u64(..max_steps));
             assert_eq!(bench.run(&mut rng).unwrap_err().to_string(), "crash");
             // Otherwise only the process has died, and the page cache keeps what it wrote.
             if rng.bool() {
@@ -238,7 +242,7 @@ fn an_old_copy_of_the_overflow_file_hides_no_newer_page() {
 }
 
 #[test]
-fn an_entry_survives_rot_in_one_copy_and_shows_its_slot_under_no_offset_if_both_rot() {
+fn an_entry_survives_rot_in_one_copy_and_shows_its_cell_under_no_offset_if_both_rot() {
     for bit in 0..128 {
         let bench = Bench::new();
         let mut overflow = bench.load();

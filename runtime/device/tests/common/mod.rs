@@ -44,7 +44,7 @@ impl Loop {
     }
 
     /// Passes on what has finished. If nothing has, it sleeps until the device wakes it.
-    pub(crate) fn turn(&mut self, patience: Duration, mut finished: impl FnMut(u64, Done)) {
+    pub(crate) fn turn(&mut self, timeout: Duration, mut finished: impl FnMut(u64, Done)) {
         while let Some(batch) = self.driver.drive(&mut self.store).unwrap() {
             batch.perform().unwrap().hand_to(&mut self.store);
         }
@@ -57,7 +57,7 @@ impl Loop {
             batch.perform().unwrap().hand_to(&mut self.store);
         }
         if !(had_results || slice.is_spent() || self.store.has_done()) {
-            match self.poll.poll(&mut self.events, Some(patience)) {
+            match self.poll.poll(&mut self.events, Some(timeout)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => result.unwrap(),
             }
