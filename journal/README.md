@@ -19,6 +19,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
+| [The store's interface](store-interface.md) | How can another engine be put behind the replica, and what must it pass? |
 | [A log, or extents](log-or-extents.md) | Would a log-structured store be better? |
 | [Notes and pace](notes.md) | Must a small write cost a table page, and a commit wait behind a checkpoint? |
 | [Shadows](shadows.md) | Must a large overwrite be written twice? |
