@@ -76,7 +76,7 @@ fn a_real_prometheus_has_data_for_every_query_of_the_dashboard_while_a_node_is_a
 }
 
 #[test]
-fn every_series_that_is_asked_for_exists_and_the_cluster_s_follow_its_troubles() {
+fn every_series_that_is_asked_for_exists_and_the_cluster_s_follow_its_faults() {
     let rig = Rig::new();
     let _client = rig.filled_disks(1);
     let scrape = |name: &str, path: &str| {
@@ -107,7 +107,7 @@ fn every_series_that_is_asked_for_exists_and_the_cluster_s_follow_its_troubles()
 }
 
 #[test]
-fn a_node_that_is_well_logs_nothing_under_load_and_can_log_as_json() {
+fn a_node_that_is_healthy_logs_nothing_under_load_and_can_log_as_json() {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(2);
     rig.stop(&["n1"]).unwrap();

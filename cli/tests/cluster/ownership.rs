@@ -193,9 +193,9 @@ fn a_host_that_was_taken_over_or_evicted_repeats_no_write_until_an_admin_readmit
 
         drop(old_guest);
         let refusal = rig.refusal_at("g1");
-        let remedy =
+        let readmit =
             refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal);
-        assert!(rig.json::<Gateway>(remedy).barred_from.is_empty());
+        assert!(rig.json::<Gateway>(readmit).barred_from.is_empty());
         assert_eq!(rig.open_at("g1").unwrap().read(0, 1).unwrap(), [2]);
     }
 }

@@ -97,7 +97,7 @@ fn a_snapshot_after_a_gateway_died_waits_for_every_replica_and_says_so() {
 
     thread::scope(|scope| {
         let snapshot = scope.spawn(|| rig.attempt("disk snapshot vm s"));
-        until("a node has adopted the disk", || {
+        until("a node has attached the disk in the background", || {
             let disk: Disk = rig.json("disk info vm");
             disk.pending_snapshot.is_some() && disk.unclean
         });
@@ -168,7 +168,7 @@ fn a_clone_goes_its_own_way_and_once_flattened_outlives_its_origin() {
 }
 
 #[test]
-fn a_rollback_is_refused_in_use_and_keeps_later_snapshots() {
+fn rolling_a_disk_back_is_refused_in_use_and_keeps_later_snapshots() {
     let rig = Rig::new();
     rig.run("disk create vm 16M");
     let (monday, tuesday) = (noise(16 * MIB), noise(16 * MIB));

@@ -4,7 +4,7 @@
 //! clocks and drives, and checks the promises while it injects faults. A seed decides everything, so any failure
 //! can be replayed.
 //!
-//! There are two ways to drive it. [`run`](mod@run) plays one seed: a random cluster and load, a fault phase, and
+//! There are two ways to drive it. [`run()`] plays one seed: a random cluster and load, a fault phase, and
 //! then a healing phase in which the cluster must converge. [`story`] plays what a directed test tells it to, under
 //! the same checks.
 //!

@@ -43,7 +43,7 @@ pub(crate) struct Setup {
 /// The bounds and timers of the cores.
 #[derive(Clone, Debug, Default)]
 pub struct Tunings {
-    pub group: paddock_consensus::Tuning,
+    pub consensus: paddock_consensus::Tuning,
     pub replica: paddock_replica::Tuning,
     pub gateway: paddock_gateway::Tuning,
 }
@@ -207,7 +207,7 @@ impl Tunings {
             max_moves: rng.pick(&[4, 4096]),
             slots_per_poll: rng.pick(&[3, 4096]),
         };
-        let group = paddock_consensus::Tuning {
+        let consensus = paddock_consensus::Tuning {
             log_entries: rng.pick(&[4, 16, 8192]),
             log_bytes: rng.pick(&[2 << 10, 2 << 20]),
             batch_bytes: rng.pick(&[400, 256 << 10]),
@@ -218,6 +218,6 @@ impl Tunings {
             balancer,
             ..paddock_consensus::Tuning::default()
         };
-        Self { group, replica, gateway }
+        Self { consensus, replica, gateway }
     }
 }

@@ -30,7 +30,7 @@ fn with_cores_and_drive_saturated_for_ten_leases_no_node_is_reported_gone() {
         for _ in 0..SPINNERS {
             scope.spawn(|| while Instant::now() < end {});
         }
-        scope.spawn(|| keep_drive_busy(&rig.dir().join("ballast"), end));
+        scope.spawn(|| keep_drive_busy(&rig.dir().join("filler"), end));
     });
 
     load.finish().assert_clean();
@@ -50,9 +50,9 @@ fn confine_to_few_cores() {
 }
 
 fn keep_drive_busy(path: &Path, end: Instant) {
-    let (file, ballast) = (File::create(path).unwrap(), vec![0x5a; 64 << 20]);
+    let (file, filler) = (File::create(path).unwrap(), vec![0x5a; 64 << 20]);
     while Instant::now() < end {
-        file.write_all_at(&ballast, 0).unwrap();
+        file.write_all_at(&filler, 0).unwrap();
         file.sync_data().unwrap();
     }
 }

@@ -59,8 +59,8 @@ impl Drop for Mount {
 }
 
 /// A mebibyte that differs from every other, so that one that is lost or misplaced shows.
-fn piece(label: u64) -> Vec<u8> {
-    label.to_le_bytes().repeat(1 << 17)
+fn piece(tag: u64) -> Vec<u8> {
+    tag.to_le_bytes().repeat(1 << 17)
 }
 
 fn warns(status: &Status) -> bool {
@@ -78,10 +78,10 @@ fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root()
     }
     assert!(!warns(&rig.status()));
 
-    let stranger = mount.0.path().join("stranger");
-    fs::write(&stranger, vec![1; 300 << 20]).unwrap();
+    let foreign = mount.0.path().join("foreign");
+    fs::write(&foreign, vec![1; 300 << 20]).unwrap();
     rig.until_status("the idle nodes warn", warns);
-    fs::remove_file(stranger).unwrap();
+    fs::remove_file(foreign).unwrap();
     rig.until_status("the warning ends", |status| !warns(status));
 
     let (end, refusal) =
@@ -99,7 +99,7 @@ fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root()
     }
 
     guest.zero(0, 32 << 20).unwrap();
-    until("there is room again", || guest.write(end * MIB, &piece(end)).is_ok());
+    until("there is space again", || guest.write(end * MIB, &piece(end)).is_ok());
     for nth in 0..32 {
         assert!(guest.read(nth * MIB, 1 << 20).unwrap() == vec![0; 1 << 20]);
     }
@@ -136,8 +136,8 @@ fn nodes_on_a_file_system_with_no_free_block_start_serve_reads_and_remove_a_disk
     drop(to_remove);
     rig.settle();
 
-    let stranger = fs::write(mount.0.path().join("stranger"), vec![1; 512 << 20]);
-    assert_eq!(stranger.unwrap_err().kind(), ErrorKind::StorageFull);
+    let foreign = fs::write(mount.0.path().join("foreign"), vec![1; 512 << 20]);
+    assert_eq!(foreign.unwrap_err().kind(), ErrorKind::StorageFull);
     rig.start(&nodes).unwrap();
 
     rig.until_status("the nodes warn", warns);
@@ -149,7 +149,7 @@ fn nodes_on_a_file_system_with_no_free_block_start_serve_reads_and_remove_a_disk
     }
     assert!(matches!(kept.write(8 * MIB, &piece(8)), Err(Error::Failed(Errno::NO_SPACE))));
     rig.run("disk remove doomed --yes");
-    until("there is room again", || kept.write(8 * MIB, &piece(8)).is_ok());
+    until("there is space again", || kept.write(8 * MIB, &piece(8)).is_ok());
     for nth in 0..8 {
         assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(!nth));
     }
@@ -166,8 +166,8 @@ fn a_program_that_takes_every_free_block_under_a_writing_guest_stops_no_node_as_
     }
     rig.settle();
 
-    let stranger = mount.0.path().join("stranger");
-    let file = File::create(&stranger).unwrap();
+    let foreign = mount.0.path().join("foreign");
+    let file = File::create(&foreign).unwrap();
     // In one step, so that the nodes have no time to see it coming.
     let space = rustix::fs::fstatvfs(&file).unwrap();
     rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, space.f_bavail * space.f_frsize - MIB).unwrap();
@@ -180,8 +180,8 @@ fn a_program_that_takes_every_free_block_under_a_writing_guest_stops_no_node_as_
     guest.zero(0, 8 << 20).unwrap();
 
     drop(file);
-    fs::remove_file(stranger).unwrap();
-    until("there is room again", || guest.write(end * MIB, &piece(end)).is_ok());
+    fs::remove_file(foreign).unwrap();
+    until("there is space again", || guest.write(end * MIB, &piece(end)).is_ok());
     rig.settle();
 }
 
@@ -234,7 +234,7 @@ fn nodes_start_again_after_their_file_system_has_filled_at_once_under_scattered_
     let file = File::create(mount.0.path().join("sudden")).unwrap();
     // It fails, and keeps all that it could get.
     rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 4096 * MIB).unwrap_err();
-    while_filling(&mount.0.path().join("stranger"), || {
+    while_filling(&mount.0.path().join("foreign"), || {
         rig.until_status("the nodes warn", warns);
         rig.kill(&nodes).unwrap();
         drop(load);
@@ -292,8 +292,8 @@ fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
         reserved.map(|file| file.metadata().unwrap().blocks() * 512).sum()
     };
 
-    let (stranger, before) = (mount.0.path().join("stranger"), reserved_bytes());
-    while_filling(&stranger, || {
+    let (foreign, before) = (mount.0.path().join("foreign"), reserved_bytes());
+    while_filling(&foreign, || {
         for _ in 0..3 {
             rig.start(&nodes).unwrap();
             check();
@@ -316,7 +316,7 @@ fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
         check();
     });
 
-    fs::remove_file(stranger).unwrap();
+    fs::remove_file(foreign).unwrap();
     rig.until_status("the warning ends", |status| !warns(status));
     rig.settle();
     // A store is full while any page is in its overflow area, so nothing can be there now.

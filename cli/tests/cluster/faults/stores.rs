@@ -236,8 +236,8 @@ fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_remov
 
     rig.run("disk remove glutton --force --yes");
     rig.run("disk create heir 4M");
-    let mut heir = rig.client("heir");
-    until("there is room again", || heir.write(0, &NEW).is_ok());
+    let mut successor = rig.client("heir");
+    until("there is space again", || successor.write(0, &NEW).is_ok());
     rig.read_back_from_every_pair(&mut disks);
 }
 

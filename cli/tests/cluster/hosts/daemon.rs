@@ -47,8 +47,8 @@ fn a_gateway_worker_that_hangs_starves_the_watchdog() {
         "n1",
         "export NOTIFY_SOCKET=$PWD/notify WATCHDOG_USEC=600000 WATCHDOG_PID=$$; exec 2>pipe",
     );
-    let hears_within = |patience| {
-        systemd.set_read_timeout(Some(patience)).unwrap();
+    let hears_within = |timeout| {
+        systemd.set_read_timeout(Some(timeout)).unwrap();
         let mut message = [0; 256];
         systemd.recv(&mut message).ok().map(|length| message[..length].to_vec())
     };

@@ -21,7 +21,7 @@ pub(super) struct Host {
     pub(super) name: String,
     /// Its first process, as seen from outside.
     init: String,
-    _keeper: Guard,
+    _guard: Guard,
 }
 
 /// A process that cleans up and ends when its input closes, as it does even if the test is killed.
@@ -45,7 +45,7 @@ impl Host {
         command.args(["--net", "--target", network, "unshare", "--mount", script, &name]);
         let (guard, container) = Guard::start(command.arg(scratch.join(&name)).arg(BRIDGE));
         let log = scratch.join(&name).join("log");
-        let mut host = Self { name, init: String::new(), _keeper: guard };
+        let mut host = Self { name, init: String::new(), _guard: guard };
         until("the host has booted", || {
             let children = fs::read_to_string(format!("/proc/{container}/task/{container}/children"));
             host.init =

@@ -1,4 +1,5 @@
-//! Collects the numbers and strings of anything that can be serialized.
+//! Collects the numbers and strings of anything that can be serialized, such as the cluster's state, for the
+//! generator to draw from.
 
 use std::collections::BTreeMap;
 use std::fmt::Error;
@@ -11,18 +12,20 @@ use serde::{Serialize, ser};
 use super::generator::Generator;
 use crate::input::Input;
 
-/// A number is filed under its newtype's name, such as `DiskId`, or else under its field's.
+/// The collected values. A number is filed under its newtype's name, such as `DiskId`, or else under its field's
+/// name.
 #[derive(Clone, Default)]
 pub(crate) struct Dictionary {
     pub(super) numbers: BTreeMap<&'static str, Vec<Entry<u128>>>,
     pub(super) strings: Vec<Entry<String>>,
-    /// The place at which each struct of a name begins.
+    /// For each struct's name, the place (see [`Entry`]) at which each struct of that name begins.
     pub(super) structs: BTreeMap<&'static str, Vec<usize>>,
     key: &'static str,
     entries: usize,
 }
 
-/// `place` counts all entries in order, so the fields of one record have neighbouring places.
+/// One collected value. `place` numbers all entries in the order in which they were added, so the fields of one
+/// record have neighbouring places.
 #[derive(Clone)]
 pub(super) struct Entry<T> {
     pub(super) place: usize,
@@ -36,7 +39,7 @@ impl Dictionary {
         dictionary
     }
 
-    /// What is added first is drawn most often.
+    /// Adds the parts of a state. What is added first is drawn most often.
     pub(crate) fn add_state(&mut self, state: &State) {
         self.add(&(state.epoch(), state.position()));
         for disk in state.disks() {
@@ -64,12 +67,14 @@ impl Dictionary {
         value.serialize(self).expect("collecting cannot fail");
     }
 
-    /// `None` if the type itself refuses what was drawn, as a number that must not be zero does.
+    /// Makes a value from the fuzzer's bytes. `None` if the type itself refuses what was drawn, as a number that
+    /// must not be zero does.
     pub(crate) fn generate<T: DeserializeOwned>(&self, input: &mut Input<'_>) -> Option<T> {
         T::deserialize(&mut Generator::new(self, input, 0)).ok()
     }
 
-    /// The same, but drawn mostly from what was added with one of the structs of this name.
+    /// As [`Self::generate`], but drawn mostly from the values that were added together with one struct of this
+    /// name.
     pub(crate) fn generate_near<T: DeserializeOwned>(&self, name: &str, input: &mut Input<'_>) -> Option<T> {
         let focus = input.choose(&self.structs[name]);
         T::deserialize(&mut Generator::new(self, input, focus)).ok()

@@ -1,4 +1,5 @@
-//! A deserializer that answers each of a type's questions with a choice of the fuzzer's.
+//! A serde deserializer that reads no format. It answers each of a type's questions, such as "which variant?" or
+//! "how many elements?", with a choice that it takes from the fuzzer's bytes.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -9,13 +10,14 @@ use serde::de::{self, DeserializeSeed, Deserializer, IntoDeserializer, Visitor};
 use super::dictionary::{Dictionary, Entry};
 use crate::input::Input;
 
-/// A long list repeats one element, so that a few bytes of input can make it. A value has one at most.
+/// The length of a long list. It repeats one element, so that a few bytes of input can make it, and a value has at
+/// most one.
 const LONG_LIST: usize = 2000;
 
 pub(super) struct Generator<'a, 'b> {
     dictionary: &'a Dictionary,
     input: &'a mut Input<'b>,
-    /// What the next number is filed under.
+    /// The dictionary's key for the next number: the name of its newtype or its field.
     key: &'static str,
     /// The place of the entry that was last picked at random. Later picks mostly take what follows it, so
     /// that a disk's id tends to come with that disk's generation.
@@ -167,7 +169,7 @@ impl<'de> Deserializer<'de> for &mut Generator<'_, '_> {
     where
         V: Visitor<'de>,
     {
-        // Many events must repeat a whole record of the state to be accepted.
+        // Many events are accepted only if they repeat a whole record of the state.
         if let Some(places) = self.dictionary.structs.get(name) {
             let focus = self.focus;
             self.focus = places[places.partition_point(|&place| place < self.focus) % places.len()];

@@ -1,4 +1,4 @@
-//! What outlasts a process: the store's device and the group layer's file.
+//! What outlasts a process: the store's device and the consensus log.
 
 use std::time::Duration;
 

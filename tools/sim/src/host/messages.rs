@@ -103,7 +103,7 @@ pub(crate) enum Effect {
         installed: Epoch,
     },
     Answer(Link, Reply),
-    /// A replica of these slots has refused a request for lack of room, and its store is indeed full.
+    /// A replica of these slots has refused a request for lack of space, and its store is indeed full.
     RefusedAsFull(Vec<SlotId>),
     Persist(Write),
     SaveSeedPeers(Vec<String>),
@@ -129,7 +129,7 @@ pub(crate) enum Effect {
 #[derive(Clone, Debug)]
 pub(crate) enum Packet {
     Message(Message),
-    Beat(LivenessMessage),
+    Liveness(LivenessMessage),
     Request(Link, Request),
     Reply(Link, Reply),
     /// The sender's process has ended, or there was none to take the call.
@@ -140,13 +140,13 @@ impl Packet {
     pub(crate) fn lane(&self) -> Lane {
         match *self {
             Self::Message(_) => Lane::Control,
-            Self::Beat(_) => Lane::Liveness,
+            Self::Liveness(_) => Lane::Liveness,
             Self::Request(link, _) | Self::Reply(link, _) => link.lane,
             Self::Closed(lane) => lane,
         }
     }
 
-    /// The packet as its receiver would decode it. The group layer's are counted in `control_bytes`.
+    /// The packet as its receiver would decode it. Those of consensus are counted in `control_bytes`.
     pub(crate) fn through_encoding(self, control_bytes: &mut usize) -> Self {
         const SOUND: &str = "whatever a core sends must decode";
         let mut head = Vec::new();
@@ -157,10 +157,10 @@ impl Packet {
                 *control_bytes += head.len();
                 Self::Message(Message::decode(&head).expect(SOUND))
             }
-            Self::Beat(beat) => {
-                beat.encode(&mut head);
+            Self::Liveness(message) => {
+                message.encode(&mut head);
                 *control_bytes += head.len();
-                Self::Beat(LivenessMessage::decode(&head).expect(SOUND))
+                Self::Liveness(LivenessMessage::decode(&head).expect(SOUND))
             }
             Self::Request(link, request) => {
                 let payload = request.encode(&mut head);

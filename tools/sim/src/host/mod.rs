@@ -32,7 +32,7 @@ pub(crate) struct Host {
     pub(crate) powered: bool,
     /// One for each process that has run here.
     pub(crate) sessions: Vec<Session>,
-    /// All that their group layers have sent, in a world that encodes messages.
+    /// The bytes of consensus messages and heartbeats that those processes have sent, in a world that encodes messages.
     pub(crate) control_bytes: usize,
 }
 

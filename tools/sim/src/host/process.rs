@@ -67,7 +67,7 @@ pub(crate) struct Process {
     pub(crate) disk_hung_until: Time,
     /// It has been asked to stop, and has yet to.
     pub(crate) is_leaving: bool,
-    /// Peers with an open link of the group layer, which need no address.
+    /// Peers with an open link for consensus or heartbeats, which need no address.
     pub(crate) linked: BTreeSet<(Peer, Lane)>,
 }
 
@@ -242,7 +242,7 @@ impl Process {
     fn poll_liveness(&mut self, reading: Time, out: &mut Vec<Effect>) -> Time {
         while let Some(effect) = self.liveness.poll(reading) {
             out.push(match effect {
-                LivenessEffect::Send { to, message } => Effect::Send(to, Packet::Beat(message)),
+                LivenessEffect::Send { to, message } => Effect::Send(to, Packet::Liveness(message)),
                 LivenessEffect::Probe(node) => Effect::Probe(node),
                 LivenessEffect::Lease(until) => {
                     self.renew(until);

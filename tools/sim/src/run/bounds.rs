@@ -14,12 +14,12 @@ const WRITE_WEIGHT: u64 = 2;
 impl Setup {
     /// The balancer's own pause between the batches of so many handovers.
     pub(super) fn time_between(&self, batches: u64) -> Duration {
-        times(self.tunings.group.balancer.batch_interval, batches)
+        times(self.tunings.consensus.balancer.batch_interval, batches)
     }
 
     /// What each batch waits for besides: the incoming replica gathers its notices, and the leader spaces epochs out.
     pub(super) fn time_to_hand_over(&self, batches: u64) -> Duration {
-        times(self.tunings.replica.report_delay + self.tunings.group.epoch_gap, batches)
+        times(self.tunings.replica.report_delay + self.tunings.consensus.epoch_gap, batches)
     }
 
     /// The time to copy so many pages, given that a resync has a bounded number of them under way.

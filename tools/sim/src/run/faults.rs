@@ -379,8 +379,8 @@ impl Nemesis {
         let node = world.host(self.node(world)?).node()?;
         let command = match (fault, self.rng.below(6)) {
             (Fault::ManyJoins, _) => {
-                let room = MAX_NODES.checked_sub(world.nodes().count() + 1)? + 1;
-                for _ in 0..self.rng.pick(&[1, 1, 2, 3, 6]).min(room) {
+                let max_joins = MAX_NODES.checked_sub(world.nodes().count() + 1)? + 1;
+                for _ in 0..self.rng.pick(&[1, 1, 2, 3, 6]).min(max_joins) {
                     let host = world.add_node(None);
                     self.actions.at(world.now() + self.rng.any_scale(world.lease()), Action::Start(host));
                 }

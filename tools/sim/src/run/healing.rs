@@ -369,11 +369,11 @@ impl Run {
     /// How many batches the balancer's bounds have needed for the handovers since these counts were taken. No slot
     /// needs more than three handovers, so a balancer that moves slots for ever earns no extra time.
     fn batches_since(&self, [handovers, batches]: [u64; 2]) -> u64 {
-        let balancer = self.world.setup.tunings.group.balancer;
+        let balancer = self.world.setup.tunings.consensus.balancer;
         let needed = 3 * self.world.head().slots().count() as u64;
         let made = needed.min(self.world.totals.count(Work::Handovers) - handovers);
-        let most_batches = made / balancer.max_moves_into_node.min(balancer.max_moves) as u64;
-        most_batches.min(self.world.totals.count(Work::HandoverBatches) - batches)
+        let max_batches = made / balancer.max_moves_into_node.min(balancer.max_moves) as u64;
+        max_batches.min(self.world.totals.count(Work::HandoverBatches) - batches)
     }
 
     /// Takes one last resort, if the simulator's own record shows that one is called for. Returns whether it took

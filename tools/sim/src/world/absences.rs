@@ -61,8 +61,8 @@ struct Series {
 impl Series {
     /// Whether these heartbeats prove that their sender was running, as opposed to having been delayed in the
     /// network.
-    fn shows_a_live_process(&self, beat: Duration) -> bool {
-        self.follows_rejoin || (self.count >= 3 && self.latest - self.first >= beat)
+    fn shows_a_live_process(&self, interval: Duration) -> bool {
+        self.follows_rejoin || (self.count >= 3 && self.latest - self.first >= interval)
     }
 }
 
@@ -87,16 +87,16 @@ impl World {
     }
 
     /// Records that the network has delivered a heartbeat, or the answer to one.
-    pub(super) fn note_heartbeat(&mut self, beat: &LivenessMessage, from: HostId, to: HostId) {
+    pub(super) fn note_heartbeat(&mut self, message: &LivenessMessage, from: HostId, to: HostId) {
         let (receiver, now) = (self.session_of(to), self.now());
-        if let Some((sender, sent)) = beat.heartbeat_of().zip(beat.heartbeat_sent()) {
+        if let Some((sender, sent)) = message.heartbeat_of().zip(message.heartbeat_sent()) {
             self.absences.heartbeats.entry(sender).or_default().insert(receiver, now);
             let new = Series { count: 1, first: now, latest: now, sent, follows_rejoin: false };
             let series = self.absences.series.entry((sender, receiver)).or_insert(new);
             if sent > series.sent {
                 *series = Series { count: series.count + 1, latest: now, sent, ..*series };
             }
-            let logs = beat.heartbeat_log_end().zip(self.absences.installed_rejoins.get(&receiver));
+            let logs = message.heartbeat_log_end().zip(self.absences.installed_rejoins.get(&receiver));
             series.follows_rejoin |= sent == series.sent
                 && logs.is_some_and(|((term, end), &(has_rejoined, its_term))| {
                     term == its_term && end >= has_rejoined
@@ -225,15 +225,15 @@ impl World {
         let Some(&stopped) = stops.get(&was.session) else { return false };
         let must_remember = |listener: NodeId| {
             let host = self.host_of(listener);
-            let (voter, beat) = (self.session_of(host), self.lease() / 8);
+            let (voter, interval) = (self.session_of(host), self.lease() / 8);
             let heard = self.last_heard(was.session, |it| it == voter);
             let series = series.get(&(was.session, voter));
             let answered = answers.get(&(is.session, host));
             earlier.member(listener).is_some_and(|it| it.state.is_present() && it.session == voter)
                 && stopped - starts[&voter] > self.lease()
-                && heard.is_some_and(|heard| stopped - heard <= beat)
-                && series.is_some_and(|it| it.shows_a_live_process(beat))
-                && answered.is_some_and(|&answered| answered - starts[&is.session] <= beat)
+                && heard.is_some_and(|heard| stopped - heard <= interval)
+                && series.is_some_and(|it| it.shows_a_live_process(interval))
+                && answered.is_some_and(|&answered| answered - starts[&is.session] <= interval)
         };
         let mut others = earlier.voters().filter(|&voter| voter != node).peekable();
         was.watermark.boot == was.rejoin_epoch && others.peek().is_some() && others.all(must_remember)

@@ -55,7 +55,7 @@ impl World {
             role: self.host(id).role.clone(),
             session: Session(self.rng.bits()),
             contacts: self.contacts_of(id),
-            tuning: self.setup.tunings.group,
+            tuning: self.setup.tunings.consensus,
         };
         self.note_start(config.session);
         let now = self.now();

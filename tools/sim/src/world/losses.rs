@@ -229,12 +229,12 @@ impl World {
             blocks.filter_map(|(object, it)| Some(((object, it.block), it.offset?)))
         };
         let Some((block, _)) = self.rng.any(with_data(self, host)) else { return 0 };
-        let rots = |&host: &HostId| {
+        let corrupts = |&host: &HostId| {
             with_data(self, host)
                 .find(|&(it, _)| it == block)
                 .is_some_and(|(_, page)| self.corrupt_page(host, page))
         };
-        iter::once(host).chain(others.iter().copied()).filter(rots).count()
+        iter::once(host).chain(others.iter().copied()).filter(corrupts).count()
     }
 
     /// Corrupts a byte, a sector or all of a page. Returns false, and does nothing, if no store could tell the

@@ -87,12 +87,12 @@ impl World {
             return Ok(());
         }
         self.trace_packet(from, "->", to, &packet);
-        if let (Packet::Beat(beat), Peer::Node(_)) = (&packet, peer) {
-            self.note_heartbeat(beat, from, to);
+        if let (Packet::Liveness(message), Peer::Node(_)) = (&packet, peer) {
+            self.note_heartbeat(message, from, to);
         }
         let input = match (packet, peer) {
             (Packet::Message(message), _) => Input::Control(ToControl::Message(peer, message)),
-            (Packet::Beat(beat), _) => Input::Liveness(ToLiveness::Message(peer, beat)),
+            (Packet::Liveness(message), _) => Input::Liveness(ToLiveness::Message(peer, message)),
             (Packet::Request(link, request), _) => {
                 Input::replica(ToReplica::Request(Caller { link: link.number(), peer }, request))
             }

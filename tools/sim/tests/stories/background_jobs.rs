@@ -13,19 +13,20 @@ fn a_node_attaches_in_the_background_a_disk_that_is_migrating_to_it_and_whose_gu
     let disks = Vec::from_iter((0..8).map(|number| cluster.create_disk(&format!("web-{number}"))));
     let block =
         disks.into_iter().find(|&block| Some(cluster.replicas(block)[0]) != cluster.leader()).unwrap();
-    let (disk, [caretaker, ..]) = (block.disk, cluster.replicas(block));
+    let (disk, [background_node, ..]) = (block.disk, cluster.replicas(block));
     cluster.open(cluster.gateway(1), block);
     cluster.command(Command::TakeOver { disk });
     cluster.run_for(MOMENT);
 
     // The guest's attachment is asked for, and refused.
-    let news = cluster.intercept(Traffic::Events, &cluster.everyone(), &[caretaker]);
+    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[background_node]);
     cluster.command(Command::SetAccess { disk, access: Access::Nobody });
-    let guest = cluster.begin_open(caretaker, block);
+    let guest = cluster.begin_open(background_node, block);
     cluster.run_for(MOMENT);
     cluster.close(guest);
-    cluster.release(news);
-    cluster.command(Command::Migrate { disk, to: Some(GatewayId::of(&cluster.member(caretaker).name)) });
+    cluster.release(entries);
+    cluster
+        .command(Command::Migrate { disk, to: Some(GatewayId::of(&cluster.member(background_node).name)) });
     cluster.run_for(MOMENT);
 
     cluster.command(Command::Snapshot { disk, name: "daily".into() });
@@ -68,7 +69,7 @@ fn a_preempted_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_t
     assert!(cluster.stalls(write));
 
     // The gateway hears of all this at once.
-    let news = cluster.intercept(Traffic::Events, &everyone, &[old.gateway]);
+    let entries = cluster.intercept(Traffic::Events, &everyone, &[old.gateway]);
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.write(new, block, "tuesday");
     cluster.release(proposals);
@@ -76,7 +77,7 @@ fn a_preempted_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_t
     cluster.readmit(old.gateway, block);
     cluster.command(Command::Migrate { disk, to: Some(GatewayId::of("g1")) });
     cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
-    cluster.lose(news);
+    cluster.lose(entries);
 
     assert_eq!(cluster.finish(write), Err(IoError::Fenced));
     assert_eq!(cluster.read(new, block), "tuesday");
@@ -108,13 +109,13 @@ fn a_background_attachment_leaves_the_disk_to_an_owner_that_is_reported_gone_but
 }
 
 #[test]
-fn a_background_attachment_forgets_a_rollback_when_it_gives_the_disk_back() {
+fn a_background_attachment_forgets_a_drive_rollback_when_it_gives_the_disk_back() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [caretaker, old, third] = cluster.replicas(block);
+    let [background_node, old, third] = cluster.replicas(block);
     let other = cluster.create_disk("web-2");
     let writer = cluster.open(cluster.gateway(2), other);
-    let consistency_check = cluster.intercept(Traffic::ConsistencyChecks, &[caretaker], &[old]);
-    cluster.intercept(Traffic::ConsistencyChecks, &[caretaker], &[third]);
+    let consistency_check = cluster.intercept(Traffic::ConsistencyChecks, &[background_node], &[old]);
+    cluster.intercept(Traffic::ConsistencyChecks, &[background_node], &[third]);
     cluster.stop(guest.gateway, Ending::Kill);
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.has_intercepted(consistency_check));
@@ -131,7 +132,7 @@ fn a_background_attachment_forgets_a_rollback_when_it_gives_the_disk_back() {
     cluster.start(old);
     let reports_it = |cluster: &mut Cluster| {
         cluster.run_for(cluster.lease());
-        let (exceptions, name) = (cluster.health(third).exceptions, &cluster.member(caretaker).name);
+        let (exceptions, name) = (cluster.health(third).exceptions, &cluster.member(background_node).name);
         exceptions.iter().any(|it| it.code == Code::RollbackSeen && it.message.contains(name))
     };
     assert!(reports_it(&mut cluster));

@@ -9,7 +9,8 @@ use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
 
 #[test]
 fn a_node_that_slept_past_the_end_of_the_log_agrees_with_the_others() {
-    let (mut cluster, guest, block) = monday(Sim::new().nodes(4).tune(|tuning| tuning.group.log_entries = 4));
+    let (mut cluster, guest, block) =
+        monday(Sim::new().nodes(4).tune(|tuning| tuning.consensus.log_entries = 4));
     let [sleeper, other, _] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Goodbye);
     for number in 0..20 {
@@ -65,20 +66,20 @@ fn a_cut_off_node_stops_answering_before_it_is_reported_gone() {
 /// Each voter misses the node for just over a lease, and the first hears it again before the second's grant ends.
 #[test]
 fn voters_that_miss_a_node_in_turn_do_not_report_it_gone_while_its_lease_runs() {
-    for (head_start, extra) in (1..=4).flat_map(|beats| (0..12).map(move |extra| (beats, extra))) {
+    for (head_start, extra) in (1..=4).flat_map(|intervals| (0..12).map(move |extra| (intervals, extra))) {
         let (mut cluster, ..) = monday(Sim::new());
         cluster.run_for(cluster.lease() * 2);
-        let (node, beat) = (cluster.leader().unwrap(), cluster.lease() / 8);
+        let (node, interval) = (cluster.leader().unwrap(), cluster.lease() / 8);
         let [first, second] = cluster.nodes_but(&[node])[..] else { unreachable!() };
         let to_first = cluster.intercept(Traffic::Heartbeats, &[node], &[first]);
-        cluster.run_for(beat * head_start);
+        cluster.run_for(interval * head_start);
         let to_second = cluster.intercept(Traffic::Heartbeats, &[node], &[second]);
-        cluster.run_for(beat * (8 - head_start) + beat * extra / 4);
+        cluster.run_for(interval * (8 - head_start) + interval * extra / 4);
         // The leader goes on counting the first voter's report, because it does not hear that withdrawn.
         cluster.release(to_first);
-        cluster.run_for(beat / 16);
+        cluster.run_for(interval / 16);
         let from_first = cluster.intercept(Traffic::Heartbeats, &[first], &[node]);
-        cluster.run_for(beat * 4);
+        cluster.run_for(interval * 4);
         for interception in [to_second, from_first] {
             cluster.release(interception);
         }
@@ -131,7 +132,7 @@ fn an_election_disturbs_no_lease_and_no_guest() {
 }
 
 #[test]
-fn a_voter_with_an_old_drive_cannot_help_to_undo_what_it_helped_to_order() {
+fn a_voter_with_an_old_drive_cannot_help_to_undo_what_it_helped_to_commit() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let leader = cluster.leader().unwrap();
     let [forgetful, ignorant] = cluster.nodes_but(&[leader])[..] else { unreachable!() };

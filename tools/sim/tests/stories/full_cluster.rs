@@ -44,7 +44,7 @@ fn reboot(cluster: &mut Cluster, node: HostId) {
 
 #[test]
 fn writes_that_race_for_the_last_space_are_stored_or_reach_no_replica() {
-    let (mut cluster, guest, block, [roomy, first, _]) = two_small_replicas(Sim::new());
+    let (mut cluster, guest, block, [large, first, _]) = two_small_replicas(Sim::new());
     let blocks = Vec::from_iter((1..100).map(|number| block.plus(number)));
     let writes = Vec::from_iter(blocks.iter().map(|&block| cluster.begin_write(guest, block, "tuesday")));
     let word = |write| cluster.finish(write).map_or("", |_| "tuesday");
@@ -53,7 +53,7 @@ fn writes_that_race_for_the_last_space_are_stored_or_reach_no_replica() {
 
     reboot(&mut cluster, first);
     for (block, word) in blocks.into_iter().zip(words) {
-        assert_eq!((cluster.copy_on(roomy, block), cluster.read(guest, block)), (Some(word), word));
+        assert_eq!((cluster.copy_on(large, block), cluster.read(guest, block)), (Some(word), word));
     }
 }
 
@@ -79,8 +79,8 @@ fn a_rejoining_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_me
     let guest = cluster.open(cluster.gateway(1), removed);
     fill(&mut cluster, guest, removed);
     let guest = cluster.open(cluster.gateway(2), block);
-    let [returning, silent, _] = cluster.replicas(block);
-    cluster.stop(returning, Ending::Goodbye);
+    let [rejoining, silent, _] = cluster.replicas(block);
+    cluster.stop(rejoining, Ending::Goodbye);
     cluster.command(Command::RemoveDisk { disk: removed.disk, force: true });
     cluster.run_for(cluster.lease());
 
@@ -88,11 +88,11 @@ fn a_rejoining_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_me
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
     // The write reaches the node while its store records the rejoin, and so is the first thing that it serves.
-    cluster.launch_with_capacity(returning, SMALL_BYTES);
-    cluster.wait_until(|cluster| cluster.member(returning).state.is_present());
-    cluster.hang_drive(returning);
+    cluster.launch_with_capacity(rejoining, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.member(rejoining).state.is_present());
+    cluster.hang_drive(rejoining);
     cluster.run_for(MOMENT);
-    cluster.resume(returning);
+    cluster.resume(rejoining);
     assert_eq!(cluster.finish(write), Ok(""));
 }
 
@@ -132,20 +132,20 @@ fn a_replica_that_could_not_catch_up_counts_only_when_the_third_is_silent() {
 
 #[test]
 fn a_dead_writers_write_is_resolved_from_the_reserve_after_others_have_taken_its_space() {
-    let (mut cluster, old, block, [roomy, first, second]) = two_small_replicas(Sim::new());
-    let stranded = block.plus(500);
+    let (mut cluster, old, block, [large, first, second]) = two_small_replicas(Sim::new());
+    let orphaned = block.plus(500);
     cluster.intercept_all(Traffic::Resyncs);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.intercept(Traffic::Writes, &[old.gateway], &[first, second]);
-    cluster.begin_write(old, stranded, "lost");
-    cluster.wait_for_copy(roomy, stranded, "lost");
+    cluster.begin_write(old, orphaned, "lost");
+    cluster.wait_for_copy(large, orphaned, "lost");
     cluster.stop(old.gateway, Ending::PowerLoss);
     cluster.run_for(minutes(1));
     let new = cluster.take_over(cluster.gateway(2), block);
     fill(&mut cluster, new, block);
 
-    assert_eq!(cluster.read(new, stranded), "lost");
-    assert_eq!(cluster.read_from(&[first, second], new, stranded), "lost");
+    assert_eq!(cluster.read(new, orphaned), "lost");
+    assert_eq!(cluster.read_from(&[first, second], new, orphaned), "lost");
 }
 
 #[test]
@@ -179,22 +179,22 @@ fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_re
 #[test]
 fn a_write_that_fails_for_lack_of_space_is_resolved_by_the_next_read() {
     let unwarned = Sim::new().tune(|tunings| tunings.replica.low_space_bytes = 0);
-    let (mut cluster, guest, block, [roomy, first, second]) = two_small_replicas(unwarned);
+    let (mut cluster, guest, block, [large, first, second]) = two_small_replicas(unwarned);
     cluster.intercept_all(Traffic::Resyncs);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     let refused = fill(&mut cluster, guest, block);
-    cluster.wait_for_copy(roomy, refused, "tuesday");
+    cluster.wait_for_copy(large, refused, "tuesday");
 
     assert_eq!(cluster.read_from(&[first, second], guest, refused), "");
-    assert_eq!(cluster.read_from(&[roomy, first], guest, refused), "");
+    assert_eq!(cluster.read_from(&[large, first], guest, refused), "");
 }
 
 #[test]
 fn a_gateway_undoes_its_own_failed_write_although_a_full_replica_has_rebooted() {
-    let (mut cluster, guest, block, [roomy, first, _]) = two_small_replicas(without_warning());
+    let (mut cluster, guest, block, [large, first, _]) = two_small_replicas(without_warning());
     cluster.intercept_all(Traffic::ConsistencyChecks);
     let refused = fill(&mut cluster, guest, block);
-    cluster.wait_for_copy(roomy, refused, "tuesday");
+    cluster.wait_for_copy(large, refused, "tuesday");
     reboot(&mut cluster, first);
 
     assert_eq!(cluster.read(guest, refused), "");
@@ -202,16 +202,16 @@ fn a_gateway_undoes_its_own_failed_write_although_a_full_replica_has_rebooted() 
 
 #[test]
 fn a_dead_writers_write_over_a_snapshot_is_undone_with_the_last_block_of_the_reserve() {
-    let (mut cluster, old, block, [roomy, first, second]) = two_small_replicas(Sim::new());
+    let (mut cluster, old, block, [large, first, second]) = two_small_replicas(Sim::new());
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
     cluster.intercept_all(Traffic::Resyncs);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.intercept(Traffic::Writes, &[old.gateway], &[first, second]);
     let others = Vec::from_iter((500..508).map(|number| block.plus(number)));
-    for stranded in others.iter().copied().chain([block]) {
-        cluster.begin_write(old, stranded, "lost");
-        cluster.wait_for_copy(roomy, stranded, "lost");
+    for orphaned in others.iter().copied().chain([block]) {
+        cluster.begin_write(old, orphaned, "lost");
+        cluster.wait_for_copy(large, orphaned, "lost");
     }
     cluster.stop(old.gateway, Ending::PowerLoss);
     cluster.run_for(minutes(1));

@@ -174,7 +174,7 @@ fn a_replica_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let deaf = cluster.nodes().into_iter().find(|&node| Some(node) != cluster.leader()).unwrap();
     let late = cluster.forgery(block, "forged");
-    let news = cluster.intercept(Traffic::Events, &cluster.everyone(), &[deaf]);
+    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[deaf]);
     let layer = take_snapshot(&mut cluster, block, "daily");
 
     let (index, range) = (ObjectIndex(0), BlockRange::new(0, 1));
@@ -184,7 +184,7 @@ fn a_replica_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
     assert!(!cluster.state().is_reconciled(layer));
 
     let _resyncs = cluster.intercept_all(Traffic::Resyncs);
-    cluster.release(news);
+    cluster.release(entries);
     finish_transfers(&mut cluster);
     assert_eq!(cluster.replicas(block).map(|node| cluster.layer_at(node, layer, block).1), ["forged"; 3]);
 }

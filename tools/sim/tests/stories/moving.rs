@@ -60,7 +60,7 @@ fn a_move_whose_target_changes_leaves_the_old_replicas_in_place() {
 #[test]
 fn an_incoming_replica_that_restarts_takes_no_slot_without_the_data() {
     let (mut cluster, guest, block) =
-        monday(seven_nodes().tune(|tuning| tuning.group.balancer.batch_interval = minutes(1)));
+        monday(seven_nodes().tune(|tuning| tuning.consensus.balancer.batch_interval = minutes(1)));
     let [outgoing_replica, remaining_replica, behind] = cluster.replicas(block);
     cluster.intercept(Traffic::Resyncs, &[behind], &[outgoing_replica, remaining_replica]);
     cluster.write_to(&[outgoing_replica, remaining_replica], guest, block, "tuesday");
@@ -101,10 +101,11 @@ fn a_balancer_that_plans_faster_than_epochs_are_made_builds_no_backlog_of_old_pl
     let mut cluster = Sim::new()
         .nodes(4)
         .tune(|tunings| {
-            let group = &mut tunings.group;
-            (group.batch_bytes, group.epoch_gap) = (64, Duration::from_millis(100));
-            (group.balancer.tick, group.balancer.max_moves_into_node) = (Duration::from_millis(20), 4);
-            group.balancer.batch_interval = group.balancer.tick;
+            let consensus = &mut tunings.consensus;
+            (consensus.batch_bytes, consensus.epoch_gap) = (64, Duration::from_millis(100));
+            (consensus.balancer.tick, consensus.balancer.max_moves_into_node) =
+                (Duration::from_millis(20), 4);
+            consensus.balancer.batch_interval = consensus.balancer.tick;
         })
         .start();
     let block = cluster.create_disk_of("web-1", 256 << 30);
@@ -122,7 +123,7 @@ fn an_incoming_replica_whose_notices_are_slow_to_be_ordered_does_not_name_each_m
         .nodes(4)
         .tune(|tunings| {
             (tunings.replica.max_sessions, tunings.replica.report_delay) = (1, Duration::ZERO);
-            tunings.group.epoch_gap = Duration::from_millis(400);
+            tunings.consensus.epoch_gap = Duration::from_millis(400);
         })
         .start();
     let block = cluster.create_disk_of("web-1", 2 << 40);

@@ -142,13 +142,13 @@ fn a_consistency_check_ends_only_when_no_replica_can_still_take_a_dead_writers_w
     let late = cluster.intercept(Traffic::Writes, &[old.gateway], &[behind]);
     cluster.intercept(Traffic::Everything, &[old.gateway], &cluster.nodes_but(&[behind]));
     cluster.begin_write(old, block, "tuesday");
-    let news = cluster.intercept(Traffic::Events, &cluster.everyone(), &[behind]);
+    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[behind]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.run_for(MOMENT);
     cluster.release(late);
     cluster.wait_for_copy(behind, block, "tuesday");
-    cluster.release(news);
+    cluster.release(entries);
     let seen = cluster.read_from(&[first, second], new, block);
     cluster.wait_until(|cluster| cluster.is_clean(block));
     assert_eq!(cluster.read_from(&[behind, first], new, block), seen);

@@ -59,7 +59,7 @@ fn a_node_that_stays_away_past_grace_is_replaced_and_another_can_then_be_lost() 
 }
 
 #[test]
-fn a_rollback_is_noticed_even_if_the_node_is_back_before_anyone_misses_it() {
+fn a_drive_rollback_is_noticed_even_if_the_node_is_back_before_anyone_misses_it() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(9));
     let victim = cluster.replicas(block)[0];
     let backup = cluster.back_up(victim);

@@ -51,14 +51,14 @@ fn a_replica_serves_a_new_generation_only_once_it_refuses_the_old_one() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let [first, second, _] = cluster.replicas(block);
     cluster.intercept_all(Traffic::ConsistencyChecks);
-    let news = cluster.intercept(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
+    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
     cluster.intercept(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[first, second]));
     let new = cluster.take_over(cluster.gateway(2), block);
 
     let read = cluster.begin_read(new, block);
     cluster.run_for(MOMENT);
     cluster.write(old, block, "tuesday");
-    cluster.release(news);
+    cluster.release(entries);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 

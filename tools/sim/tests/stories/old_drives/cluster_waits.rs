@@ -7,7 +7,7 @@ use paddock_membership::{Code, Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_wire::Refusal;
 
-use super::{Scene, catches_up_only_when_it_has_room, is_trusted, start_all_but, start_small};
+use super::{Scene, catches_up_only_when_it_has_space, is_trusted, start_all_but, start_small};
 use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
 
 #[test]
@@ -132,7 +132,7 @@ fn replicas_agree_that_a_block_of_a_closed_disk_is_lost_when_its_last_copy_is_da
 }
 
 #[test]
-fn heartbeats_of_a_process_that_never_returned_do_not_confirm_its_drive() {
+fn heartbeats_of_a_process_that_never_rejoined_do_not_confirm_its_drive() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
@@ -155,7 +155,7 @@ fn heartbeats_of_a_process_that_never_returned_do_not_confirm_its_drive() {
 }
 
 #[test]
-fn a_node_that_dies_as_it_returns_needs_no_verifier_while_the_voters_run_on() {
+fn a_node_that_dies_as_it_rejoins_needs_no_verifier_while_the_voters_run_on() {
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     cluster.stop(old, Ending::Kill);
     let earlier = cluster.member(old).rejoin_epoch;
@@ -189,7 +189,7 @@ fn a_node_that_dies_as_soon_as_it_has_caught_up_needs_no_verifier_while_the_vote
 }
 
 #[test]
-fn a_voter_that_had_stopped_hearing_a_node_before_its_return_does_not_confirm_its_drive() {
+fn a_voter_that_had_stopped_hearing_a_node_before_its_rejoin_does_not_confirm_its_drive() {
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     let survivor = cluster.nodes_but(&[old, partner, behind])[0];
     cluster.run_for(cluster.lease() * 2);
@@ -281,7 +281,8 @@ fn heartbeats_that_were_delayed_past_a_blackout_do_not_confirm_a_drive() {
 /// Returns whether the drive with which that voter comes back counts as checked.
 fn is_checked_after_one_heartbeat(is_delayed_past_the_restart: bool) -> bool {
     let (mut cluster, _, block) = monday(Sim::new().nodes(4).grace(minutes(10)));
-    let (replicas, leader, beat) = (cluster.replicas(block), cluster.leader().unwrap(), cluster.lease() / 8);
+    let (replicas, leader, interval) =
+        (cluster.replicas(block), cluster.leader().unwrap(), cluster.lease() / 8);
     let behind =
         replicas.into_iter().min_by_key(|it| (cluster.voters().contains(it), *it == leader)).unwrap();
     cluster.stop(behind, Ending::Goodbye);
@@ -293,19 +294,19 @@ fn is_checked_after_one_heartbeat(is_delayed_past_the_restart: bool) -> bool {
     cluster.intercept_all(Traffic::Resyncs);
     let to_leader = cluster.intercept(Traffic::Heartbeats, &[old], &[leader]);
     let to_restarted = cluster.intercept(Traffic::Heartbeats, &[old], &[restarted]);
-    cluster.run_for(beat);
+    cluster.run_for(interval);
     if is_delayed_past_the_restart {
         cluster.pause(old, &[Thread::Liveness]);
     }
     cluster.stop(restarted, Ending::Kill);
     cluster.start(restarted);
-    cluster.run_for(beat * 2);
+    cluster.run_for(interval * 2);
     if is_delayed_past_the_restart {
         cluster.release(to_restarted);
     } else {
         cluster.lose(to_restarted);
     }
-    cluster.run_for(beat);
+    cluster.run_for(interval);
 
     let earlier = cluster.member(old).rejoin_epoch;
     cluster.stop(old, Ending::Kill);
@@ -316,7 +317,7 @@ fn is_checked_after_one_heartbeat(is_delayed_past_the_restart: bool) -> bool {
 }
 
 #[test]
-fn one_heartbeat_that_follows_a_voters_return_lets_it_confirm_a_drive() {
+fn one_heartbeat_that_follows_a_voters_rejoin_lets_it_confirm_a_drive() {
     assert!(is_checked_after_one_heartbeat(false));
 }
 
@@ -328,9 +329,10 @@ fn one_heartbeat_that_was_delayed_past_a_voters_restart_does_not_let_it_confirm_
 #[test]
 fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartbeats() {
     // One heartbeat is enough if its sender's log holds the voter's rejoin, and too few if that log lags.
-    for (beats, lags, waits) in [(1, true, true), (4, true, false), (1, false, false), (4, false, false)] {
+    for (intervals, lags, waits) in [(1, true, true), (4, true, false), (1, false, false), (4, false, false)]
+    {
         let (mut cluster, _, block) = monday(Sim::new());
-        let (leader, beat) = (cluster.leader().unwrap(), cluster.lease() / 8);
+        let (leader, interval) = (cluster.leader().unwrap(), cluster.lease() / 8);
         let [node, behind] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
         let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &[behind]);
         cluster.intercept(Traffic::Notices, &[behind], &[]);
@@ -339,13 +341,13 @@ fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartb
         cluster.start(behind);
         cluster.run_for(cluster.lease() * 2);
         cluster.lose(heartbeats);
-        cluster.run_for(beat * beats);
+        cluster.run_for(interval * intervals);
         // It is down for so long that no single voter can check its drive, but is not reported gone.
         cluster.stop(node, Ending::PowerLoss);
         if let Some(events) = events {
             cluster.lose(events);
         }
-        cluster.run_for(beat * 5);
+        cluster.run_for(interval * 5);
         cluster.intercept(Traffic::Notices, &[node], &[]);
         cluster.start(node);
 
@@ -412,7 +414,7 @@ fn a_leader_that_had_long_stopped_hearing_a_node_does_not_log_its_last_watermark
 }
 
 #[test]
-fn an_unverified_copy_is_no_source_for_a_incoming_replica_and_an_operator_can_give_up_on_its_verifier() {
+fn an_unverified_copy_is_no_source_for_an_incoming_replica_and_an_operator_can_give_up_on_its_verifier() {
     let mut scene = Scene::during_a_reboot();
     scene.black_out_everything();
     let Scene { mut cluster, guest, block, partner, .. } = scene;
@@ -443,7 +445,7 @@ fn a_verifier_that_has_lost_its_drive_is_not_rebuilt_from_the_unverified_copy() 
 }
 
 #[test]
-fn a_verifier_that_lost_its_drive_in_the_blackout_verifies_nothing_although_it_returns_first() {
+fn a_verifier_that_lost_its_drive_in_the_blackout_verifies_nothing_although_it_rejoins_first() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
@@ -472,7 +474,7 @@ fn is_reported_lost(cluster: &mut Cluster, block: Block) {
 }
 
 #[test]
-fn a_verifier_that_returns_wiped_while_a_dead_replica_still_counts_as_running_verifies_nothing() {
+fn a_verifier_that_rejoins_wiped_while_a_dead_replica_still_counts_as_running_verifies_nothing() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
     // The goodbye logs the last watermark of `partner`, so its rejoin does not show that there was a blackout.
     cluster.stop(partner, Ending::Goodbye);
@@ -490,7 +492,7 @@ fn a_verifier_that_returns_wiped_while_a_dead_replica_still_counts_as_running_ve
 }
 
 #[test]
-fn a_verifier_that_returns_wiped_just_before_a_blackout_verifies_nothing() {
+fn a_verifier_that_rejoins_wiped_just_before_a_blackout_verifies_nothing() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
     cluster.intercept(Traffic::Notices, &[old], &[]);
     cluster.wipe(partner);
@@ -505,9 +507,9 @@ fn a_verifier_that_returns_wiped_just_before_a_blackout_verifies_nothing() {
 }
 
 #[test]
-fn a_verifier_may_be_lost_if_it_returns_empty_after_a_goodbye_in_the_same_entry() {
+fn a_verifier_may_be_lost_if_it_rejoins_empty_after_a_goodbye_in_the_same_entry() {
     // The gap gathers both events, and ends before the leaving process gives up on its goodbye.
-    let (mut cluster, _, block) = monday(seven_nodes().tune(|it| it.group.epoch_gap = MOMENT * 2));
+    let (mut cluster, _, block) = monday(seven_nodes().tune(|it| it.consensus.epoch_gap = MOMENT * 2));
     let [leaving, wiped, behind] = cluster.replicas(block);
     cluster.wipe(wiped);
     cluster.begin_goodbye(behind);
@@ -568,7 +570,7 @@ fn a_blackout_before_the_first_commit_of_a_replaced_store_needs_no_operator() {
 }
 
 #[test]
-fn after_an_ordinary_blackout_any_two_replicas_serve_in_whatever_order_they_return() {
+fn after_an_ordinary_blackout_any_two_replicas_serve_in_whatever_order_they_rejoin() {
     for late in [[0, 1], [1, 0], [0, 0], [1, 1]] {
         let (mut cluster, guest, block) = monday(Sim::new().nodes(12));
         cluster.write(guest, block, "tuesday");
@@ -653,7 +655,7 @@ fn with_a_verifier_that_cannot_be_rebuilt() -> Scene {
 }
 
 #[test]
-fn a_replica_with_no_room_to_be_rebuilt_stays_untrusted_while_no_read_needs_it() {
+fn a_replica_with_no_space_to_be_rebuilt_stays_untrusted_while_no_read_needs_it() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [wiped, ..] = cluster.replicas(block);
     for number in 1..=100 {
@@ -701,7 +703,7 @@ fn a_verifier_refuses_every_read_until_it_is_rebuilt() {
 }
 
 #[test]
-fn a_verifier_with_no_room_to_be_rebuilt_is_heard_so_that_reads_go_on() {
+fn a_verifier_with_no_space_to_be_rebuilt_is_heard_so_that_reads_go_on() {
     let mut scene = with_a_verifier_that_cannot_be_rebuilt();
     scene.black_out_everything();
     let Scene { mut cluster, guest, block, partner, .. } = scene;
@@ -711,7 +713,7 @@ fn a_verifier_with_no_room_to_be_rebuilt_is_heard_so_that_reads_go_on() {
     start_small(&mut cluster, partner);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
     assert_eq!(cluster.read(guest, block.plus(100)), "sunday");
-    catches_up_only_when_it_has_room(&mut cluster, partner, block);
+    catches_up_only_when_it_has_space(&mut cluster, partner, block);
 }
 
 #[test]
@@ -770,7 +772,7 @@ fn fill_an_unverified_drive(corrupted: Option<u64>) -> (Cluster, Guest, [Block; 
 }
 
 #[test]
-fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_buried_under_older_data() {
+fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_replaced_by_older_data() {
     let (mut cluster, guest, [first, refused]) = fill_an_unverified_drive(None);
     let [old, ..] = cluster.replicas(first);
 
@@ -782,7 +784,7 @@ fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_buried_un
 }
 
 #[test]
-fn a_damaged_last_copy_is_not_buried_under_the_older_data_of_an_unverified_drive() {
+fn a_damaged_last_copy_is_not_replaced_by_the_older_data_of_an_unverified_drive() {
     let (mut cluster, guest, [first, _]) = fill_an_unverified_drive(Some(99));
     let read = cluster.begin_read(guest, first.plus(99));
     assert_eq!(cluster.finish(read), Err(IoError::Damaged));

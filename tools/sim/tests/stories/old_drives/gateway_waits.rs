@@ -6,7 +6,7 @@ use paddock_gateway::IoError;
 use paddock_membership::{Code, Command, Intent, MemberState};
 use paddock_sim::story::{Ending, Thread, Traffic};
 
-use super::{Scene, catches_up_only_when_it_has_room, is_trusted, start_all_but, start_small};
+use super::{Scene, catches_up_only_when_it_has_space, is_trusted, start_all_but, start_small};
 use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
 
 #[test]
@@ -31,7 +31,7 @@ fn a_gateway_that_has_seen_a_later_watermark_reads_from_both_other_replicas() {
 }
 
 #[test]
-fn a_gateway_remembers_a_rollback_while_its_guest_has_the_disk_closed() {
+fn a_gateway_remembers_a_drive_rollback_while_its_guest_has_the_disk_closed() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let Scene { mut cluster, guest, block, .. } = scene;
@@ -60,7 +60,7 @@ fn a_gateway_that_needs_a_destroyed_replica_waits_for_an_operator_before_the_slo
 }
 
 #[test]
-fn a_gateway_forgets_a_rollback_when_the_disk_is_removed() {
+fn a_gateway_forgets_a_drive_rollback_when_the_disk_is_removed() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let read = scene.cluster.begin_read(scene.guest, scene.block);
@@ -77,7 +77,7 @@ fn a_gateway_forgets_a_rollback_when_the_disk_is_removed() {
 
 #[test]
 fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_replicas() {
-    let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.log_entries = 4));
+    let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.consensus.log_entries = 4));
     let [old, silent, third] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
     let backup = cluster.back_up(old);
@@ -107,7 +107,7 @@ fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_re
 }
 
 #[test]
-fn a_gateway_is_not_satisfied_by_a_incoming_replica_that_was_filled_from_the_old_drive() {
+fn a_gateway_is_not_satisfied_by_an_incoming_replica_that_was_backfilled_from_the_old_drive() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let Scene { mut cluster, guest, block, partner, .. } = scene;
@@ -118,7 +118,7 @@ fn a_gateway_is_not_satisfied_by_a_incoming_replica_that_was_filled_from_the_old
 }
 
 #[test]
-fn a_gateway_is_not_satisfied_by_a_replica_that_left_with_the_last_copy_and_was_filled_anew() {
+fn a_gateway_is_not_satisfied_by_a_replica_that_left_with_the_last_copy_and_was_backfilled_again() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let Scene { mut cluster, guest, block, partner, .. } = scene;
@@ -186,17 +186,17 @@ fn refill_and_drain_again(is_gateway_cut_off: bool) {
 }
 
 #[test]
-fn a_gateway_is_not_satisfied_by_a_resync_from_a_refilled_replica_that_has_left_again() {
+fn a_gateway_is_not_satisfied_by_a_resync_from_a_rebackfilled_replica_that_has_left_again() {
     refill_and_drain_again(false);
 }
 
 #[test]
-fn a_gateway_need_not_see_a_replica_being_refilled_to_discount_a_resync_from_it() {
+fn a_gateway_need_not_see_a_replica_being_backfilled_again_to_discount_a_resync_from_it() {
     refill_and_drain_again(true);
 }
 
 #[test]
-fn a_gateway_reads_from_a_incoming_replica_that_took_over_the_last_copy_until_another_replica_has_it() {
+fn a_gateway_reads_from_an_incoming_replica_that_took_over_the_last_copy_until_another_replica_has_it() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
@@ -264,7 +264,7 @@ fn answers_from_before_the_old_drive_resynced_do_not_end_a_read_afterwards() {
 }
 
 #[test]
-fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt() {
+fn a_gateway_that_has_seen_a_drive_rollback_hears_a_replica_with_no_space_to_be_rebuilt() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [old, partner, behind] = cluster.replicas(block);
     for number in 1..=100 {
@@ -284,12 +284,12 @@ fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt
 
     start_small(&mut cluster, partner);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
-    catches_up_only_when_it_has_room(&mut cluster, partner, block);
+    catches_up_only_when_it_has_space(&mut cluster, partner, block);
 }
 
 #[test]
-fn a_gateway_that_slept_through_more_returns_than_the_state_lists_still_reads_from_both_other_replicas() {
-    let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.log_entries = 4));
+fn a_gateway_that_slept_through_more_rejoins_than_the_state_lists_still_reads_from_both_other_replicas() {
+    let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.consensus.log_entries = 4));
     let [old, partner, _] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
     let backup = cluster.back_up(old);

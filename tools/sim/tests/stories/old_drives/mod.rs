@@ -86,7 +86,7 @@ fn start_small(cluster: &mut Cluster, node: HostId) {
 }
 
 /// The node was rebuilt without some of its data, and must not pass for a whole copy before it has fetched that.
-fn catches_up_only_when_it_has_room(cluster: &mut Cluster, node: HostId, block: Block) {
+fn catches_up_only_when_it_has_space(cluster: &mut Cluster, node: HostId, block: Block) {
     assert!(is_trusted(cluster, node, block));
     assert!(!cluster.comes_within(minutes(1), |cluster| cluster.member(node).state == MemberState::Up));
 
