@@ -2,18 +2,15 @@
 
 use std::sync::Arc;
 
-use paddock_consensus::{
-    Config, Control, Encoded, Exit, FormatError, LivenessUpdate, Message, Output, QuorumStatus, Unencoded,
-    Write,
-};
+use paddock_consensus::{Exit, LivenessUpdate, Message, QuorumStatus};
 use paddock_membership::{Event, Format, Outcome, ProposalId, StoreReport, View};
 use paddock_types::{Epoch, Peer, Position, SlotId, Time};
 
 use crate::seed_peers::SeedPeers;
-use crate::{ControlRequest, ToLiveness};
+use crate::{ControlMachine, ControlRequest, ToLiveness};
 
-pub struct ControlTask {
-    machine: Control,
+pub struct ControlTask<M> {
+    pub(crate) machine: M,
     seed_peers: SeedPeers,
     /// The last view that was handed to the other threads.
     installed: Option<Arc<View>>,
@@ -25,10 +22,6 @@ pub enum ToControl {
     Message(Peer, Message),
     /// A link failed, or a dial was refused.
     Disconnected(Peer),
-    /// Answers [`ControlEffect::Persist`].
-    Persisted,
-    /// Answers [`ControlEffect::Encode`].
-    Encoded(Encoded),
     FromLiveness(LivenessUpdate),
     Request(ControlRequest),
     /// Proposes an event whose outcome the caller needs. [`ControlEffect::Committed`] answers.
@@ -38,14 +31,12 @@ pub enum ToControl {
     },
     /// [`ControlEffect::QuorumStatus`] answers.
     QuorumStatus,
-    /// The operator's statement that the waiting voters were not restored from old copies (voter-recovery rule).
-    ForceQuorum,
     /// Leave the cluster in good order. [`ControlEffect::Stop`] follows.
     Goodbye,
 }
 
 #[derive(Debug)]
-pub enum ControlEffect {
+pub enum ControlEffect<S> {
     Send {
         to: Peer,
         message: Message,
@@ -55,13 +46,11 @@ pub enum ControlEffect {
         address: String,
         message: Message,
     },
-    /// Write this to the log's file on another thread. Only one write is ever outstanding.
-    Persist(Write),
-    /// Encode this snapshot on another thread.
-    Encode(Unencoded),
+    /// See [`ControlMachine::StorageEffect`].
+    Storage(S),
     /// Flush the messages sent so far, and then publish this view to the replica and the gateways.
     Install(Arc<View>),
-    /// Store these addresses outside the data folder, for [`ControlTask::new`] to load at the next start.
+    /// Store these addresses outside the data folder, for `ControlTask::recover` to load at the next start.
     SaveSeedPeers(Vec<String>),
     /// Follows the `Install` that contains the proposal.
     Committed {
@@ -93,29 +82,15 @@ pub enum Stop {
     TooOld(Format),
 }
 
+/// The process has neither a log nor contacts. It must not found a cluster instead: only `paddock init` does that, so
+/// that a node which has lost its data folder cannot start a second one.
 #[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// Only `paddock init` founds a cluster, so a node that has lost its data folder cannot start a second one.
-    #[error("there is no way to find the cluster\n  next:  list some of its nodes under `contacts`")]
-    NoContacts,
-    #[error(transparent)]
-    Log(#[from] FormatError),
-}
+#[error("there is no way to find the cluster\n  next:  list some of its nodes under `contacts`")]
+pub struct NoContacts;
 
-impl ControlTask {
-    /// `log` is the whole of the log's file, and empty if there is none. `load_seed_peers` returns the addresses of the
-    /// last [`ControlEffect::SaveSeedPeers`], if there was one.
-    pub fn new(
-        mut config: Config,
-        log: &[u8],
-        load_seed_peers: impl FnOnce() -> Vec<String>,
-        now: Time,
-    ) -> Result<Self, StartError> {
-        let seed_peers = SeedPeers::restore(&mut config, load_seed_peers);
-        if log.is_empty() && config.contacts.is_empty() {
-            return Err(StartError::NoContacts);
-        }
-        Ok(Self { machine: Control::new(config, log, now)?, seed_peers, installed: None })
+impl<M: ControlMachine> ControlTask<M> {
+    pub(crate) fn new(machine: M, seed_peers: SeedPeers) -> Self {
+        Self { machine, seed_peers, installed: None }
     }
 
     /// `store_report` reads [`Reports::store`](crate::Reports::store). It is called only for a goodbye, which tells the
@@ -130,13 +105,10 @@ impl ControlTask {
         match input {
             ToControl::Message(from, message) => machine.receive(now, from, message),
             ToControl::Disconnected(peer) => machine.disconnected(now, peer),
-            ToControl::Persisted => machine.persisted(now),
-            ToControl::Encoded(snapshot) => machine.encoded(now, snapshot),
-            ToControl::FromLiveness(news) => machine.liveness_update(now, news),
+            ToControl::FromLiveness(update) => machine.liveness_update(now, update),
             ToControl::Request(request) => self.handle_request(now, request),
             ToControl::Submit { id, event } => machine.propose_as(now, id, event),
             ToControl::QuorumStatus => machine.request_quorum_status(now),
-            ToControl::ForceQuorum => machine.force_quorum(now),
             ToControl::Goodbye => machine.goodbye(now, store_report().map(|store| store.watermark)),
         }
     }
@@ -155,29 +127,18 @@ impl ControlTask {
     }
 
     /// Do not call this again after [`ControlEffect::Stop`].
-    pub fn poll(&mut self, now: Time) -> Option<ControlEffect> {
+    pub fn poll(&mut self, now: Time) -> Option<ControlEffect<M::StorageEffect>> {
         if let Some(addresses) = self.installed.as_ref().and_then(|view| self.seed_peers.take_due(view)) {
             return Some(ControlEffect::SaveSeedPeers(addresses));
         }
-        let Some(output) = self.machine.poll(now) else {
+        let Some(effect) = self.machine.poll(now) else {
             let format = self.installed.as_ref()?.format();
             return (format > Format::NEWEST).then_some(ControlEffect::Stop(Stop::TooOld(format)));
         };
-        Some(match output {
-            Output::Send { to, message } => ControlEffect::Send { to, message },
-            Output::Contact { address, message } => ControlEffect::Contact { address, message },
-            Output::Persist(write) => ControlEffect::Persist(write),
-            Output::Encode(snapshot) => ControlEffect::Encode(snapshot),
-            Output::Install(view) => {
-                self.installed = Some(Arc::clone(&view));
-                ControlEffect::Install(view)
-            }
-            Output::Ordered { id, position, outcome } => ControlEffect::Committed { id, position, outcome },
-            Output::Rejoined { epoch, forfeited } => ControlEffect::Rejoined { epoch, forfeited },
-            Output::QuorumStatus(status) => ControlEffect::QuorumStatus(status),
-            Output::Liveness(notice) => ControlEffect::ToLiveness(ToLiveness::FromControl(notice)),
-            Output::Exit(exit) => ControlEffect::Stop(Stop::Exit(exit)),
-        })
+        if let ControlEffect::Install(view) = &effect {
+            self.installed = Some(Arc::clone(view));
+        }
+        Some(effect)
     }
 
     pub fn deadline(&self) -> Time {
@@ -185,7 +146,7 @@ impl ControlTask {
     }
 
     /// For reading only: every input goes through [`Self::handle`].
-    pub fn machine(&self) -> &Control {
+    pub fn machine(&self) -> &M {
         &self.machine
     }
 

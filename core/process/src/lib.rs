@@ -26,6 +26,10 @@ mod gateway;
 #[cfg(feature = "node")]
 mod liveness;
 #[cfg(feature = "node")]
+mod machine;
+#[cfg(feature = "node")]
+mod node_control;
+#[cfg(feature = "node")]
 mod replica;
 mod reports;
 mod request;
@@ -34,11 +38,15 @@ mod seed_peers;
 mod workers;
 
 #[cfg(feature = "node")]
-pub use control::{ControlEffect, ControlTask, StartError, Stop, ToControl};
+pub use control::{ControlEffect, ControlTask, NoContacts, Stop, ToControl};
 pub use enrolment::{TokenRefusal, TokenTerms, contacts_for_new_host};
 pub use gateway::{BackgroundJob, GatewayEffect};
 #[cfg(feature = "node")]
 pub use liveness::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
+#[cfg(feature = "node")]
+pub use machine::ControlMachine;
+#[cfg(feature = "node")]
+pub use node_control::{RecoveryError, StorageEffect, ToNodeControl};
 #[cfg(feature = "node")]
 pub use replica::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
 pub use reports::Reports;

@@ -110,6 +110,7 @@ impl<S: BlockStore> ReplicaTask<S> {
     /// the voters heard, and the node would rejoin as a trusted replica although it had lost the write (rejoin rule).
     pub fn release<T>(&self, reports: &mut Reports, unsent: &mut Unsent<T>, sendable: &mut Vec<T>) {
         reports.store = Some(self.machine.report());
+        reports.counters = self.machine.counters();
         sendable.append(&mut unsent.0);
     }
 

@@ -12,6 +12,8 @@ const RATE_WINDOW: Duration = Duration::from_secs(3);
 pub struct Reports {
     /// Only the replica's task writes this, before it lets replies leave.
     pub(crate) store: Option<StoreReport>,
+    #[cfg(feature = "node")]
+    pub(crate) counters: paddock_replica::Counters,
     gateway_workers: Vec<GatewayReport>,
 }
 
@@ -19,6 +21,12 @@ impl Reports {
     /// `None` in a process with no store, and until the replica has started.
     pub fn store(&self) -> Option<StoreReport> {
         self.store
+    }
+
+    /// The replica's counters, for metrics. They are published together with the store's report.
+    #[cfg(feature = "node")]
+    pub fn counters(&self) -> paddock_replica::Counters {
+        self.counters
     }
 
     pub fn set_gateway(&mut self, worker: usize, report: GatewayReport) {

@@ -8,7 +8,7 @@ use paddock_net::{Accepted, AdminStream, Dispatcher, Lane};
 use tokio::sync::mpsc;
 
 use crate::enrolment;
-use crate::shared::{ControlInput, DataInput, DataPath, LivenessInput, Shared};
+use crate::shared::{DataInput, DataPath, Shared};
 
 const MAX_WAITING_ADMINS: usize = 256;
 
@@ -40,17 +40,16 @@ impl NodeDispatcher {
 
 impl Dispatcher for NodeDispatcher {
     fn link(&self, lane: Lane, accepted: Accepted) {
-        let accepted = Box::new(accepted);
         match lane {
-            Lane::Control => self.shared.control.mailbox.offer(ControlInput::Link(accepted)),
-            Lane::Liveness => self.shared.liveness.mailbox.offer(LivenessInput::Link(accepted)),
-            Lane::Data => self.data.mailbox().offer(DataInput::Link(accepted)),
+            Lane::Control => self.shared.plane.add_control_link(accepted),
+            Lane::Liveness => self.shared.plane.add_liveness_link(accepted),
+            Lane::Data => self.data.mailbox().offer(DataInput::Link(Box::new(accepted))),
         }
     }
 
     fn admin(&self, stream: AdminStream, admin: Identity) {
         // A node with no view has nothing to tell. Hanging up sends the client to the next node.
-        if self.shared.views.latest().is_some() {
+        if self.shared.plane.views.latest().is_some() {
             _ = self.admin.try_send((stream, admin));
         }
     }

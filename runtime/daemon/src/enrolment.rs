@@ -1,7 +1,6 @@
 //! Issues credentials to hosts that present a join token, and renews those of hosts that have one.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use paddock_credentials::{Authority, Invitation, Role, Token};
@@ -13,18 +12,17 @@ use paddock_types::NodeId;
 use tokio::time::timeout;
 use tracing::info;
 
-use crate::Handle;
 use crate::shared::Shared;
 
 /// Less than the listener allows for a whole enrolment.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn issue(
-    shared: &Arc<Shared>,
+    shared: &Shared,
     Request { proof, public_key }: Request,
 ) -> Result<Enrolled, Refusal> {
     let authority = shared.authority.as_ref().ok_or(Refusal::NotAnIssuer)?;
-    let view = shared.views.latest().ok_or(Refusal::NotReady)?;
+    let view = shared.plane.views.latest().ok_or(Refusal::NotReady)?;
     let (role, name, serial) = match &proof {
         Proof::Token { token, name } => {
             let invitation = check_token(authority, &view, token, name)?;
@@ -37,9 +35,9 @@ pub(crate) async fn issue(
         record_gateway(shared, name, &token.invitation).await?;
     }
     info!(serial = serial.0, "issued a credential to {role} {name}");
-    let contacts = contacts_for_new_host(NodeId::of(&shared.name), &view);
+    let contacts = contacts_for_new_host(NodeId::of(&shared.plane.name), &view);
     let contacts: Vec<SocketAddr> =
-        contacts.into_iter().filter_map(|node| shared.views.address(node)).collect();
+        contacts.into_iter().filter_map(|node| shared.plane.views.address(node)).collect();
     Ok(Enrolled { grant, contacts })
 }
 
@@ -67,10 +65,9 @@ fn check_token<'a>(
 }
 
 /// Records the gateway's name in the log, so that a token without a name cannot admit a second host under it.
-async fn record_gateway(shared: &Arc<Shared>, name: &str, invitation: &Invitation) -> Result<(), Refusal> {
-    let handle = Handle(shared.clone());
+async fn record_gateway(shared: &Shared, name: &str, invitation: &Invitation) -> Result<(), Refusal> {
     let event = Event::Command(Command::EnrolGateway { name: name.to_owned() });
-    match timeout(COMMIT_TIMEOUT, handle.order(ProposalId(rand::random()), event)).await {
+    match timeout(COMMIT_TIMEOUT, shared.plane.submit(ProposalId(rand::random()), event)).await {
         // An admin who made a token for this very name has accepted that the name may be in use.
         _ if invitation.name.is_some() => Ok(()),
         Ok(Ok((_, outcome))) => outcome.map_err(|_| Refusal::NameTaken(name.to_owned())),

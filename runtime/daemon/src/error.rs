@@ -18,8 +18,8 @@ pub enum DaemonError {
         "other nodes cannot reach this one at {0}\n  next:  set `address` to this host's own address and a port"
     )]
     UnreachableAddress(SocketAddr),
-    #[error("{}", paddock_process::StartError::NoContacts)]
-    NoContacts,
+    #[error(transparent)]
+    NoContacts(paddock_process::NoContacts),
     #[error(transparent)]
     Credential(#[from] CredentialError),
     #[error("a {needed} needs a {needed}'s credential, and this one is for {found}")]

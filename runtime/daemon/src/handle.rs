@@ -1,48 +1,46 @@
-//! What the gateways and the admin API may ask of the process that they run in.
+//! What the admin API may ask of the process that it runs in.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, MutexGuard};
 use std::time::SystemTime;
 
 use hyper::http::request::Parts;
+use paddock_client::Environment;
 use paddock_consensus::QuorumStatus;
+use paddock_control::Unavailable;
 use paddock_credentials::{Authority, Identity, WebTokenVerifier};
-use paddock_event_loop::Subscription;
-use paddock_membership::{Attachment, EpochRecord, Event, GatewayReport, Outcome, ProposalId, View};
+use paddock_membership::{Attachment, EpochRecord, Event, Outcome, ProposalId, View};
 use paddock_net::Directory;
-use paddock_process::{ControlRequest, ToControl};
+use paddock_process::{ControlRequest, ToNodeControl};
 use paddock_replica::ScrubProgress;
-use paddock_types::{Epoch, GatewayId, Position, Time};
+use paddock_types::{Epoch, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::Clock;
-use crate::shared::{ControlInput, DataInput, Shared};
+use crate::log_thread::LogJob;
+use crate::shared::{DataInput, Shared};
 use crate::web_pages::{Origin, PageFuture};
 
-/// One exists only once the process has a view. No method blocks.
+/// A handle exists only once the process has its first view. No method blocks its thread.
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
 
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("this node is stopping, or has too many requests waiting")]
-pub struct Unavailable;
-
 impl Handle {
     pub fn name(&self) -> &str {
-        &self.0.name
+        &self.0.plane.name
     }
 
-    /// The gateway of this process, in this run.
+    /// The identity under which this process's gateway attaches disks. It differs at each start.
     pub fn attachment(&self) -> Attachment {
-        Attachment { gateway: GatewayId::of(&self.0.name), session: self.0.session }
+        self.0.plane.attachment()
     }
 
     pub fn now(&self) -> Time {
-        self.0.clock.now()
+        self.0.plane.clock.now()
     }
 
     pub fn clock(&self) -> Clock {
-        self.0.clock
+        self.0.plane.clock
     }
 
     /// `None` unless this node keeps the cluster's signing key.
@@ -51,66 +49,55 @@ impl Handle {
     }
 
     pub fn is_revoked(&self, identity: &Identity) -> bool {
-        self.0.views.is_revoked(identity)
+        self.0.plane.views.is_revoked(identity)
     }
 
     pub fn view(&self) -> Arc<View> {
-        self.0.views.latest().expect("a handle is made after the first view")
+        self.0.plane.views.latest().expect("a handle is made after the first view")
     }
 
     /// Waits for a view at `position` or later.
     pub async fn view_at(&self, position: Position) -> Arc<View> {
         if self.view().position() < position {
-            self.0.ask_control(ControlRequest::Behind { position, hint: None });
+            self.0.plane.request(ControlRequest::Behind { position, hint: None });
         }
-        self.0.views.reach(position).await
+        self.0.plane.views.reach(position).await
     }
 
-    /// `wake` is called whenever [`Subscription::changed`] has something new, and once at the start.
-    pub(crate) fn subscribe(&self, wake: impl Fn() + Send + Sync + 'static) -> Subscription {
-        self.0.views.subscribe(wake)
-    }
-
-    /// Passes on what a gateway's machine asks of the control thread.
-    pub(crate) fn ask_control(&self, request: ControlRequest) {
-        self.0.ask_control(request);
-    }
-
-    /// Waits, however long it takes, until the event is ordered and its view installed.
+    /// Proposes an event, and waits, however long it takes, until it is in the log and its view is installed.
     /// Asking again with the same `id`, at any node, yields the first outcome.
     pub async fn order(&self, id: ProposalId, event: Event) -> Result<(Position, Outcome), Unavailable> {
-        self.ask(|answer| ControlInput::Submit { id, event, answer }).await
+        self.0.plane.submit(id, event).await
     }
 
-    /// What the voters know, from a quorum status that began after this call. Its times are of [`Self::clock`].
+    /// What the voters know, from a round of questions that began after this call. Its times are of [`Self::clock`].
     pub async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, Unavailable> {
-        self.ask(ControlInput::QuorumStatus).await
+        self.0.plane.quorum_status().await
     }
 
     /// This process's own record of the latest epochs.
     pub async fn epochs(&self) -> Result<Vec<EpochRecord>, Unavailable> {
-        self.ask(ControlInput::Epochs).await
+        let (answer, answered) = oneshot::channel();
+        self.0.plane.try_call(|task, _| _ = answer.send(task.machine().epochs()));
+        answered.await.map_err(|_| Unavailable)
     }
 
-    /// The operator's word that the disks of the waiting voters are not old (voter-recovery rule).
+    /// Passes on the operator's statement that the waiting voters were not restored from old copies (voter-recovery rule).
     pub fn force_quorum(&self) {
-        self.0.control.mailbox.offer(ControlInput::Task(ToControl::ForceQuorum));
+        self.0.plane.try_call(|task, now| task.handle_node_input(now, ToNodeControl::ForceQuorum));
     }
 
-    /// How this node's scrub is getting on, after scrubbing the event log and starting a pass if `start`.
+    /// The progress of this node's scrub. With `start`, it first scrubs the event log and begins a pass over the store.
     pub async fn scrub(&self, start: bool) -> Result<ScrubProgress, Unavailable> {
-        let data = self.0.data.as_ref().ok_or(Unavailable)?;
+        let (Some(data), Some(log)) = (&self.0.data, &self.0.log) else { return Err(Unavailable) };
         if start {
-            self.ask(ControlInput::ScrubLog).await?;
+            let (answer, answered) = oneshot::channel();
+            _ = log.send(LogJob::Scrub(answer));
+            answered.await.map_err(|_| Unavailable)?;
         }
         let (answer, answered) = oneshot::channel();
         data.mailbox().offer(DataInput::Scrub { start, answer });
         answered.await.map_err(|_| Unavailable)
-    }
-
-    /// Heartbeats carry the sum of the workers' latest reports.
-    pub(crate) fn report_gateway(&self, worker: usize, report: GatewayReport) {
-        self.0.readings().reports.set_gateway(worker, report);
     }
 
     /// For registering metrics. Their names get the prefix `paddock_`.
@@ -133,12 +120,6 @@ impl Handle {
 
     /// When a recent epoch began, if this process was there to see it.
     pub fn time_of(&self, epoch: Epoch) -> Option<SystemTime> {
-        self.0.views.time_of(epoch)
-    }
-
-    async fn ask<T>(&self, mail: impl FnOnce(oneshot::Sender<T>) -> ControlInput) -> Result<T, Unavailable> {
-        let (answer, answered) = oneshot::channel();
-        self.0.control.mailbox.offer(mail(answer));
-        answered.await.map_err(|_| Unavailable)
+        self.0.plane.views.time_of(epoch)
     }
 }

@@ -1,17 +1,20 @@
-//! The threads that drive Paddock's cores: it gives them sockets, files and a clock, and decides nothing.
+//! The `paddock node` and `paddock gateway` processes: their threads, files, configuration and metrics.
 //!
-//! | Thread    | Drives                                  | Lane    |
-//! |-----------|-----------------------------------------|---------|
-//! | main      | the port, admin API, metrics, signals   |         |
-//! | `control` | the group layer; `log` writes its file  | control |
-//! | `liveness`   | heartbeats and the lease                | liveness   |
-//! | `data`    | the replica and its store               | data    |
-//! | workers   | gateways and their NBD clients          | data    |
+//! The daemon gives the cores sockets, files and a clock. It makes no protocol decision: how the cores are connected, and
+//! the rules that span them, are in `paddock_process`, which the simulator drives too.
+//!
+//! | Thread     | Runs                                           | Its code          |
+//! |------------|------------------------------------------------|-------------------|
+//! | main       | the port, the admin API, metrics and signals   | `process`         |
+//! | `control`  | the consensus log                              | `paddock_control` |
+//! | `log`      | the writes to the log's file                   | `log_thread`      |
+//! | `liveness` | heartbeats and the lease                       | `paddock_control` |
+//! | `data`     | the replica and its store                      | `data`            |
+//! | workers    | gateways and their clients                     | `paddock_client`  |
 //!
 //! Guest I/O never passes from one thread to another. What little else does goes through `shared`, or a [`Handle`].
 
 mod config;
-mod control;
 mod credential_renewal;
 mod data;
 mod data_folder;
@@ -21,11 +24,11 @@ mod error;
 mod event_log;
 mod gateway;
 mod handle;
-mod liveness;
 mod log_thread;
 mod logging;
 mod malloc_tuning;
 mod metrics;
+mod node_driver;
 mod process;
 mod seed_peers;
 mod shared;
@@ -38,8 +41,9 @@ pub use data_folder::{data_files, init, is_running, recorded_view, store_in, sto
 pub use dispatcher::AdminListener;
 pub use error::DaemonError;
 pub use gateway::{GatewayConfig, GatewayError, NbdTls};
-pub use handle::{Handle, Unavailable};
+pub use handle::Handle;
 pub use logging::{LogFormat, log_to_stderr};
+pub use paddock_control::Unavailable;
 pub use paddock_event_loop::{Clock, Exposition};
 pub use paddock_replica::ScrubProgress;
 pub use process::{run_gateway, run_node};

@@ -6,7 +6,7 @@ use std::{io, mem, thread};
 
 use paddock_consensus::Write;
 use paddock_device::is_no_space;
-use paddock_process::ToControl;
+use paddock_process::ToNodeControl;
 use tokio::sync::oneshot;
 use tracing::warn;
 
@@ -44,7 +44,7 @@ pub(crate) fn run(
         match jobs.recv_timeout(next_scrub.saturating_duration_since(Instant::now())) {
             Ok(LogJob::Write(write)) => {
                 persist(&mut log, folder, &write).map_err(failed)?;
-                shared.tell_control(ToControl::Persisted);
+                shared.plane.call(|task, now| task.handle_node_input(now, ToNodeControl::Persisted));
             }
             Ok(LogJob::Scrub(answer)) => {
                 scrub(&log, folder).map_err(failed)?;

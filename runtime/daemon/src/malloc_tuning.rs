@@ -18,8 +18,8 @@ const CHECKS_BETWEEN_RELEASES: u64 = 20;
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     let served = || {
-        let readings = shared.readings();
-        (readings.counters.reads, readings.counters.writes, readings.reports.gateway().operations)
+        let reports = shared.plane.reports();
+        (reports.counters().reads, reports.counters().writes, reports.gateway().operations)
     };
     let (mut last, mut idle_checks, mut keeps_spare) = (served(), 0, false);
     heap::keep_spare(false);

@@ -105,16 +105,21 @@ impl Collector for ProcessCollector {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let Some(shared) = self.0.upgrade() else { return Ok(()) };
         let mut out = Exposition(encoder);
-        let expires =
-            shared.endpoint.identity().expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let expires = shared
+            .plane
+            .endpoint
+            .identity()
+            .expires
+            .duration_since(SystemTime::UNIX_EPOCH)
+            .unwrap_or_default();
         out.gauge(
             "credential_expiry_timestamp_seconds",
             "When this process's credential expires",
             expires.as_secs(),
         )?;
-        encode_cluster(&mut out, shared.views.latest().as_deref())?;
+        encode_cluster(&mut out, shared.plane.views.latest().as_deref())?;
         let Some(data) = &shared.data else { return Ok(()) };
-        let lease = data.lease() - shared.clock.now();
+        let lease = data.lease() - shared.plane.clock.now();
         out.gauge(
             "lease_remaining_seconds",
             "How much longer the node may serve without hearing from the voters",
@@ -123,9 +128,9 @@ impl Collector for ProcessCollector {
         let timings = data.device_timings().by_kind().map(|(kind, it)| (kind, it.total(), it.buckets()));
         let help = "Time from handing the store's device an operation to seeing it end";
         out.histograms("device_operation_seconds", help, "kind", timings)?;
-        let readings = shared.readings();
-        let (store, counters) = (readings.reports.store().unwrap_or_default(), readings.counters);
-        drop(readings);
+        let reports = shared.plane.reports();
+        let (store, counters) = (reports.store().unwrap_or_default(), reports.counters());
+        drop(reports);
         encode_replica(&mut out, store, counters)
     }
 }

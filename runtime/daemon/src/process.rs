@@ -1,29 +1,28 @@
-//! A process from start to goodbye.
+//! The life of a process, from its start to its goodbye.
 //!
-//! Threads are never joined. Every file is crash-safe, so ending the process is the one way to stop
-//! them, and a clean stop differs from a crash only in what the process says first.
+//! Threads are never joined. Every file is crash-safe, so ending the process is a safe way to stop them. A clean stop
+//! differs from a crash only in that the process first detaches its disks and tells the cluster that it is leaving.
 
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use paddock_consensus::Tuning;
+use paddock_consensus::{Control, Exit, Tuning};
+use paddock_control::{ControlPlane, NodeDriver, Parts};
 use paddock_credentials::{Authority, Credential, Role};
-use paddock_event_loop::{EventLoop, Views};
 use paddock_membership::{Session, View};
-use paddock_net::{Endpoint, Listener};
-use paddock_process::{ControlTask, LivenessTask, StartError, ToControl};
+use paddock_net::Listener;
+use paddock_process::{ControlTask, RecoveryError, Stop};
 use paddock_types::Position;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
-use crate::control::ControlThread;
 use crate::data::OpenStore;
 use crate::data_folder::DataFolder;
 use crate::dispatcher::NodeDispatcher;
 use crate::event_log::EventLog;
 use crate::gateway::Gateways;
-use crate::liveness::LivenessThread;
-use crate::log_thread::{self, LogJob};
+use crate::log_thread;
+use crate::node_driver::Node;
 use crate::seed_peers::SeedPeersFile;
 use crate::shared::{DataPath, Shared};
 use crate::shutdown::Shutdown;
@@ -32,10 +31,10 @@ use crate::{
     metrics, systemd,
 };
 
-const DRAIN_LIMIT: Duration = Duration::from_secs(3);
-const GOODBYE_LIMIT: Duration = Duration::from_secs(2);
-const ARRIVAL_LIMIT: Duration = Duration::from_secs(5);
-const LONELY_AFTER: Duration = Duration::from_secs(10);
+const DETACH_TIMEOUT: Duration = Duration::from_secs(3);
+const GOODBYE_TIMEOUT: Duration = Duration::from_secs(2);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(5);
+const NO_CONTACT_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Runs a storage node until SIGTERM or SIGINT. The caller must then end the process.
 ///
@@ -55,12 +54,14 @@ pub fn run_node<F: Future>(
         let folder = DataFolder::lock(&node.data)?;
         systemd::starting("recovering the store");
         let (store, data) = OpenStore::open(node, &process.credential, process.clock)?;
-        // Until now a dial was refused, which tells the others sooner than silence that the node is not there.
+        // The port opens only after the recovery. A refused dial tells peers at once that the node is not serving, where
+        // an unanswered one would make them wait.
         let listener = Listener::bind(address).map_err(|source| DaemonError::Listen { address, source })?;
-        let shared =
-            process.follow(Some(NodeParts { config: node, folder, authority, data: data.clone() })).await?;
+        let shared = process
+            .start_control_plane(Some(NodeParts { config: node, folder, authority, data: data.clone() }))
+            .await?;
         let (dispatcher, admins) = NodeDispatcher::new(shared.clone(), data.clone());
-        tokio::spawn(listener.serve(shared.endpoint.clone(), Arc::new(dispatcher)));
+        tokio::spawn(listener.serve(shared.plane.endpoint.clone(), Arc::new(dispatcher)));
 
         let Some(handle) = process.first_view(shared).await? else { return Ok(()) };
         store.serve(handle.clone(), data, process.shutdown.spawner.clone())?;
@@ -75,19 +76,21 @@ pub fn run_gateway(config: &Config) -> Result<(), DaemonError> {
     }
     block_on(async {
         let mut process = Process::new(config, Role::Gateway)?;
-        let shared = process.follow(None).await?;
+        let shared = process.start_control_plane(None).await?;
         let Some(handle) = process.first_view(shared).await? else { return Ok(()) };
         process.serve(&handle, async {}).await
     })
 }
 
-/// Whoever started the process may count on its being in the cluster. But after a cold start that takes
-/// the other hosts, and they may be waiting for their turn to be started.
-async fn announce(handle: &Handle) {
+/// Tells systemd that the process is ready, once the cluster lists it, since whoever started it may count on that.
+///
+/// The wait is bounded. After a power cut, joining needs a quorum of the other hosts, and a script may be starting
+/// those one after another.
+async fn report_ready(handle: &Handle) {
     let me = handle.attachment();
-    let has_arrived =
+    let has_joined =
         |view: &View| view.gateway(me.gateway).is_some_and(|it| it.live && it.session == me.session);
-    _ = timeout(ARRIVAL_LIMIT, handle.0.views.until(has_arrived)).await;
+    _ = timeout(JOIN_TIMEOUT, handle.0.plane.views.until(has_joined)).await;
     systemd::ready();
 }
 
@@ -127,32 +130,34 @@ impl<'a> Process<'a> {
         if ours { Ok(Some(authority)) } else { Err(DaemonError::OtherAuthority(path.clone())) }
     }
 
-    /// Starts the threads that follow the cluster.
-    async fn follow(&self, mut node: Option<NodeParts<'_>>) -> Result<Arc<Shared>, DaemonError> {
-        let group = self.group_config(node.as_ref().map(|node| node.config));
+    /// Starts the threads that follow the log and send heartbeats, and the tasks that need no view.
+    async fn start_control_plane(&self, mut node: Option<NodeParts<'_>>) -> Result<Arc<Shared>, DaemonError> {
+        let config = self.consensus_config(node.as_ref().map(|node| node.config));
         let log = node.as_ref().map(|node| node.folder.open_log()).transpose()?;
         let seed_peers = SeedPeersFile::of(&self.credential, &self.config.credential);
-        let control = self.recover_control(&group, log.as_ref(), &seed_peers)?;
-        let views = Arc::new(Views::default());
-        if let Some(view) = control.machine().view() {
-            // The port must know who is revoked from its first connection on.
-            views.install(view.clone());
-        }
-        let source = self.config.source.or(node.as_ref().map(|node| node.config.address.ip()));
-        let (control_loop, liveness_loop) = (EventLoop::new(self.clock)?, EventLoop::new(self.clock)?);
-        let shared = Arc::new_cyclic(|shared| Shared {
-            name: group.name.clone(),
-            session: group.session,
+        let (log_sender, log_jobs) = mpsc::channel();
+        let (plane, control, liveness) = ControlPlane::build(Parts {
+            config: &config,
             format: self.config.format(),
             clock: self.clock,
-            endpoint: Endpoint::new(&self.credential, source, views.clone()),
+            credential: &self.credential,
+            source: self.config.source.or(node.as_ref().map(|node| node.config.address.ip())),
+            task: self.recover_control(&config, log.as_ref(), &seed_peers)?,
+            node: node.as_ref().map(|node| -> Box<dyn NodeDriver<Control>> {
+                Box::new(Node {
+                    clock: self.clock,
+                    data: node.data.clone(),
+                    log: log_sender.clone(),
+                    seed_peers,
+                })
+            }),
+        })?;
+        let shared = Arc::new_cyclic(|shared| Shared {
+            plane,
             authority: node.as_mut().and_then(|node| node.authority.take()),
-            views,
-            control: control_loop.handle(),
-            liveness: liveness_loop.handle(),
             data: node.as_ref().map(|node| node.data.clone()),
+            log: node.is_some().then_some(log_sender),
             workers: Mutex::default(),
-            readings: Mutex::default(),
             metrics: Mutex::new(metrics::registry(shared.clone())),
             metrics_address: self.config.metrics,
             pages: OnceLock::new(),
@@ -162,21 +167,24 @@ impl<'a> Process<'a> {
         if let Some(address) = self.config.metrics {
             tokio::spawn(metrics::serve(metrics::listen(address).await?, shared.clone()));
         }
-        let log =
-            node.zip(log).map(|(node, log)| self.start_log(shared.clone(), node.folder, log)).transpose()?;
-        let control = ControlThread::new(shared.clone(), control, seed_peers, control_loop, log)?;
-        self.shutdown.spawner.spawn("control", || control.run())?;
-        let liveness = LivenessTask::new(&group, shared.format, self.clock.now());
-        let liveness = LivenessThread::new(shared.clone(), liveness, liveness_loop)?;
-        self.shutdown.spawner.spawn("liveness", || liveness.run())?;
+        let spawner = &self.shutdown.spawner;
+        if let (Some(NodeParts { folder, .. }), Some(log)) = (node, log) {
+            let shared = shared.clone();
+            spawner.spawn("log", move || log_thread::run(&shared, &folder, log, &log_jobs))?;
+        }
+        spawner.spawn("control", || match control.run()? {
+            Stop::Exit(Exit::Goodbye) => Ok(()),
+            stop => Err(DaemonError::Stopped(stop)),
+        })?;
+        spawner.spawn("liveness", || Ok(liveness.run()?))?;
         let file = self.config.credential.clone();
-        tokio::spawn(credential_renewal::watch(file, self.credential.clone(), shared.endpoint.clone()));
+        tokio::spawn(credential_renewal::watch(file, self.credential.clone(), shared.plane.endpoint.clone()));
         tokio::spawn(malloc_tuning::run(shared.clone()));
         info!(version = env!("CARGO_PKG_VERSION"), "{} has started", self.credential.identity());
         Ok(shared)
     }
 
-    fn group_config(&self, node: Option<&NodeConfig>) -> paddock_consensus::Config {
+    fn consensus_config(&self, node: Option<&NodeConfig>) -> paddock_consensus::Config {
         let role = node.map_or(paddock_consensus::Role::Gateway, |node| paddock_consensus::Role::Node {
             zone: node.zone.clone().unwrap_or_default(),
             weight: node.weight,
@@ -193,38 +201,27 @@ impl<'a> Process<'a> {
 
     fn recover_control(
         &self,
-        group: &paddock_consensus::Config,
+        config: &paddock_consensus::Config,
         log: Option<&EventLog>,
         seed_peers: &SeedPeersFile,
-    ) -> Result<ControlTask, DaemonError> {
+    ) -> Result<ControlTask<Control>, DaemonError> {
         let contents = log.map(EventLog::contents).unwrap_or_default();
         let path = log.map(|log| log.path().to_owned()).unwrap_or_default();
-        ControlTask::new(group.clone(), contents, || seed_peers.load(), self.clock.now()).map_err(|error| {
-            match error {
-                StartError::NoContacts => DaemonError::NoContacts,
-                StartError::Log(source) => DaemonError::Log { path, source },
-            }
-        })
+        ControlTask::recover(config.clone(), contents, || seed_peers.load(), self.clock.now()).map_err(
+            |error| match error {
+                RecoveryError::NoContacts(error) => DaemonError::NoContacts(error),
+                RecoveryError::Log(source) => DaemonError::Log { path, source },
+            },
+        )
     }
 
-    fn start_log(
-        &self,
-        shared: Arc<Shared>,
-        folder: DataFolder,
-        log: EventLog,
-    ) -> Result<mpsc::Sender<LogJob>, DaemonError> {
-        let (sender, jobs) = mpsc::channel();
-        self.shutdown.spawner.spawn("log", move || log_thread::run(&shared, &folder, log, &jobs))?;
-        Ok(sender)
-    }
-
-    /// `None` if the process is told to stop first.
+    /// Waits for the first view. Returns `None` if the process is told to stop first.
     async fn first_view(&mut self, shared: Arc<Shared>) -> Result<Option<Handle>, DaemonError> {
         loop {
             systemd::starting("waiting to hear from the cluster");
             tokio::select! {
                 outcome = self.shutdown.wait() => return outcome.map(|()| None),
-                view = timeout(LONELY_AFTER, shared.views.reach(Position(0))) => match view {
+                view = timeout(NO_CONTACT_WARNING_INTERVAL, shared.plane.views.reach(Position(0))) => match view {
                     Ok(_) => return Ok(Some(Handle(shared.clone()))),
                     Err(_) => warn!(contacts = ?self.config.contacts, "no contact has answered yet"),
                 },
@@ -232,13 +229,13 @@ impl<'a> Process<'a> {
         }
     }
 
-    /// Serves until told to stop, then drains and says goodbye.
+    /// Serves until told to stop. Then it detaches the disks, which needs the control thread, and only then says goodbye.
     async fn serve(mut self, handle: &Handle, admin: impl Future) -> Result<(), DaemonError> {
         let gateways = Gateways::start(&self.config.nbd, handle)?;
-        let chores = async {
+        let services = async {
             tokio::join!(
                 admin,
-                announce(handle),
+                report_ready(handle),
                 gateways.start_background_jobs(handle),
                 gateways.watch_exits(),
                 systemd::feed_watchdog(|| handle.0.longest_turn())
@@ -246,14 +243,14 @@ impl<'a> Process<'a> {
             std::future::pending().await
         };
         tokio::select! {
-            () = chores => {}
+            () = services => {}
             outcome = self.shutdown.wait() => outcome?,
         }
 
         systemd::stopping();
-        _ = tokio::task::spawn_blocking(|| gateways.stop(Instant::now() + DRAIN_LIMIT)).await;
-        handle.0.tell_control(ToControl::Goodbye);
-        timeout(GOODBYE_LIMIT, self.shutdown.wait()).await.unwrap_or(Ok(()))?;
+        _ = tokio::task::spawn_blocking(|| gateways.stop(Instant::now() + DETACH_TIMEOUT)).await;
+        handle.0.plane.goodbye();
+        timeout(GOODBYE_TIMEOUT, self.shutdown.wait()).await.unwrap_or(Ok(()))?;
         info!("stopped");
         Ok(())
     }

@@ -2,9 +2,9 @@
 //!
 //! `paddock_process` decides when the file is read and written, and explains why it is needed.
 
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::{fs, thread};
 
 use paddock_credentials::Credential;
 use tracing::warn;
@@ -27,16 +27,9 @@ impl SeedPeersFile {
         text.lines().filter(|line| line.parse::<SocketAddr>().is_ok()).map(str::to_owned).collect()
     }
 
-    /// Writes on a thread of its own, so that the control thread never waits for a drive.
     pub(crate) fn save(&self, addresses: &[String]) {
-        let (path, text) = (self.0.clone(), addresses.join("\n") + "\n");
-        let write = move || {
-            if let Err(error) = paddock_durable::replace(&path, &text) {
-                warn!("cannot write {}: {error}; list other nodes under `contacts` instead", path.display());
-            }
-        };
-        if thread::Builder::new().name("seed-peers".into()).spawn(write.clone()).is_err() {
-            write();
+        if let Err(error) = paddock_durable::replace(&self.0, addresses.join("\n") + "\n") {
+            warn!("cannot write {}: {error}; list other nodes under `contacts` instead", self.0.display());
         }
     }
 }

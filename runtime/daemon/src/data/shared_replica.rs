@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use paddock_client::Environment;
 use paddock_device::Driver;
 use paddock_event_loop::Subscription;
 use paddock_net::{LinkId, Released};
@@ -50,7 +51,7 @@ impl SharedReplica {
             Tuning::default(),
         );
         let first = Arc::clone(data.thread(FIRST_THREAD));
-        let views = handle.subscribe(move || first.mailbox.wake());
+        let views = handle.0.plane.views.subscribe(move || first.mailbox.wake());
         let (outgoing, moved_links, loads) = Default::default();
         Self {
             handle,
@@ -83,9 +84,7 @@ impl SharedReplica {
 
     /// Takes what a thread has to send.
     pub(super) fn collect(&mut self, me: usize, outgoing: &mut Vec<Outgoing>) {
-        let mut readings = self.handle.0.readings();
-        readings.counters = self.replica.machine().counters();
-        self.replica.release(&mut readings.reports, &mut self.outgoing[me], outgoing);
+        self.replica.release(&mut self.handle.0.plane.reports(), &mut self.outgoing[me], outgoing);
     }
 
     /// The caller must already have given the link all replies that were queued for it, or later ones would overtake them.
@@ -120,7 +119,7 @@ impl SharedReplica {
             ReplicaEffect::Request { to, request } => {
                 self.enqueue(me, FIRST_THREAD, Outgoing::Request(to, request))
             }
-            ReplicaEffect::ToControl(request) => self.handle.ask_control(request),
+            ReplicaEffect::ToControl(request) => self.handle.0.plane.request(request),
         }
     }
 

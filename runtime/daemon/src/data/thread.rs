@@ -54,7 +54,7 @@ impl DataContext {
         me: usize,
         event_loop: EventLoop<DataInput>,
     ) -> Result<(), DaemonError> {
-        let links = Links::new(self.handle.0.endpoint.clone(), Lane::Data, event_loop.registry())?;
+        let links = Links::new(self.handle.0.plane.endpoint.clone(), Lane::Data, event_loop.registry())?;
         let (context, thread) = (Arc::clone(self), event_loop.handle());
         self.spawner.spawn("data", move || {
             let (meter, inputs, outgoing) = Default::default();

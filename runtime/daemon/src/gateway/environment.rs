@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use paddock_client::{Environment, Ordered};
 use paddock_event_loop::{Clock, Stopwatch, Views};
-use paddock_membership::{Attachment, Event, GatewayReport, ProposalId};
+use paddock_membership::{Attachment, Event, GatewayReport};
 use paddock_net::Endpoint;
 use paddock_process::ControlRequest;
 
@@ -23,24 +23,23 @@ impl Environment for DaemonEnvironment {
     }
 
     fn views(&self) -> &Arc<Views> {
-        &self.0.0.views
+        &self.0.0.plane.views
     }
 
     fn endpoint(&self) -> &Arc<Endpoint> {
-        &self.0.0.endpoint
+        &self.0.0.plane.endpoint
     }
 
     fn request(&self, request: ControlRequest) {
-        self.0.ask_control(request);
+        self.0.0.plane.request(request);
     }
 
     fn order(&self, event: Event) -> Ordered {
-        let handle = self.0.clone();
-        Box::pin(async move { handle.order(ProposalId(rand::random()), event).await.is_ok() })
+        self.0.0.plane.order(event)
     }
 
     fn report(&self, worker: usize, report: GatewayReport) {
-        self.0.report_gateway(worker, report);
+        self.0.0.plane.report(worker, report);
     }
 
     fn spawn_worker(

@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use paddock_device::{Progress, Timings};
 use paddock_event_loop::{LoopHandle, Mailbox};
+use paddock_net::Accepted;
+use paddock_process::ToReplica;
+use paddock_replica::ScrubProgress;
 use paddock_types::Time;
+use tokio::sync::oneshot;
 
-use super::inputs::DataInput;
 use crate::Clock;
 
 /// The data thread that always runs. Only this one dials peers, receives inputs from other threads, and is woken by the
@@ -16,6 +19,13 @@ use crate::Clock;
 pub(crate) const FIRST_THREAD: usize = 0;
 /// The replica and the store take over a quarter of the time, so more threads would only wait for their lock.
 pub(crate) const MAX_DATA_THREADS: usize = 4;
+
+/// What other threads can put in the mailbox of the first data thread.
+pub(crate) enum DataInput {
+    Link(Box<Accepted>),
+    Task(ToReplica),
+    Scrub { start: bool, answer: oneshot::Sender<ScrubProgress> },
+}
 
 pub(crate) struct DataPath {
     threads: [OnceLock<Arc<LoopHandle<DataInput>>>; MAX_DATA_THREADS],

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 /// The value of `PADDOCK_LOG` under which a process logs every epoch that it installs.
-pub(super) const LOG_FILTER: &str = "info,paddock_daemon::control=debug";
+pub(super) const LOG_FILTER: &str = "info,paddock_control::control=debug";
 
 /// Microseconds since 1970, by one host's clock.
 pub(super) type Micros = i64;

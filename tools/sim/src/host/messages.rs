@@ -7,7 +7,7 @@ use bytes::Bytes;
 use paddock_consensus::{LivenessMessage, Message, QuorumStatus, Write};
 use paddock_gateway::{ClientId, Ending, Export, Io, IoError, OpenError, Outcome};
 use paddock_membership::{ClientIdentity, Event, View};
-use paddock_process::{ControlRequest, Stop, ToControl, ToLiveness, ToReplica};
+use paddock_process::{ControlRequest, Stop, ToControl, ToLiveness, ToNodeControl, ToReplica};
 use paddock_types::{Epoch, NodeId, Peer, SlotId, Time};
 use paddock_wire::{Reply, Request};
 
@@ -30,6 +30,7 @@ impl Thread {
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
     Control(ToControl),
+    NodeControl(ToNodeControl),
     /// For the control thread too. It is a variant of its own so that a story can intercept it.
     ReplicaProposal(Event),
     Liveness(ToLiveness),
@@ -81,7 +82,7 @@ impl Input {
 
     pub(crate) fn thread(&self) -> Thread {
         match self {
-            Self::Control(_) | Self::ReplicaProposal(_) => Thread::Control,
+            Self::Control(_) | Self::NodeControl(_) | Self::ReplicaProposal(_) => Thread::Control,
             Self::Liveness(_) => Thread::Liveness,
             Self::Data(_) => Thread::Data,
             Self::Gateway(_) => Thread::Gateway,

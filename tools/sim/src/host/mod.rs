@@ -6,7 +6,7 @@ mod process;
 
 use paddock_consensus::Role;
 use paddock_membership::Session;
-pub(crate) use paddock_process::{ToControl, ToLiveness, ToReplica};
+pub(crate) use paddock_process::{ToControl, ToLiveness, ToNodeControl, ToReplica};
 use paddock_types::{GatewayId, NodeId, Peer};
 
 pub(crate) use self::media::{Inspection, Media, locate};

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_consensus::Config;
+use paddock_consensus::{Config, Control};
 use paddock_gateway::{ClientId, Gateway};
 use paddock_membership::{Attachment, ClientIdentity, Disk, Format, View};
 use paddock_process::{
     BackgroundJob, ControlEffect, ControlRequest, ControlTask, GatewayEffect, LivenessEffect, LivenessTask,
-    ReplicaEffect, ReplicaTask, Reports, Unsent, WorkerAssignment,
+    ReplicaEffect, ReplicaTask, Reports, StorageEffect, Unsent, WorkerAssignment,
 };
 use paddock_replica::Replica;
 use paddock_store::Store;
@@ -19,7 +19,9 @@ use paddock_types::{
 };
 use paddock_wire::{Refusal, ReplyBody};
 
-use super::{Effect, Host, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToReplica};
+use super::{
+    Effect, Host, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToNodeControl, ToReplica,
+};
 use crate::check::Meters;
 use crate::clock::Clock;
 use crate::network::Lane;
@@ -32,7 +34,7 @@ pub(crate) struct Process {
     tunings: Tunings,
     pub(crate) clock: Clock,
     pub(crate) threads: [Schedule; 4],
-    pub(crate) control: ControlTask,
+    pub(crate) control: ControlTask<Control>,
     pub(crate) liveness: LivenessTask,
     reports: Reports,
     /// `None` on a host that runs only a gateway.
@@ -109,8 +111,13 @@ impl Process {
             reports: Reports::default(),
             node: host.node(),
             liveness: LivenessTask::new(&config, Format::default(), clock.read(now)),
-            control: ControlTask::new(config, &host.media.file, || host.seed_peers.clone(), clock.read(now))
-                .expect("it can find the cluster, and a damaged log counts as an old one"),
+            control: ControlTask::recover(
+                config,
+                &host.media.file,
+                || host.seed_peers.clone(),
+                clock.read(now),
+            )
+            .expect("it can find the cluster, and a damaged log counts as an old one"),
             replica: None,
             replica_lease: Time::ZERO,
             gateways: Vec::new(),
@@ -171,6 +178,7 @@ impl Process {
         while let Some(input) = self.schedule(thread).inbox.pop_front() {
             match input {
                 Input::Control(input) => self.tell_control(reading, input),
+                Input::NodeControl(input) => self.control.handle_node_input(reading, input),
                 Input::ReplicaProposal(event) => {
                     self.tell_control(reading, ToControl::Request(ControlRequest::Propose(event)));
                 }
@@ -198,9 +206,9 @@ impl Process {
             let effect = match effect {
                 ControlEffect::Send { to, message } => Effect::Send(to, Packet::Message(message)),
                 ControlEffect::Contact { address, message } => Effect::Contact(address, message),
-                ControlEffect::Persist(write) => Effect::Persist(write),
-                ControlEffect::Encode(snapshot) => {
-                    Effect::Hand(Input::Control(ToControl::Encoded(snapshot.encode())))
+                ControlEffect::Storage(StorageEffect::Persist(write)) => Effect::Persist(write),
+                ControlEffect::Storage(StorageEffect::Encode(snapshot)) => {
+                    Effect::Hand(Input::NodeControl(ToNodeControl::Encoded(snapshot.encode())))
                 }
                 ControlEffect::Install(view) => Effect::Install(view),
                 ControlEffect::SaveSeedPeers(addresses) => Effect::SaveSeedPeers(addresses),

@@ -20,7 +20,7 @@ use super::{Run, unconverged};
 use crate::check::{Progress, Violation};
 use crate::clock::TRUE_RATE;
 use crate::guest::{Kind, Operation};
-use crate::host::{HostId, Input, Thread, ToControl, ToReplica};
+use crate::host::{HostId, Input, Thread, ToControl, ToNodeControl, ToReplica};
 use crate::setup::AMPLE_BYTES;
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
@@ -388,7 +388,7 @@ impl Run {
         if needs_forced_quorum(world) && !self.has_forced_quorum {
             self.has_forced_quorum = true;
             world.totals.add_work(Work::StallsForForcedQuorum, 1);
-            world.enqueue(through, Input::Control(ToControl::ForceQuorum));
+            world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum));
         } else if world.head().placement().zones() < 3 && is_complete(world) {
             let host = world.add_node(Some(format!("spare{}", world.hosts.len())));
             world.start(host)?;

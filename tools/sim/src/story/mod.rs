@@ -36,7 +36,7 @@ pub use self::guests::{Guest, Pending};
 pub use self::hostile::Forgery;
 use crate::guest::Value;
 pub use crate::host::{HostId, Thread};
-use crate::host::{Input, ToControl};
+use crate::host::{Input, ToControl, ToNodeControl};
 use crate::rng::Rng;
 use crate::run::unconverged;
 use crate::setup::Setup;
@@ -297,7 +297,7 @@ impl Cluster {
     }
 
     pub fn force_quorum(&mut self, through: HostId) {
-        self.world.enqueue(through, Input::Control(ToControl::ForceQuorum));
+        self.world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum));
     }
 
     pub fn run_for(&mut self, span: Duration) {

@@ -41,7 +41,7 @@ use self::write_log::WriteLog;
 use crate::check::{LogCheck, Progress, StaleRequestCheck, Violation};
 use crate::event_queue::EventQueue;
 use crate::guest::{Client, Guests, Kind, Operation, Value};
-use crate::host::{Effect, Host, HostId, Input, Media, Packet, Thread, ToControl, ToGateway};
+use crate::host::{Effect, Host, HostId, Input, Media, Packet, Thread, ToGateway, ToNodeControl};
 use crate::network::Network;
 use crate::rng::Rng;
 use crate::setup::Setup;
@@ -238,7 +238,7 @@ impl World {
             Some(Scheduled::Persisted { host, life }) => {
                 if self.host(host).life() == life && self.host(host).is_running() {
                     self.hosts[host.0].media.finish_writing();
-                    self.enqueue(host, Input::Control(ToControl::Persisted));
+                    self.enqueue(host, Input::NodeControl(ToNodeControl::Persisted));
                 }
             }
         }

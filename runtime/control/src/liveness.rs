@@ -1,42 +1,50 @@
-//! The liveness thread: heartbeats and the lease, on links of their own, so that load cannot starve them (lease rule).
+//! The liveness thread: drives the liveness task. It has links of its own and does no other work, so that load cannot
+//! delay a heartbeat and look like a failure (lease rule).
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use bytes::Bytes;
 use paddock_consensus::LivenessMessage;
 use paddock_event_loop::EventLoop;
-use paddock_net::{Lane, LinkEvent, Links, Loss};
-use paddock_process::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
+use paddock_net::{Accepted, Lane, LinkEvent, Links, Loss};
+use paddock_process::{ControlMachine, LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
 use paddock_types::{Peer, Time};
 
-use crate::DaemonError;
-use crate::shared::{LivenessInput, Shared};
+use crate::ControlPlane;
 
-const FEW_CALLERS: u32 = 50;
-const REST_PER_CALLER: Duration = Duration::from_micros(40);
-const LONGEST_REST: Duration = Duration::from_millis(20);
+/// A voter with up to this many peers answers each heartbeat at once. See [`LivenessThread::batching_delay`].
+const UNBATCHED_PEERS: u32 = 50;
+const BATCHING_DELAY_PER_PEER: Duration = Duration::from_micros(40);
+const MAX_BATCHING_DELAY: Duration = Duration::from_millis(20);
 
-pub(crate) struct LivenessThread {
-    shared: Arc<Shared>,
+pub(crate) enum LivenessInput {
+    Link(Box<Accepted>),
+    Task(ToLiveness),
+    /// The control thread has ended, in a process that lives on.
+    Stop,
+}
+
+pub struct LivenessThread<M: ControlMachine> {
+    plane: Arc<ControlPlane<M>>,
     task: LivenessTask,
     event_loop: EventLoop<LivenessInput>,
     links: Links,
 }
 
-impl LivenessThread {
+impl<M: ControlMachine> LivenessThread<M> {
     pub(crate) fn new(
-        shared: Arc<Shared>,
+        plane: Arc<ControlPlane<M>>,
         task: LivenessTask,
         event_loop: EventLoop<LivenessInput>,
-    ) -> Result<Self, DaemonError> {
-        let links = Links::new(shared.endpoint.clone(), Lane::Liveness, event_loop.registry())?;
-        Ok(Self { shared, task, event_loop, links })
+    ) -> io::Result<Self> {
+        let links = Links::new(plane.endpoint.clone(), Lane::Liveness, event_loop.registry())?;
+        Ok(Self { plane, task, event_loop, links })
     }
 
-    pub(crate) fn run(mut self) -> Result<(), DaemonError> {
+    pub fn run(mut self) -> io::Result<()> {
         loop {
             let (now, inputs) = self.event_loop.wait(&mut self.links, self.task.deadline())?;
             self.begin_turn(now);
@@ -44,36 +52,38 @@ impl LivenessThread {
                 match input {
                     LivenessInput::Link(accepted) => self.links.add_accepted(*accepted),
                     LivenessInput::Task(input) => self.task.handle(now, input),
+                    LivenessInput::Stop => return Ok(()),
                 }
             }
-            let mut was_called = false;
+            let mut has_served_peer = false;
             while let Some(event) = self.links.poll() {
-                was_called |= matches!(event, LinkEvent::Request { .. });
+                has_served_peer |= matches!(event, LinkEvent::Request { .. });
                 self.handle_link_event(event);
             }
-            self.carry_out_effects(self.shared.clock.now());
+            self.carry_out_effects(self.plane.clock.now());
             self.links.flush();
-            if was_called {
-                thread::sleep(self.rest());
+            if has_served_peer {
+                thread::sleep(self.batching_delay());
             }
         }
     }
 
-    /// Waking costs a voter more than answering does, so in a large cluster it lets heartbeats gather.
-    fn rest(&self) -> Duration {
-        let callers = u32::try_from(self.links.peer_count()).unwrap_or(u32::MAX);
-        (REST_PER_CALLER * callers.saturating_sub(FEW_CALLERS)).min(LONGEST_REST)
+    /// Waking up costs a voter more than answering a heartbeat does. So in a large cluster it sleeps briefly after each
+    /// turn, and answers the heartbeats in batches.
+    fn batching_delay(&self) -> Duration {
+        let peers = u32::try_from(self.links.peer_count()).unwrap_or(u32::MAX);
+        (BATCHING_DELAY_PER_PEER * peers.saturating_sub(UNBATCHED_PEERS)).min(MAX_BATCHING_DELAY)
     }
 
     fn begin_turn(&mut self, now: Time) {
-        let stalled_for = self.shared.data.as_ref().map_or(Duration::ZERO, |data| data.stalled_for(now));
-        let view = self.shared.views.latest();
-        self.task.begin_turn(now, &self.shared.readings().reports, stalled_for, view.as_deref());
+        let stalled_for = self.plane.node.as_ref().map_or(Duration::ZERO, |node| node.store_stalled_for(now));
+        let view = self.plane.views.latest();
+        self.task.begin_turn(now, &self.plane.reports(), stalled_for, view.as_deref());
     }
 
     fn handle_link_event(&mut self, event: LinkEvent) {
         // The task needs a time that was read after the frame was.
-        let now = self.shared.clock.now();
+        let now = self.plane.clock.now();
         let (from, frame) = match event {
             LinkEvent::Request { from, frame, .. } => (from, frame),
             LinkEvent::Reply { from, frame } => (Peer::Node(from), frame),
@@ -108,11 +118,11 @@ impl LivenessThread {
                 }
                 LivenessEffect::Probe(node) => self.links.probe(node, self.address_of(Peer::Node(node))),
                 LivenessEffect::Lease(until) => {
-                    if let Some(data) = &self.shared.data {
-                        data.set_lease(until, self.shared.clock);
+                    if let Some(node) = &self.plane.node {
+                        node.set_lease(until);
                     }
                 }
-                LivenessEffect::ToControl(input) => self.shared.tell_control(input),
+                LivenessEffect::ToControl(input) => self.plane.tell_control(input),
             }
         }
     }

@@ -1,0 +1,34 @@
+//! What the control task needs from the machine that follows the log.
+//!
+//! There are two such machines. A node's runs Raft and keeps the log in a file. A gateway's is only a learner. This
+//! trait lets one [`ControlTask`](crate::ControlTask) route for both, so that a gateway can be built without Raft.
+
+use std::sync::Arc;
+
+use paddock_consensus::{LivenessUpdate, Message};
+use paddock_membership::{Entry, Event, ProposalId, View};
+use paddock_types::{Losses, NodeId, Peer, Position, Time, Watermark};
+
+use crate::ControlEffect;
+
+/// The methods mean what the machines' own methods of the same names do.
+pub trait ControlMachine: Send + 'static {
+    /// What the machine asks its driver to store. A gateway stores nothing.
+    type StorageEffect;
+
+    fn receive(&mut self, now: Time, from: Peer, message: Message);
+    fn disconnected(&mut self, now: Time, peer: Peer);
+    fn liveness_update(&mut self, now: Time, update: LivenessUpdate);
+    fn propose(&mut self, now: Time, event: Event) -> ProposalId;
+    fn propose_once(&mut self, now: Time, event: Event);
+    fn propose_as(&mut self, now: Time, id: ProposalId, event: Event);
+    fn offer(&mut self, now: Time, entries: &[Arc<Entry>]);
+    fn behind(&mut self, now: Time, position: Position, hint: Option<NodeId>);
+    fn request_rejoin(&mut self, now: Time, found: Watermark, lost: Losses);
+    fn request_quorum_status(&mut self, now: Time);
+    fn goodbye(&mut self, now: Time, watermark: Option<Watermark>);
+    fn poll(&mut self, now: Time) -> Option<ControlEffect<Self::StorageEffect>>;
+    fn deadline(&self) -> Time;
+    fn view(&self) -> Option<&Arc<View>>;
+    fn address_of(&self, peer: Peer) -> Option<&str>;
+}

@@ -1,0 +1,143 @@
+//! The part of the control task that only a node has: Raft, and the file that holds the log.
+
+use std::sync::Arc;
+
+use paddock_consensus::{
+    Config, Control, Encoded, FormatError, LivenessUpdate, Message, Output, Unencoded, Write,
+};
+use paddock_membership::{Entry, Event, ProposalId, View};
+use paddock_types::{Losses, NodeId, Peer, Position, Time, Watermark};
+
+use crate::seed_peers::SeedPeers;
+use crate::{ControlEffect, ControlMachine, ControlTask, NoContacts, Stop, ToLiveness};
+
+/// Both are slow, so the driver carries them out on other threads. Only one of each is ever outstanding.
+#[derive(Debug)]
+pub enum StorageEffect {
+    /// Write this to the log's file.
+    Persist(Write),
+    /// Encode this snapshot, for a peer that is too far behind for entries.
+    Encode(Unencoded),
+}
+
+#[derive(Clone, Debug)]
+pub enum ToNodeControl {
+    /// Answers [`StorageEffect::Persist`].
+    Persisted,
+    /// Answers [`StorageEffect::Encode`].
+    Encoded(Encoded),
+    /// The operator's statement that the waiting voters were not restored from old copies (voter-recovery rule).
+    ForceQuorum,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error(transparent)]
+    NoContacts(#[from] NoContacts),
+    #[error(transparent)]
+    Log(#[from] FormatError),
+}
+
+impl ControlTask<Control> {
+    /// `log` is the whole of the log's file, and empty if there is none. `load_seed_peers` returns the addresses of the
+    /// last [`ControlEffect::SaveSeedPeers`], if there was one.
+    pub fn recover(
+        mut config: Config,
+        log: &[u8],
+        load_seed_peers: impl FnOnce() -> Vec<String>,
+        now: Time,
+    ) -> Result<Self, RecoveryError> {
+        let seed_peers = SeedPeers::restore(&mut config, load_seed_peers);
+        if log.is_empty() && config.contacts.is_empty() {
+            return Err(NoContacts.into());
+        }
+        Ok(Self::new(Control::new(config, log, now)?, seed_peers))
+    }
+
+    pub fn handle_node_input(&mut self, now: Time, input: ToNodeControl) {
+        match input {
+            ToNodeControl::Persisted => self.machine.persisted(now),
+            ToNodeControl::Encoded(snapshot) => self.machine.encoded(now, snapshot),
+            ToNodeControl::ForceQuorum => self.machine.force_quorum(now),
+        }
+    }
+
+    pub fn for_gateway(config: Config, now: Time) -> Result<Self, NoContacts> {
+        Self::recover(config, &[], Vec::new, now).map_err(|_| NoContacts)
+    }
+}
+
+impl ControlMachine for Control {
+    type StorageEffect = StorageEffect;
+
+    fn receive(&mut self, now: Time, from: Peer, message: Message) {
+        self.receive(now, from, message);
+    }
+
+    fn disconnected(&mut self, now: Time, peer: Peer) {
+        self.disconnected(now, peer);
+    }
+
+    fn liveness_update(&mut self, now: Time, update: LivenessUpdate) {
+        self.liveness_update(now, update);
+    }
+
+    fn propose(&mut self, now: Time, event: Event) -> ProposalId {
+        self.propose(now, event)
+    }
+
+    fn propose_once(&mut self, now: Time, event: Event) {
+        self.propose_once(now, event);
+    }
+
+    fn propose_as(&mut self, now: Time, id: ProposalId, event: Event) {
+        self.propose_as(now, id, event);
+    }
+
+    fn offer(&mut self, now: Time, entries: &[Arc<Entry>]) {
+        self.offer(now, entries);
+    }
+
+    fn behind(&mut self, now: Time, position: Position, hint: Option<NodeId>) {
+        self.behind(now, position, hint);
+    }
+
+    fn request_rejoin(&mut self, now: Time, found: Watermark, lost: Losses) {
+        self.request_rejoin(now, found, lost);
+    }
+
+    fn request_quorum_status(&mut self, now: Time) {
+        self.request_quorum_status(now);
+    }
+
+    fn goodbye(&mut self, now: Time, watermark: Option<Watermark>) {
+        self.goodbye(now, watermark);
+    }
+
+    fn poll(&mut self, now: Time) -> Option<ControlEffect<StorageEffect>> {
+        Some(match self.poll(now)? {
+            Output::Send { to, message } => ControlEffect::Send { to, message },
+            Output::Contact { address, message } => ControlEffect::Contact { address, message },
+            Output::Persist(write) => ControlEffect::Storage(StorageEffect::Persist(write)),
+            Output::Encode(snapshot) => ControlEffect::Storage(StorageEffect::Encode(snapshot)),
+            Output::Install(view) => ControlEffect::Install(view),
+            Output::Ordered { id, position, outcome } => ControlEffect::Committed { id, position, outcome },
+            Output::Rejoined { epoch, forfeited } => ControlEffect::Rejoined { epoch, forfeited },
+            Output::QuorumStatus(status) => ControlEffect::QuorumStatus(status),
+            Output::Liveness(update) => ControlEffect::ToLiveness(ToLiveness::FromControl(update)),
+            Output::Exit(exit) => ControlEffect::Stop(Stop::Exit(exit)),
+        })
+    }
+
+    fn deadline(&self) -> Time {
+        self.deadline()
+    }
+
+    fn view(&self) -> Option<&Arc<View>> {
+        self.view()
+    }
+
+    fn address_of(&self, peer: Peer) -> Option<&str> {
+        self.address_of(peer)
+    }
+}

@@ -1,0 +1,187 @@
+//! What the other threads of a process can see of the control and liveness threads, and ask of them.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use paddock_client::{Environment, Ordered};
+use paddock_consensus::{Config, QuorumStatus};
+use paddock_credentials::Credential;
+use paddock_event_loop::{Clock, EventLoop, LoopHandle, Views};
+use paddock_membership::{Attachment, Event, Format, GatewayReport, Outcome, ProposalId, Session};
+use paddock_net::{Accepted, Endpoint};
+use paddock_process::{ControlMachine, ControlRequest, ControlTask, LivenessTask, Reports, ToControl};
+use paddock_types::{Epoch, GatewayId, Position, SlotId, Time};
+use tokio::sync::oneshot;
+
+use crate::control::ControlInput;
+use crate::liveness::LivenessInput;
+use crate::{ControlThread, LivenessThread};
+
+/// No method blocks.
+pub struct ControlPlane<M: ControlMachine> {
+    pub name: String,
+    pub session: Session,
+    /// The newest format that this process admits to understanding.
+    pub format: Format,
+    pub clock: Clock,
+    pub endpoint: Arc<Endpoint>,
+    pub views: Arc<Views>,
+    pub(crate) node: Option<Box<dyn NodeDriver<M>>>,
+    pub(crate) control: Arc<LoopHandle<ControlInput<M>>>,
+    pub(crate) liveness: Arc<LoopHandle<LivenessInput>>,
+    reports: Mutex<Reports>,
+}
+
+/// What a [`ControlPlane`] is built from.
+pub struct Parts<'a, M: ControlMachine> {
+    pub config: &'a Config,
+    pub format: Format,
+    pub clock: Clock,
+    pub credential: &'a Credential,
+    /// The address from which links leave. Without one the kernel picks.
+    pub source: Option<IpAddr>,
+    pub task: ControlTask<M>,
+    /// `None` in a process with no store.
+    pub node: Option<Box<dyn NodeDriver<M>>>,
+}
+
+/// Carries out the effects that only a storage node has. The control and liveness threads call it, so no method may
+/// wait for a drive or for the replica.
+pub trait NodeDriver<M: ControlMachine>: Send + Sync {
+    fn store(&self, plane: &Arc<ControlPlane<M>>, effect: M::StorageEffect);
+
+    fn save_seed_peers(&self, addresses: &[String]);
+
+    fn rejoined(&self, epoch: Epoch, forfeited: Vec<SlotId>);
+
+    fn set_lease(&self, until: Time);
+
+    /// How long the drive, or a data thread, has had work and completed none.
+    fn store_stalled_for(&self, now: Time) -> Duration;
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("this node is stopping, or has too many requests waiting")]
+pub struct Unavailable;
+
+impl<M: ControlMachine> ControlPlane<M> {
+    /// The caller runs each of the two on a thread of its own.
+    pub fn build(parts: Parts<'_, M>) -> io::Result<(Arc<Self>, ControlThread<M>, LivenessThread<M>)> {
+        let Parts { config, format, clock, credential, source, task, node } = parts;
+        let views = Arc::new(Views::default());
+        if let Some(view) = task.machine().view() {
+            // A node's port must know who is revoked from its first connection on.
+            views.install(Arc::clone(view));
+        }
+        let (control_loop, liveness_loop) = (EventLoop::new(clock)?, EventLoop::new(clock)?);
+        let plane = Arc::new(Self {
+            name: config.name.clone(),
+            session: config.session,
+            format,
+            clock,
+            endpoint: Endpoint::new(credential, source, views.clone()),
+            views,
+            node,
+            control: control_loop.handle(),
+            liveness: liveness_loop.handle(),
+            reports: Mutex::default(),
+        });
+        let control = ControlThread::new(Arc::clone(&plane), task, control_loop)?;
+        let liveness = LivenessTask::new(config, format, clock.now());
+        let liveness = LivenessThread::new(Arc::clone(&plane), liveness, liveness_loop)?;
+        Ok((plane, control, liveness))
+    }
+
+    pub fn reports(&self) -> MutexGuard<'_, Reports> {
+        self.reports.lock().expect("nothing panics under this lock")
+    }
+
+    /// How long the current turn of the slower of the two threads has lasted.
+    pub fn longest_turn(&self, now: Time) -> Duration {
+        self.control.busy_for(now).max(self.liveness.busy_for(now))
+    }
+
+    /// Gives the control thread a link that a peer has dialled.
+    pub fn add_control_link(&self, link: Accepted) {
+        self.control.mailbox.offer(ControlInput::Link(Box::new(link)));
+    }
+
+    pub fn add_liveness_link(&self, link: Accepted) {
+        self.liveness.mailbox.offer(LivenessInput::Link(Box::new(link)));
+    }
+
+    /// Proposes an event. The future resolves, however long that takes, once the event is in the log and its view has
+    /// been published. Submitting the same `id` again, at any node, yields the first outcome.
+    pub fn submit(
+        &self,
+        id: ProposalId,
+        event: Event,
+    ) -> impl Future<Output = Result<(Position, Outcome), Unavailable>> + use<M> {
+        let (answer, answered) = oneshot::channel();
+        self.control.mailbox.offer(ControlInput::Submit { id, event, answer });
+        async { answered.await.map_err(|_| Unavailable) }
+    }
+
+    /// What the voters know, from a round of questions that began after this call. Its times are of [`Self::clock`].
+    pub async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, Unavailable> {
+        let (answer, answered) = oneshot::channel();
+        self.control.mailbox.offer(ControlInput::QuorumStatus(answer));
+        answered.await.map_err(|_| Unavailable)
+    }
+
+    /// Runs `call` on the control thread. It is never dropped, so the caller must bound how many are outstanding.
+    pub fn call(&self, call: impl FnOnce(&mut ControlTask<M>, Time) + Send + 'static) {
+        self.control.mailbox.post(ControlInput::Call(Box::new(call)));
+    }
+
+    /// Like [`Self::call`], but `call` is dropped if the control thread's mailbox is full.
+    pub fn try_call(&self, call: impl FnOnce(&mut ControlTask<M>, Time) + Send + 'static) {
+        self.control.mailbox.offer(ControlInput::Call(Box::new(call)));
+    }
+
+    /// Leaves the cluster. [`ControlThread::run`] then returns within about a second.
+    pub fn goodbye(&self) {
+        self.tell_control(ToControl::Goodbye);
+    }
+
+    pub(crate) fn tell_control(&self, input: ToControl) {
+        self.control.mailbox.post(ControlInput::Task(input));
+    }
+}
+
+impl<M: ControlMachine> Environment for ControlPlane<M> {
+    fn attachment(&self) -> Attachment {
+        Attachment { gateway: GatewayId::of(&self.name), session: self.session }
+    }
+
+    fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    fn views(&self) -> &Arc<Views> {
+        &self.views
+    }
+
+    fn endpoint(&self) -> &Arc<Endpoint> {
+        &self.endpoint
+    }
+
+    fn request(&self, request: ControlRequest) {
+        if request.may_be_dropped() {
+            self.control.mailbox.offer(ControlInput::Task(ToControl::Request(request)));
+        } else {
+            self.tell_control(ToControl::Request(request));
+        }
+    }
+
+    fn order(&self, event: Event) -> Ordered {
+        let committed = self.submit(ProposalId(rand::random()), event);
+        Box::pin(async { committed.await.is_ok() })
+    }
+
+    fn report(&self, worker: usize, report: GatewayReport) {
+        self.reports().set_gateway(worker, report);
+    }
+}

@@ -1,0 +1,62 @@
+//! Carries out what the control and liveness threads ask of a storage node, by passing it to the thread that can wait.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use paddock_consensus::Control;
+use paddock_control::{ControlPlane, NodeDriver};
+use paddock_process::{StorageEffect, ToNodeControl, ToReplica};
+use paddock_types::{Epoch, SlotId, Time};
+
+use crate::Clock;
+use crate::log_thread::LogJob;
+use crate::seed_peers::SeedPeersFile;
+use crate::shared::{DataInput, DataPath};
+
+pub(crate) struct Node {
+    pub(crate) clock: Clock,
+    pub(crate) data: Arc<DataPath>,
+    pub(crate) log: mpsc::Sender<LogJob>,
+    pub(crate) seed_peers: SeedPeersFile,
+}
+
+impl NodeDriver<Control> for Node {
+    fn store(&self, plane: &Arc<ControlPlane<Control>>, effect: StorageEffect) {
+        match effect {
+            // If the log's thread is gone it has failed, and the process is ending.
+            StorageEffect::Persist(write) => _ = self.log.send(LogJob::Write(write)),
+            StorageEffect::Encode(snapshot) => {
+                let plane = Arc::clone(plane);
+                run_aside("snapshot", move || {
+                    let encoded = ToNodeControl::Encoded(snapshot.encode());
+                    plane.call(|task, now| task.handle_node_input(now, encoded));
+                });
+            }
+        }
+    }
+
+    fn save_seed_peers(&self, addresses: &[String]) {
+        let (file, addresses) = (self.seed_peers.clone(), addresses.to_vec());
+        run_aside("seed-peers", move || file.save(&addresses));
+    }
+
+    fn rejoined(&self, epoch: Epoch, forfeited: Vec<SlotId>) {
+        self.data.mailbox().post(DataInput::Task(ToReplica::Rejoined { epoch, forfeited }));
+    }
+
+    fn set_lease(&self, until: Time) {
+        self.data.set_lease(until, self.clock);
+    }
+
+    fn store_stalled_for(&self, now: Time) -> Duration {
+        self.data.stalled_for(now)
+    }
+}
+
+/// Runs a rare, slow job on a short-lived thread, or on this one if the system has no thread to spare.
+fn run_aside(name: &str, job: impl FnOnce() + Clone + Send + 'static) {
+    if thread::Builder::new().name(name.into()).spawn(job.clone()).is_err() {
+        job();
+    }
+}
