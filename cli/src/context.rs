@@ -1,6 +1,7 @@
-//! What every command shares: the way to the cluster, and the way to the person.
+//! What every command shares: the client of the cluster, and the ways to talk to the operator.
 //!
-//! Results go to stdout, as text or as one JSON value. Talk, questions and progress go to stderr.
+//! Results go to stdout, as text or as one JSON value. Remarks, questions and progress go to stderr, so that they
+//! never mix with what a script parses.
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
@@ -22,7 +23,7 @@ pub(crate) struct Context {
 
 /// The flag of every command that asks before it acts.
 #[derive(clap::Args)]
-pub(crate) struct Consent {
+pub(crate) struct Confirmation {
     /// Do not ask for confirmation
     #[arg(long, short)]
     yes: bool,
@@ -45,13 +46,14 @@ impl Context {
         Client::open(&self.config)
     }
 
+    /// Prints a command's result: `value` with `--json`, and otherwise `text`.
     pub(crate) fn show(&self, value: &impl Serialize, text: impl Display) {
         if self.json { print_json(value) } else { print(text) }
     }
 }
 
-impl Consent {
-    /// Says what is at risk, and goes on only if the person types `word`.
+impl Confirmation {
+    /// States the risk, and succeeds only if the operator types `word`, or has given `--yes`.
     pub(crate) fn ask(&self, risk: impl Display, word: &str) -> Outcome {
         if self.yes {
             return Ok(());
@@ -93,7 +95,7 @@ fn animate(bar: ProgressBar, template: &str) -> ProgressBar {
     bar
 }
 
-/// For `map_err`: an error of this machine's, rather than a refusal of the cluster's.
+/// For `map_err`: wraps a local error, as opposed to a refusal by the cluster.
 pub(crate) fn failed<E: Display>(code: &'static str) -> impl Fn(E) -> Problem {
     move |error| Problem::from_error(Kind::Failed, code, &error)
 }

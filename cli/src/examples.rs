@@ -1,4 +1,5 @@
-//! Every command's help ends in an example. Those that have nothing more to say take theirs from one list.
+//! Makes every command's help end in an example. A command that defines no `after_help` of its own gets the first
+//! matching line of `examples.txt`.
 
 use clap::Command;
 

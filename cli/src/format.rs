@@ -1,4 +1,4 @@
-//! Numbers, times and tables as people read them.
+//! Parsing and printing of sizes, times, names and tables, for all commands.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ pub(crate) fn parse_lease(text: &str) -> Result<Duration, String> {
     if is_workable { Ok(lease) } else { Err("give a time from 100ms to 1h".to_owned()) }
 }
 
-/// A test cluster may have less grace than its lease, so that a test need not wait, but it must have some.
+/// Unlike `paddock init`, a development cluster accepts a grace period that is shorter than its lease, so
+/// that tests need not wait.
 pub(crate) fn parse_grace(text: &str) -> Result<Duration, String> {
     let grace = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     if grace.is_zero() { Err("give a time above zero".to_owned()) } else { Ok(grace) }

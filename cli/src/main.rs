@@ -3,7 +3,7 @@
 mod commands;
 mod context;
 mod examples;
-mod words;
+mod format;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -41,7 +41,7 @@ struct Cli {
     json: bool,
     /// Which cluster to talk to [env: PADDOCK_CONFIG] [default: /etc/paddock/admin.toml]
     #[arg(long, global = true, help_heading = "Global options", value_name = "FILE")]
-    #[arg(default_value_os_t = usual_config(), hide_default_value = true)]
+    #[arg(default_value_os_t = default_config(), hide_default_value = true)]
     config: PathBuf,
 }
 
@@ -67,8 +67,9 @@ fn definition() -> clap::Command {
     examples::add(Cli::command(), "paddock")
 }
 
-/// If clap read the variable, every usage error would show `--config` as if it had to be typed.
-fn usual_config() -> PathBuf {
+/// `PADDOCK_CONFIG` is read here and not by clap, which would then show `--config` in every usage error as if
+/// it had to be typed.
+fn default_config() -> PathBuf {
     let named = std::env::var_os("PADDOCK_CONFIG").filter(|path| !path.is_empty());
     named.unwrap_or_else(|| "/etc/paddock/admin.toml".into()).into()
 }

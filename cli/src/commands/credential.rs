@@ -1,4 +1,7 @@
-//! Tokens and credentials. A secret is never an argument: it comes from a file or standard input.
+//! `paddock token` and `paddock credential`.
+//!
+//! A secret is never an argument, which other users could see in the list of processes. It comes from a file or
+//! from standard input.
 
 use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
@@ -11,7 +14,7 @@ use paddock_credentials::{Authority, Credential, Role, Token, secret};
 use paddock_net::enrolment::{self, EnrolError};
 use serde_json::json;
 
-use crate::context::{Consent, Context, Outcome, failed};
+use crate::context::{Confirmation, Context, Outcome, failed};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -74,9 +77,9 @@ pub(crate) enum Command {
         #[arg(long, value_name = "SERIAL")]
         through: Option<u64>,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
-    /// List the replicas that have revoked credentials
+    /// List the subjects whose credentials were revoked
     Revoked,
     /// Make a credential from the authority's file, without asking the cluster
     Issue {
@@ -144,11 +147,11 @@ impl Command {
                 let old = old.identity();
                 eprintln!("  next:  paddock credential revoke {old} --through {}", old.serial.0);
             }
-            Self::Revoke { role, name, through, consent } => {
+            Self::Revoke { role, name, through, confirmation } => {
                 let risk = format!(
                     "If {role} {name} uses such a credential, it is cut off at once. This cannot be undone."
                 );
-                consent.ask(risk, &name)?;
+                confirmation.ask(risk, &name)?;
                 let revocation = Revocation { role: role.into(), name, through };
                 context.client()?.revoke(&revocation)?;
                 context.show(&revocation, format!("revoked {role} {}", revocation.name));

@@ -1,3 +1,5 @@
+//! `paddock dev`: a whole cluster on this machine. The work is done by `paddock_dev`.
+
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -11,7 +13,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::context::{Context, Outcome, failed, spinner};
-use crate::words::{count, list, parse_grace, parse_lease, parse_size};
+use crate::format::{count, list, parse_grace, parse_lease, parse_size};
 
 const DEMO_DISK: &str = "demo";
 const DEMO_BYTES: u64 = 1 << 30;
@@ -91,7 +93,7 @@ pub(crate) struct Up {
     /// How long a node may go unheard before it is reported gone
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
     lease: Duration,
-    /// Of each node; its files are sparse
+    /// The capacity of each node; its files are sparse
     #[arg(long, default_value = "256G", value_name = "SIZE", value_parser = parse_size)]
     capacity: u64,
     /// Return once I/O works, and leave the cluster running
@@ -130,11 +132,11 @@ impl Targets {
     fn act(
         self,
         context: &Context,
-        deed: &str,
+        verb: &str,
         action: fn(&Cluster, &[String]) -> Result<(), Error>,
     ) -> Outcome {
         action(&Cluster::open(self.folder.dir)?, &self.names)?;
-        context.show(&json!({ deed: self.names }), format!("{deed} {}", list(&self.names)));
+        context.show(&json!({ verb: self.names }), format!("{verb} {}", list(&self.names)));
         Ok(())
     }
 }
@@ -162,7 +164,8 @@ impl Up {
             return Ok(());
         }
 
-        // Caught from before the first launch, so that an early Ctrl-C leaves nothing behind.
+        // The handlers are installed before the first launch, so that an early Ctrl-C leaves no process
+        // behind.
         let mut signals = Signals::new([SIGINT, SIGTERM, SIGHUP]).map_err(failed("system"))?;
         let cluster = Arc::new(launch()?);
         let (fail, failure) = mpsc::channel();

@@ -1,12 +1,14 @@
+//! `paddock disk`. Its commands for snapshots and for images are in [`snapshots`] and [`images`].
+
 use std::path::PathBuf;
 use std::time::Duration;
 
 use paddock_admin_types::{Attachment, Connection, Disk, Limits};
 use serde_json::json;
 
-use super::{history, images};
-use crate::context::{Consent, Context, Outcome};
-use crate::words::{list, parse_size, size, table};
+use super::{images, snapshots};
+use crate::context::{Confirmation, Context, Outcome};
+use crate::format::{list, parse_size, size, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -27,7 +29,7 @@ pub(crate) enum Command {
     /// Show a disk, with its URI and its QEMU and libvirt forms
     Info {
         name: String,
-        /// The gateway's socket on the VM's host, if not the usual one
+        /// The gateway's socket on the VM's host, if not the default
         #[arg(long, value_name = "PATH")]
         socket: Option<PathBuf>,
     },
@@ -36,13 +38,14 @@ pub(crate) enum Command {
 Example:
   paddock disk attach web-1 --to hv-17
 
-This is optional. A disk that was never attached so goes to whichever gateway opens it first.")]
+This is optional. A disk that was never attached in this way goes to whichever gateway opens it
+first.")]
     Attach {
         name: String,
         /// The gateway, or node, on the VM's host
         #[arg(long, value_name = "GATEWAY")]
         to: String,
-        /// That gateway's socket, if not the usual one
+        /// That gateway's socket, if not the default
         #[arg(long, value_name = "PATH")]
         socket: Option<PathBuf>,
     },
@@ -85,10 +88,10 @@ This is optional. A disk that was never attached so goes to whichever gateway op
     TakeOver {
         name: String,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
     #[command(flatten)]
-    History(history::Command),
+    Snapshots(snapshots::Command),
     #[command(flatten)]
     Images(images::Command),
     /// Delete a disk, or a snapshot (NAME@SNAPSHOT), and free its space
@@ -98,18 +101,18 @@ This is optional. A disk that was never attached so goes to whichever gateway op
         #[arg(long)]
         force: bool,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
 }
 
 impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
-        let socket_or_usual =
+        let socket_or_default =
             |socket: Option<PathBuf>| socket.as_deref().unwrap_or(client.socket()).display().to_string();
         match self {
             Self::Create { name, size: bytes } => {
-                let info = Connection::new(client.create_disk(&name, bytes)?, &socket_or_usual(None));
+                let info = Connection::new(client.create_disk(&name, bytes)?, &socket_or_default(None));
                 context.show(&info, format!("created {name}, {}, at {}", size(bytes), info.uri));
             }
             Self::List => {
@@ -118,13 +121,13 @@ impl Command {
                 context.show(&disks, table(["NAME", "SIZE", "ATTACHED TO"], disks.iter().map(row)));
             }
             Self::Info { name, socket } => {
-                let info = Connection::new(client.disk(&name)?, &socket_or_usual(socket));
-                context.show(&info, in_words(&info));
+                let info = Connection::new(client.disk(&name)?, &socket_or_default(socket));
+                context.show(&info, describe(&info));
             }
             Self::Attach { name, to: gateway, socket } => {
-                let to = Attachment { gateway, socket: Some(socket_or_usual(socket)) };
+                let to = Attachment { gateway, socket: Some(socket_or_default(socket)) };
                 let info = client.attach_disk(&name, &to)?;
-                context.show(&info, in_words(&info));
+                context.show(&info, describe(&info));
             }
             Self::Detach { name, to_anyone } => {
                 let disk = client.detach_disk(&name, to_anyone)?;
@@ -154,20 +157,24 @@ impl Command {
                 let disk = client.limit_disk(&name, &wanted)?;
                 context.show(&disk, format!("limits of {name}: {}", limits(&disk)));
             }
-            Self::TakeOver { name, consent } => {
+            Self::TakeOver { name, confirmation } => {
                 client.disk(&name)?;
-                consent.ask(format!("A VM that is using {name} will get I/O errors from now on, and its host will be barred from it."), &name)?;
+                let risk = format!(
+                    "A VM that is using {name} will get I/O errors from now on, and its host will be barred \
+                     from it."
+                );
+                confirmation.ask(risk, &name)?;
                 let disk = client.take_over_disk(&name)?;
                 context.show(&disk, who_may_open(&disk));
             }
             Self::Images(command) => command.run(context, &client)?,
-            Self::History(command) => command.run(context, &client)?,
-            Self::Remove { name, force, consent } => {
+            Self::Snapshots(command) => command.run(context, &client)?,
+            Self::Remove { name, force, confirmation } => {
                 if let Ok(snapshot) = name.parse() {
-                    return history::remove_snapshot(context, &client, &snapshot, &consent);
+                    return snapshots::remove_snapshot(context, &client, &snapshot, &confirmation);
                 }
                 client.disk(&name)?;
-                consent.ask(format!("This deletes all data on {name}, for good."), &name)?;
+                confirmation.ask(format!("This deletes all data on {name}, for good."), &name)?;
                 client.remove_disk(&name, force)?;
                 context.show(&json!({ "name": name }), format!("removed {name}"));
             }
@@ -176,7 +183,7 @@ impl Command {
     }
 }
 
-fn in_words(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
+fn describe(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
     let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
     let notes = [
         ("clone of", disk.clone_of.clone()),

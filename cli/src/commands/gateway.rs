@@ -1,12 +1,12 @@
-//! The `gateway` commands: running one, and deciding which hosts keep their disks.
+//! `paddock gateway`: running a gateway, and deciding which hosts keep their disks.
 
 use std::time::Duration;
 
 use paddock_admin_types::{Gateway, SettingsChange};
 
 use super::host::RunGateway;
-use crate::context::{Consent, Context, Outcome};
-use crate::words::{list, table};
+use crate::context::{Confirmation, Context, Outcome};
+use crate::format::{list, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -25,7 +25,7 @@ pub(crate) enum Command {
     Evict {
         name: String,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
     /// Let a host open the disks that were taken from it again; first stop the VMs that used them there
     #[command(after_help = "Example:\n  paddock gateway readmit hv-17 --disk web-1")]
@@ -52,10 +52,10 @@ impl Command {
                 let header = ["NAME", "STATE", "RUNS", "DISKS", "BARRED FROM"];
                 context.show(&gateways, table(header, gateways.iter().map(row)));
             }
-            Self::Evict { name, consent } => {
+            Self::Evict { name, confirmation } => {
                 let client = context.client()?;
                 client.gateway(&name)?;
-                consent.ask(
+                confirmation.ask(
                     format!("Any VM that still runs on {name} will get I/O errors from now on."),
                     &name,
                 )?;

@@ -1,4 +1,5 @@
-//! Documents that are generated from the definitions of the commands and the API, so they cannot drift.
+//! `paddock generate`: documents that are derived from the definitions of the commands and the API, and so
+//! cannot drift from them.
 
 use std::fs;
 use std::path::PathBuf;

@@ -1,4 +1,6 @@
-//! Reads stopped nodes' stores as they would find them. It needs no cluster, and writes nothing.
+//! `paddock inspect`: reads the stores of stopped nodes as those nodes would find them at their next start.
+//!
+//! It needs no running cluster, and writes nothing.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use paddock_types::{BLOCK_BYTES, BlockRange, Content, Losses, ObjectId, ObjectIn
 use serde::Serialize;
 
 use crate::context::{Context, Outcome, failed};
-use crate::words::{parse_size, size, table};
+use crate::format::{parse_size, size, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -45,7 +47,7 @@ struct StoppedNode {
 struct Summary {
     node: String,
     store_id: String,
-    /// The last return epoch that the store recorded.
+    /// The epoch of the last rejoin that the store has recorded.
     rejoin_epoch: u64,
     commits: u64,
     slots: usize,
@@ -86,7 +88,8 @@ impl Args {
     }
 }
 
-/// Looks the disk up in the newest event log among the nodes'. Its snapshots give it an object in each layer.
+/// Finds the block in the newest of the nodes' logs. Returns its object in each layer of the disk, and its
+/// index within those objects.
 fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(Vec<ObjectId>, u16)> {
     let newest = nodes.iter().filter_map(|node| node.view.as_ref()).max_by_key(|view| view.position());
     let disk = newest.and_then(|view| view.disk_named(name)).filter(|disk| offset < disk.size);

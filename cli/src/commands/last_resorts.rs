@@ -1,10 +1,12 @@
-//! The two last resorts. Each says exactly what is at risk, and acts only when confirmed.
+//! `paddock force-quorum` and `paddock accept-loss`, the two commands that can lose acknowledged writes.
+//!
+//! Each says exactly what is at risk, and acts only when the operator confirms.
 
 use paddock_admin_types::{Kind, Problem, VoterState};
 use serde_json::json;
 
-use crate::context::{Consent, Context, Outcome};
-use crate::words::{count, list};
+use crate::context::{Confirmation, Context, Outcome};
+use crate::format::{count, list};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -16,7 +18,7 @@ Example:
   paddock force-quorum")]
 pub(crate) struct ForceQuorum {
     #[command(flatten)]
-    consent: Consent,
+    confirmation: Confirmation,
 }
 
 #[derive(clap::Args)]
@@ -29,7 +31,7 @@ Example:
   paddock accept-loss")]
 pub(crate) struct AcceptLoss {
     #[command(flatten)]
-    consent: Consent,
+    confirmation: Confirmation,
 }
 
 impl ForceQuorum {
@@ -37,7 +39,7 @@ impl ForceQuorum {
         let client = context.client()?;
         let status = client.status()?;
         let waiting = status.voters.into_iter().filter(|status| status.state == VoterState::Waiting);
-        let waiting: Vec<String> = waiting.map(|replica| replica.node).collect();
+        let waiting: Vec<String> = waiting.map(|status| status.node).collect();
         if status.quorum || waiting.is_empty() {
             let cause =
                 if status.quorum { "the cluster has a quorum" } else { "no running voter is waiting" };
@@ -49,7 +51,7 @@ impl ForceQuorum {
              cluster may forget its latest changes, and acknowledged writes may be lost.",
             waiting.join(", ")
         );
-        self.consent.ask(risk, "force-quorum")?;
+        self.confirmation.ask(risk, "force-quorum")?;
         client.force_quorum()?;
         context.show(&json!({ "nodes": waiting }), format!("forced a quorum with {}", list(&waiting)));
         Ok(())
@@ -67,7 +69,7 @@ impl AcceptLoss {
                 count(loss.slots.len(), "slot"),
                 loss.disks.join(", ")
             );
-            self.consent.ask(risk, "lose data")?;
+            self.confirmation.ask(risk, "lose data")?;
         }
         // With nothing lost the cluster refuses, and says what to do instead.
         client.accept_loss(&loss)?;

@@ -4,16 +4,16 @@ mod credential;
 mod dev;
 mod disk;
 mod gateway;
-mod history;
+mod generate;
 mod host;
 mod images;
 mod inspect;
+mod last_resorts;
 mod maintenance;
-mod manual;
 mod node;
 mod recovery;
-mod rescue;
 mod scrub;
+mod snapshots;
 mod status;
 mod verify;
 mod web;
@@ -67,12 +67,12 @@ pub(crate) enum Command {
     Dev(dev::Command),
     /// Last resort: let restarted voters vote without proof that their logs are current
     #[command(alias = "vouch")]
-    ForceQuorum(rescue::ForceQuorum),
+    ForceQuorum(last_resorts::ForceQuorum),
     /// Last resort: give up on data that has too few copies left
-    AcceptLoss(rescue::AcceptLoss),
+    AcceptLoss(last_resorts::AcceptLoss),
     /// Print shell completions, man pages or the API's description
     #[command(subcommand)]
-    Generate(manual::Command),
+    Generate(generate::Command),
     #[command(hide = true)]
     Prepare(host::Prepare),
 }

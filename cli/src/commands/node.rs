@@ -1,10 +1,12 @@
+//! `paddock node`: running, listing, adding and changing storage nodes.
+
 use paddock_admin_types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, VoterState};
 use paddock_daemon::NodeConfig;
 use serde_json::json;
 
 use super::{host, recovery};
-use crate::context::{Consent, Context, Outcome};
-use crate::words::{seconds, size, table};
+use crate::context::{Confirmation, Context, Outcome};
+use crate::format::{seconds, size, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -21,18 +23,18 @@ pub(crate) enum Command {
     List,
     /// Show what a new node would be given, and print the token and command with which it joins
     Add(Add),
-    /// Give this host's node a new disk, which it fills from the other copies
+    /// Give this host's node a new drive, which it rebuilds from the other replicas
     ReplaceDrive(host::ReplaceDrive),
     /// Move all data off a node, which stays a member
     Drain(Change),
-    /// Put a drained node back in service, or call off its removal
+    /// Put a drained node back in service, or cancel its removal
     Undrain(Change),
     /// Move all data off a node, then take it out for good; an absent node's grace ends at once
     Remove {
         #[command(flatten)]
         change: Change,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
     /// Change a node's share of the data, relative to the others'
     Weight {
@@ -88,8 +90,8 @@ impl Command {
             Self::ReplaceDrive(replace) => replace.run(context),
             Self::Drain(change) => change.make(context, &NodeChange::Intent(Intent::Drain), None),
             Self::Undrain(change) => change.make(context, &NodeChange::Intent(Intent::Serve), None),
-            Self::Remove { change, consent } => {
-                change.make(context, &NodeChange::Intent(Intent::Remove), Some(consent))
+            Self::Remove { change, confirmation } => {
+                change.make(context, &NodeChange::Intent(Intent::Remove), Some(confirmation))
             }
             Self::Weight { change, weight } => change.make(context, &NodeChange::Weight(weight), None),
             Self::Zone { change, zone } => change.make(context, &NodeChange::Zone(zone), None),
@@ -130,7 +132,7 @@ impl Add {
 }
 
 impl Change {
-    fn make(self, context: &Context, change: &NodeChange, consent: Option<Consent>) -> Outcome {
+    fn make(self, context: &Context, change: &NodeChange, confirmation: Option<Confirmation>) -> Outcome {
         let (client, name) = (context.client()?, &self.name);
         let preview = client.preview(name, change)?;
         let result = json!({ "name": name, "copies": preview.copies, "fits": preview.fits, "bytes": preview.bytes, "applied": !self.preview });
@@ -144,8 +146,8 @@ impl Change {
             context.show(&result, format!("that would move {amount}; nothing was changed"));
             return Ok(());
         }
-        if let Some(consent) = consent {
-            consent.ask(
+        if let Some(confirmation) = confirmation {
+            confirmation.ask(
                 format!("This moves {amount}, and then takes {name} out of the cluster for good."),
                 name,
             )?;
@@ -196,8 +198,9 @@ fn state(node: &Node) -> String {
         Intent::Remove => Some("being removed"),
     };
     let grace = node.grace_left_seconds.map(|left| format!("{} of grace left", seconds(left)));
-    let reserved =
-        node.maintenance_reservation_left_seconds.map(|left| format!("reserved for {}", seconds(left)));
+    let reserved = node
+        .maintenance_reservation_left_seconds
+        .map(|left| format!("maintenance reservation ends in {}", seconds(left)));
     let parts = [Some(state), intent, grace.as_deref(), reserved.as_deref()];
     parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
 }

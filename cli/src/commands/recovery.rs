@@ -1,3 +1,5 @@
+//! `paddock recovery`: the settings and the progress of bulk moves. Other commands show that progress too.
+
 use std::time::Duration;
 
 use paddock_admin_client::Client;
@@ -5,7 +7,7 @@ use paddock_admin_types::{Node, Preview, Settings, SettingsChange, Status};
 use paddock_membership::Code;
 
 use crate::context::{Context, Outcome, progress_bar, spinner};
-use crate::words::{parse_size, size};
+use crate::format::{parse_size, size};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -14,7 +16,7 @@ Examples:
   paddock recovery grace 30m
   paddock recovery watch
 
-Pausing and capping hold back only bulk moves. A node that returns always catches up.")]
+Pausing and capping hold back only bulk moves. A node that rejoins always catches up.")]
 pub(crate) enum Command {
     /// Show the settings
     Show,
@@ -61,7 +63,7 @@ impl Command {
             }
             Self::Grace { time, preview, wait } => return set_grace(context, &client, time, preview, wait),
         }?;
-        context.show(&settings, in_words(&settings));
+        context.show(&settings, describe(&settings));
         Ok(())
     }
 }
@@ -82,7 +84,7 @@ fn set_grace(context: &Context, client: &Client, time: Duration, only_preview: b
         client.wait_for(Duration::MAX, |status| status.nodes.out > out || status.nodes.away == 0, |_| {})?;
         follow(client)?;
     }
-    context.show(&settings, in_words(&settings));
+    context.show(&settings, describe(&settings));
     Ok(())
 }
 
@@ -94,7 +96,7 @@ pub(super) fn amount(preview: &Preview) -> String {
     }
 }
 
-/// Shows a progress bar until no slot is moving, and no node is being refilled.
+/// Shows a progress bar until no slot is moving, and no node is being rebuilt.
 pub(super) fn follow(client: &Client) -> Outcome<Status> {
     let bar = progress_bar(0);
     let is_rebuilding =
@@ -111,7 +113,7 @@ pub(super) fn follow(client: &Client) -> Outcome<Status> {
     )
 }
 
-/// Waits for as long as it takes somebody to start the node.
+/// Waits, without a time limit, until some node satisfies `is_it`. A person may have to start that node.
 pub(super) fn await_node(client: &Client, is_it: impl Fn(&Node) -> bool) -> Outcome {
     let _waiting = spinner("waiting for the node to start");
     while !client.nodes()?.iter().any(&is_it) {
@@ -120,7 +122,7 @@ pub(super) fn await_node(client: &Client, is_it: impl Fn(&Node) -> bool) -> Outc
     Ok(())
 }
 
-fn in_words(settings: &Settings) -> String {
+fn describe(settings: &Settings) -> String {
     let running = if settings.recovery_paused { "paused" } else { "on" };
     let cap =
         settings.recovery_cap_bytes_per_second.map(|cap| format!("{} a second for each node", size(cap)));

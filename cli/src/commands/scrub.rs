@@ -1,3 +1,5 @@
+//! `paddock scrub`: has nodes check all their blocks now, and waits until what they found is repaired.
+
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -6,9 +8,9 @@ use paddock_admin_types::{Kind, Node, NodeState, Problem, Scrub};
 use serde_json::json;
 
 use crate::context::{Context, Outcome, spinner};
-use crate::words::{count, size};
+use crate::format::{count, size};
 
-const POLL_PAUSE: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -30,24 +32,24 @@ impl Args {
         let client = context.client()?;
         let nodes = self.choose(client.nodes()?)?;
         let waiting = spinner("scrubbing");
-        let mut passes: Vec<Scrub> =
+        let mut scrubs: Vec<Scrub> =
             nodes.iter().map(|node| client.start_scrub(node)).collect::<Outcome<_>>()?;
-        let bytes = |passes: &[Scrub]| passes.iter().map(|pass| pass.scrubbed_bytes).sum();
-        while passes.iter().any(|pass| pass.running) {
-            thread::sleep(POLL_PAUSE);
-            for (node, pass) in nodes.iter().zip(&mut passes).filter(|(_, pass)| pass.running) {
-                *pass = client.scrub(node)?;
+        let bytes = |scrubs: &[Scrub]| scrubs.iter().map(|scrub| scrub.scrubbed_bytes).sum();
+        while scrubs.iter().any(|scrub| scrub.running) {
+            thread::sleep(POLL_INTERVAL);
+            for (node, scrub) in nodes.iter().zip(&mut scrubs).filter(|(_, scrub)| scrub.running) {
+                *scrub = client.scrub(node)?;
             }
-            waiting.set_message(format!("checked {}", size(bytes(&passes))));
+            waiting.set_message(format!("checked {}", size(bytes(&scrubs))));
         }
 
-        let damaged: u64 = passes.iter().map(|pass| pass.damaged_blocks).sum();
-        let mut text = format!("checked {} on {}", size(bytes(&passes)), count(nodes.len(), "node"));
+        let damaged: u64 = scrubs.iter().map(|scrub| scrub.damaged_blocks).sum();
+        let mut text = format!("checked {} on {}", size(bytes(&scrubs)), count(nodes.len(), "node"));
         if damaged == 0 {
             text += ", and found no damage";
         } else {
             waiting.set_message("repairing");
-            self.await_repairs(&client, &nodes, &mut passes).map_err(|problem| Problem {
+            self.await_repairs(&client, &nodes, &mut scrubs).map_err(|problem| Problem {
                 message: format!("damaged blocks found: {damaged}; {}", problem.message),
                 ..problem
             })?;
@@ -55,27 +57,28 @@ impl Args {
         }
         drop(waiting);
         context.show(
-            &json!({ "scrubbed_bytes": bytes(&passes), "damaged_blocks": damaged, "nodes": passes }),
+            &json!({ "scrubbed_bytes": bytes(&scrubs), "damaged_blocks": damaged, "nodes": scrubs }),
             text,
         );
         Ok(())
     }
 
-    fn await_repairs(&self, client: &Client, nodes: &[Node], passes: &mut [Scrub]) -> Outcome {
+    fn await_repairs(&self, client: &Client, nodes: &[Node], scrubs: &mut [Scrub]) -> Outcome {
         let (began, unfinished) = (Instant::now(), "not all are repaired yet");
         let settled = client.wait_for(self.timeout, |status| status.slots.degraded == 0, |_| {});
         settled.map_err(|problem| Problem { message: unfinished.into(), ..problem })?;
-        for (node, pass) in nodes.iter().zip(passes.iter_mut()).filter(|(_, pass)| pass.damaged_blocks > 0) {
-            *pass = client.scrub(node)?;
-            while pass.repairing {
+        for (node, scrub) in nodes.iter().zip(scrubs.iter_mut()).filter(|(_, scrub)| scrub.damaged_blocks > 0)
+        {
+            *scrub = client.scrub(node)?;
+            while scrub.repairing {
                 if began.elapsed() > self.timeout {
                     return Err(Problem::new(Kind::TimedOut, "timed_out", unfinished).next("paddock status"));
                 }
-                thread::sleep(POLL_PAUSE);
-                *pass = client.scrub(node)?;
+                thread::sleep(POLL_INTERVAL);
+                *scrub = client.scrub(node)?;
             }
         }
-        match passes.iter().map(|pass| pass.unrepaired_blocks).sum::<u64>() {
+        match scrubs.iter().map(|scrub| scrub.unrepaired_blocks).sum::<u64>() {
             0 => Ok(()),
             left => Err(Problem::new(Kind::Failed, "blocks_lost", format!("not repaired: {left}"))
                 .because("no other replica has a good copy")

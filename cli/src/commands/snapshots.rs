@@ -8,10 +8,10 @@ use paddock_admin_client::Client;
 use paddock_admin_types::{Disk, Kind, Problem, nbd_uri};
 use serde_json::json;
 
-use crate::context::{Consent, Context, Outcome, spinner};
-use crate::words::{size, table};
+use crate::context::{Confirmation, Context, Outcome, spinner};
+use crate::format::{size, table};
 
-const POLL_PAUSE: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -29,13 +29,13 @@ pub(crate) enum Command {
         snapshot: SnapshotName,
         new: String,
     },
-    /// Put a disk that is not in use back to one of its snapshots; all snapshots stay
+    /// Roll a disk that is not in use back to one of its snapshots; all snapshots stay
     #[command(alias = "rollback")]
     RollBack {
         #[arg(value_name = "NAME@SNAPSHOT")]
         snapshot: SnapshotName,
         #[command(flatten)]
-        consent: Consent,
+        confirmation: Confirmation,
     },
     /// Make a clone independent of its snapshot, also while it is in use
     Flatten {
@@ -52,10 +52,10 @@ pub(crate) enum Command {
         name: String,
         #[arg(long, value_name = "GATEWAY", required_unless_present_any = ["cancel", "finish"])]
         to: Option<String>,
-        /// Call the migration off; refused once the destination has written
+        /// Cancel the migration; refused once the target has written
         #[arg(long, conflicts_with = "to")]
         cancel: bool,
-        /// Move the disk now: the VM has left the source, and has not written at the destination yet
+        /// Move the disk now: the VM has left the source, and has not written at the target yet
         #[arg(long, conflicts_with_all = ["to", "cancel"])]
         finish: bool,
     },
@@ -93,9 +93,9 @@ impl Command {
                     format!("created {new} from {snapshot}, at {}", nbd_uri(client.socket(), &new)),
                 );
             }
-            Self::RollBack { snapshot: name, consent } => {
+            Self::RollBack { snapshot: name, confirmation } => {
                 let SnapshotName { disk, snapshot } = &name;
-                consent
+                confirmation
                     .ask(format!("This deletes what was written to {disk} since its last snapshot."), disk)?;
                 context.show(&client.roll_back(disk, snapshot)?, format!("{disk} is back at {name}"));
             }
@@ -104,7 +104,7 @@ impl Command {
             }
             Self::Flatten { name, .. } => {
                 let _spinner = spinner("copying; this goes on if you stop waiting");
-                let disk = watch(client, client.flatten(&name)?, |disk| disk.flattening)?;
+                let disk = poll_while(client, client.flatten(&name)?, |disk| disk.flattening)?;
                 context.show(&disk, format!("{name} depends on no other disk"));
             }
             Self::Migrate { name, finish: true, .. } => {
@@ -129,13 +129,13 @@ pub(super) fn take_snapshot(client: &Client, name: &SnapshotName) -> Outcome {
     let disk = client.snapshot(&name.disk, &name.snapshot)?;
     if is_pending(&disk) {
         let cause = if disk.unclean {
-            "its last writer stopped without draining, so every replica must first be heard"
+            "its last gateway stopped uncleanly, so its replicas must first pass a consistency check"
         } else {
             "its gateway has to finish the writes in flight"
         };
         eprintln!("waiting to take {name}: {cause}\n  to give up: paddock disk remove {name}");
     }
-    if watch(client, disk, is_pending)?.snapshots.iter().all(|taken| taken.name != name.snapshot) {
+    if poll_while(client, disk, is_pending)?.snapshots.iter().all(|taken| taken.name != name.snapshot) {
         return Err(Problem::new(
             Kind::Conflict,
             "withdrawn",
@@ -149,17 +149,18 @@ pub(super) fn remove_snapshot(
     context: &Context,
     client: &Client,
     name: &SnapshotName,
-    consent: &Consent,
+    confirmation: &Confirmation,
 ) -> Outcome {
-    consent.ask(format!("This deletes {name}, for good."), &name.to_string())?;
+    confirmation.ask(format!("This deletes {name}, for good."), &name.to_string())?;
     client.remove_snapshot(&name.disk, &name.snapshot)?;
     context.show(&json!({ "name": name.to_string() }), format!("removed {name}"));
     Ok(())
 }
 
-fn watch(client: &Client, mut disk: Disk, is_busy: impl Fn(&Disk) -> bool) -> Outcome<Disk> {
+/// Polls until the disk is no longer busy.
+fn poll_while(client: &Client, mut disk: Disk, is_busy: impl Fn(&Disk) -> bool) -> Outcome<Disk> {
     while is_busy(&disk) {
-        thread::sleep(POLL_PAUSE);
+        thread::sleep(POLL_INTERVAL);
         disk = client.disk(&disk.name)?;
     }
     Ok(disk)

@@ -1,3 +1,5 @@
+//! `paddock status`, `paddock wait` and `paddock epochs`.
+
 use std::fmt::Write;
 use std::time::Duration;
 
@@ -5,7 +7,7 @@ use console::style;
 use paddock_admin_types::{EpochRecord, Health, Status};
 
 use crate::context::{Context, Outcome, spinner};
-use crate::words::{seconds, size, table};
+use crate::format::{seconds, size, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -40,7 +42,7 @@ pub(crate) struct Epochs {
 impl Show {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let status = context.client()?.status()?;
-        context.show(&status, in_words(&status));
+        context.show(&status, describe(&status));
         Ok(())
     }
 }
@@ -67,7 +69,7 @@ impl Epochs {
     }
 }
 
-fn in_words(status: &Status) -> String {
+fn describe(status: &Status) -> String {
     let Status { epoch, verdict, nodes, slots, voters, disks, .. } = status;
     let verdict = match status.health {
         Health::Ok => style(verdict).green(),

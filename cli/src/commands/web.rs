@@ -1,3 +1,5 @@
+//! `paddock web`: prints a link to the web page, and relays the page if the cluster is on other machines.
+
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
@@ -9,8 +11,8 @@ use serde_json::json;
 
 use crate::context::{Context, Outcome, failed};
 
-/// Keeps the expiry of a web token within what a clock can say.
-const LONGEST: Duration = Duration::from_secs(u32::MAX as u64);
+/// Caps `--expires`, so that adding it to the present time cannot overflow.
+const MAX_LIFETIME: Duration = Duration::from_secs(u32::MAX as u64);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -36,7 +38,7 @@ pub(crate) struct Web {
 impl Web {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
-        if self.node.is_some() || self.port.is_none() && client.is_local() {
+        if self.node.is_some() || (self.port.is_none() && client.is_local()) {
             self.link(context, &client)
         } else {
             self.relay(context, client)
@@ -73,7 +75,7 @@ impl Web {
             format_duration(self.expires),
             address.port()
         );
-        relay.serve_for(self.expires.min(LONGEST));
+        relay.serve_for(self.expires.min(MAX_LIFETIME));
         Ok(())
     }
 
@@ -83,6 +85,6 @@ impl Web {
     }
 
     fn end(&self) -> SystemTime {
-        SystemTime::now() + self.expires.min(LONGEST)
+        SystemTime::now() + self.expires.min(MAX_LIFETIME)
     }
 }

@@ -69,7 +69,7 @@ fn a_chain_is_read_beside_a_plain_disk_and_every_clone_s_reads_are_counted() {
 
     assert!(results["chain"][0]["chain"].as_f64() > Some(1.0), "{results}");
     // Each of a clone's 32 reads asks two replicas of the image. The two of its own must not be counted.
-    let reads = results["crowds"][0].as_array().unwrap().iter().map(|reads| reads.as_u64().unwrap());
+    let reads = results["image_reads"][0].as_array().unwrap().iter().map(|reads| reads.as_u64().unwrap());
     assert!((4 * 32 * 2..4 * 32 * 4).contains(&reads.sum::<u64>()), "{results}");
 }
 

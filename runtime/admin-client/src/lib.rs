@@ -135,8 +135,10 @@ impl Client {
     /// Creates the disks in batches, which is far faster than one at a time. If one is refused, others may
     /// have been created.
     pub fn create_disks(&self, disks: &[NewDisk]) -> Result<()> {
-        let create = |batch| self.send(&Request::new(Method::POST, "/disk-batches").with(&batch));
-        disks.chunks(MAX_DISKS_PER_BATCH).try_for_each(create)
+        for batch in disks.chunks(MAX_DISKS_PER_BATCH) {
+            self.send::<()>(&Request::new(Method::POST, "/disk-batches").with(&batch))?;
+        }
+        Ok(())
     }
 
     pub fn grow_disk(&self, name: &str, size: u64) -> Result<Disk> {

@@ -14,10 +14,11 @@ pub(super) use setup::{Init, Join};
 
 use crate::context::{Outcome, failed};
 
-const USUAL_FOLDER: &str = "/etc/paddock";
-const USUAL_NODE: &str = "/etc/paddock/node.toml";
+const DEFAULT_FOLDER: &str = "/etc/paddock";
+const DEFAULT_NODE_CONFIG: &str = "/etc/paddock/node.toml";
 
-/// A relative path in a configuration starts at that file's folder, not at the one where it was typed.
+/// Makes a typed path absolute before it is written to a configuration, where a relative one would be taken
+/// to start at that file's folder.
 fn absolute(path: &Path) -> Outcome<PathBuf> {
     std::path::absolute(path).map_err(failed("bad_path"))
 }

@@ -1,4 +1,4 @@
-//! Replacing a node's disk. The node keeps its name and its slots, and refills from the other copies.
+//! `paddock node replace-drive`. The node keeps its name and its slots, and rebuilds them from the other replicas.
 //!
 //! The old store is left as it is, so the operator can go back to it.
 
@@ -14,12 +14,12 @@ use serde_json::json;
 
 use super::service::Service;
 use super::storage::StorageArgs;
-use super::{USUAL_NODE, absolute};
+use super::{DEFAULT_NODE_CONFIG, absolute};
 use crate::commands::recovery;
-use crate::context::{Consent, Context, Outcome, failed};
-use crate::words::size;
+use crate::context::{Confirmation, Context, Outcome, failed};
+use crate::format::size;
 
-const RESERVED_FOR: Duration = Duration::from_secs(120);
+const RESERVATION_TIME: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("new").args(["device", "data"]).multiple(true).required(true)))]
@@ -36,16 +36,16 @@ pub(crate) struct ReplaceDrive {
     #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,
     /// The node's configuration
-    #[arg(long, default_value = USUAL_NODE)]
+    #[arg(long, default_value = DEFAULT_NODE_CONFIG)]
     file: PathBuf,
     /// Only show how much would be copied
     #[arg(long)]
     preview: bool,
-    /// Return only once the node is full again, showing progress
+    /// Return only once the node is rebuilt, showing progress
     #[arg(long, conflicts_with = "preview")]
     wait: bool,
     #[command(flatten)]
-    consent: Consent,
+    confirmation: Confirmation,
 }
 
 impl ReplaceDrive {
@@ -67,19 +67,19 @@ impl ReplaceDrive {
         if self.preview {
             context.show(
                 &result,
-                format!("{name} would fetch {amount} from the other copies; nothing was changed"),
+                format!("{name} would fetch {amount} from the other replicas; nothing was changed"),
             );
             return Ok(());
         }
         let risk = format!(
             "{name} will start empty, and fetch {amount}. Until it has, that data has only two copies."
         );
-        self.consent.ask(risk, &name)?;
+        self.confirmation.ask(risk, &name)?;
 
         let service = Service::of(Role::Node, &file);
         stop(service.as_ref(), cluster.as_ref(), old)?;
         let (device, capacity) = (storage.device.clone(), storage.capacity_bytes);
-        storage.take()?;
+        storage.erase_if_asked()?;
         let contacts = cluster.as_ref().map(Cluster::addresses).unwrap_or_default();
         Config::move_store(&file, &data, device.as_deref(), capacity, &contacts)
             .map_err(failed("cannot_write"))?;
@@ -89,9 +89,10 @@ impl ReplaceDrive {
         }
         match cluster.filter(|_| self.wait) {
             Some(cluster) => {
-                cluster.follow().map(|()| context.show(&result, format!("{name} is full again")))?
+                cluster.follow()?;
+                context.show(&result, format!("{name} is rebuilt"));
             }
-            None => context.show(&result, format!("{name} has a new disk, and fetches {amount}")),
+            None => context.show(&result, format!("{name} has a new drive, and fetches {amount}")),
         }
         Ok(())
     }
@@ -101,7 +102,7 @@ impl ReplaceDrive {
         if !is_unused(&data) {
             let problem =
                 Problem::new(Kind::Conflict, "folder_not_empty", format!("{} is not empty", data.display()));
-            return Err(problem.next("name an empty folder on the new disk"));
+            return Err(problem.next("name an empty folder on the new drive"));
         }
         Ok(data)
     }
@@ -123,7 +124,8 @@ impl Cluster {
         Ok(Self { client, nodes, me })
     }
 
-    /// From the mean size of a slot, since a node whose disk has died says nothing of its own.
+    /// Estimated from the mean size of a slot on the nodes that are up, because a node whose drive has died
+    /// reports nothing.
     fn bytes_to_copy(&self) -> u64 {
         let heard = self.nodes.iter().filter(|node| node.state == NodeState::Up);
         let (bytes, slots) = heard.fold((0, 0), |(bytes, slots), node| {
@@ -145,15 +147,20 @@ impl Cluster {
     }
 }
 
-/// A running node is reserved while it stops, so that it and another never go down together.
+/// Stops the node's service. A node that is up gets a maintenance reservation first, so the command is
+/// refused if stopping it would stall I/O.
 fn stop(service: Option<&Service>, cluster: Option<&Cluster>, old: &NodeConfig) -> Outcome {
-    let running = cluster.filter(|cluster| service.is_some() && cluster.me.state == NodeState::Up);
-    let nodes = Vec::from_iter(running.map(|cluster| cluster.me.name.clone()));
-    let reservation =
-        MaintenanceReservation { nodes, lasts_seconds: RESERVED_FOR.as_secs(), grace_seconds: None };
-    running.map(|cluster| cluster.client.begin_maintenance(&reservation)).transpose()?;
-    service.map(Service::stop).transpose()?;
-    running.map(|cluster| cluster.client.end_maintenance(&reservation.nodes)).transpose()?;
+    match (service, cluster) {
+        (Some(service), Some(Cluster { client, me, .. })) if me.state == NodeState::Up => {
+            let (nodes, lasts_seconds) = (vec![me.name.clone()], RESERVATION_TIME.as_secs());
+            let reservation = MaintenanceReservation { nodes, lasts_seconds, grace_seconds: None };
+            client.begin_maintenance(&reservation)?;
+            service.stop()?;
+            client.end_maintenance(&reservation.nodes)?;
+        }
+        (Some(service), _) => service.stop()?,
+        (None, _) => {}
+    }
     if paddock_daemon::is_running(old) {
         return Err(
             Problem::new(Kind::Conflict, "running", "the node is still running").next("stop it first")

@@ -1,11 +1,11 @@
-//! What a service manager runs.
+//! The commands that a service manager runs: `node run`, `gateway run` and the hidden `prepare`.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use paddock_daemon::{Config, DaemonError, LogFormat};
 
-use super::{USUAL_NODE, service};
+use super::{DEFAULT_NODE_CONFIG, service};
 use crate::context::{Context, Outcome, failed};
 
 #[derive(clap::Args)]
@@ -16,7 +16,7 @@ Example:
 It logs to stderr: as JSON lines with --json, or with PADDOCK_LOG_FORMAT=json.")]
 pub(crate) struct RunNode {
     /// The node's configuration
-    #[arg(default_value = USUAL_NODE)]
+    #[arg(default_value = DEFAULT_NODE_CONFIG)]
     file: PathBuf,
 }
 
@@ -32,7 +32,8 @@ pub(crate) struct RunGateway {
     file: PathBuf,
 }
 
-/// The units run this as root before each start, so that a new disk or credential needs no further step.
+/// Gives the service's user the files that a configuration names. The systemd units run this as root before
+/// each start, so that a new drive or credential needs no further step.
 #[derive(clap::Args)]
 pub(crate) struct Prepare {
     user: String,
@@ -77,9 +78,14 @@ impl Prepare {
         let Some(node) = &config.node else { return Ok(()) };
         std::fs::create_dir_all(&node.data).map_err(failed("cannot_write"))?;
         let named = [Some(&node.data), node.device.as_ref(), node.authority.as_ref()];
-        named.into_iter().flatten().try_for_each(|path| give("--dereference", path))?;
-        // The user can put links into its own folder, and root must not follow those.
-        let kept = paddock_daemon::data_files(node).filter(|path| path.exists());
-        kept.into_iter().try_for_each(|path| give("--no-dereference", &path))
+        for path in named.into_iter().flatten() {
+            give("--dereference", path)?;
+        }
+        // The service's user can put symbolic links into its own folder. If root followed those, that user
+        // could take over any file.
+        for path in paddock_daemon::data_files(node).filter(|path| path.exists()) {
+            give("--no-dereference", &path)?;
+        }
+        Ok(())
     }
 }

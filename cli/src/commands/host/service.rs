@@ -7,7 +7,7 @@ use std::process::Command;
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::Role;
 
-use super::USUAL_FOLDER;
+use super::DEFAULT_FOLDER;
 use crate::context::{Outcome, failed};
 
 const WANTED_AT_BOOT: &str = "/etc/systemd/system/multi-user.target.wants";
@@ -18,7 +18,7 @@ impl Service {
     /// `None` unless systemd runs, and has a unit that would read this very configuration.
     pub(super) fn of(role: Role, config: &Path) -> Option<Self> {
         let unit = format!("paddock-{role}.service");
-        let is_managed = config == Path::new(USUAL_FOLDER).join(format!("{role}.toml"))
+        let is_managed = config == Path::new(DEFAULT_FOLDER).join(format!("{role}.toml"))
             && Path::new("/run/systemd/system").exists()
             && succeed(Command::new("systemctl").args(["cat", &unit])).is_ok();
         is_managed.then_some(Self(unit))
@@ -26,18 +26,19 @@ impl Service {
 
     /// Returns once the process serves. It starts at every boot from then on.
     pub(super) fn start(&self) -> Outcome {
-        self.tell(&["enable", "--now"])?;
-        // Enabling is a link in this folder, which systemd does not sync.
+        self.systemctl(&["enable", "--now"])?;
+        // systemd enables a unit by making a link in this folder, and does not sync it. After a power cut the
+        // node would not start.
         File::open(WANTED_AT_BOOT).and_then(|folder| folder.sync_all()).map_err(failed("system"))
     }
 
     pub(super) fn stop(&self) -> Outcome {
-        self.tell(&["stop"])
+        self.systemctl(&["stop"])
     }
 
-    fn tell(&self, words: &[&str]) -> Outcome {
-        let told = succeed(Command::new("systemctl").args(words).arg(&self.0));
-        told.map_err(|problem| problem.next(format!("journalctl --unit {}", self.0)))
+    fn systemctl(&self, words: &[&str]) -> Outcome {
+        let result = succeed(Command::new("systemctl").args(words).arg(&self.0));
+        result.map_err(|problem| problem.next(format!("journalctl --unit {}", self.0)))
     }
 }
 

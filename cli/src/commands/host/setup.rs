@@ -1,4 +1,4 @@
-//! Founding a cluster, and joining one.
+//! `paddock init` and `paddock join`: founding a cluster, and setting a host up as a part of one.
 
 use std::fs;
 use std::net::{AddrParseError, SocketAddr, UdpSocket};
@@ -15,13 +15,13 @@ use serde_json::json;
 
 use super::service::Service;
 use super::storage::{Storage, StorageArgs};
-use super::{USUAL_FOLDER, absolute};
+use super::{DEFAULT_FOLDER, absolute};
 use crate::commands::credential::TokenSource;
 use crate::context::{Context, Outcome, failed, spinner};
-use crate::words::{parse_lease, parse_name, size};
+use crate::format::{parse_lease, parse_name, size};
 
-const USUAL_PORT: u16 = 7400;
-const USUAL_METRICS_PORT: u16 = 7401;
+const DEFAULT_PORT: u16 = 7400;
+const DEFAULT_METRICS_PORT: u16 = 7401;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -73,19 +73,19 @@ pub(crate) enum Join {
     /// Run commands from this host
     Admin {
         #[command(flatten)]
-        home: Home,
+        home: NameAndFolder,
         #[command(flatten)]
         token: TokenSource,
     },
 }
 
 #[derive(clap::Args)]
-pub(crate) struct Home {
+pub(crate) struct NameAndFolder {
     /// Its name in the cluster [default: the host's name]
     #[arg(long, default_value_t = host_name(), hide_default_value = true)]
     name: String,
     /// Where to write the configuration and credentials
-    #[arg(long, default_value = USUAL_FOLDER, value_name = "FOLDER")]
+    #[arg(long, default_value = DEFAULT_FOLDER, value_name = "FOLDER")]
     dir: PathBuf,
 }
 
@@ -93,7 +93,7 @@ pub(crate) struct Home {
 #[derive(clap::Args)]
 pub(crate) struct Host {
     #[command(flatten)]
-    home: Home,
+    home: NameAndFolder,
     /// Where to serve NBD
     #[arg(long, default_value = paddock_admin_types::DEFAULT_SOCKET, value_name = "PATH")]
     socket: PathBuf,
@@ -107,7 +107,7 @@ pub(crate) struct Host {
 
 #[derive(clap::Args)]
 pub(crate) struct NodeArgs {
-    /// Where the other nodes reach this one. The usual port is 7400
+    /// Where the other nodes reach this one. The default port is 7400
     #[arg(long, value_name = "IP[:PORT]", value_parser = parse_address)]
     address: SocketAddr,
     /// Shared by nodes that can fail or reboot together [default: a zone of its own]
@@ -128,9 +128,9 @@ impl Init {
         let Self { host, node, grace, hold, lease } = self;
         Settings::check_grace(grace, lease)
             .map_err(|refusal| Problem::from_error(Kind::Invalid, "grace_too_short", &refusal))?;
-        let Home { name, dir } = &host.home;
+        let NameAndFolder { name, dir } = &host.home;
         let file = host.home.unused_file("node.toml")?;
-        // These may be all that an operator has of another cluster.
+        // Neither file may be overwritten: it could be an operator's only key to another cluster.
         let authority_file = host.home.unused_file("authority.pem")?;
         host.home.unused_file("admin.toml")?;
         let (node, storage) = node.check()?;
@@ -139,18 +139,18 @@ impl Init {
         let node = NodeConfig { authority: Some("authority.pem".into()), ..node };
         let settings = Settings { lease, grace, hold, ..Settings::default() };
         paddock_daemon::init(name, &node, settings).map_err(failed("cannot_found"))?;
-        storage.take()?;
+        storage.erase_if_asked()?;
 
         authority.save(&authority_file).map_err(failed("credential"))?;
         credential.save(&dir.join("node.pem")).map_err(failed("credential"))?;
         let admin = AdminConfig::new(vec![node.address.to_string()], host.socket.clone());
         let admin_file = admin.issue(&authority, dir)?;
-        let stores = stores(&node);
-        let started = host.settle(Role::Node, &file, Vec::new(), Some(node))?;
+        let storage_note = describe_storage(&node);
+        let started = host.configure_and_start(Role::Node, &file, Vec::new(), Some(node))?;
 
         let next = if started { "paddock token create".into() } else { run_by_hand(Role::Node, &file) };
         let text = format!(
-            "made a cluster, with {name} as its first node{stores}\n  \
+            "made a cluster, with {name} as its first node{storage_note}\n  \
              keep a copy of {}: it signs every credential\n  \
              next:  {next}",
             authority_file.display(),
@@ -182,8 +182,8 @@ impl Join {
     }
 }
 
-impl Home {
-    /// Where a file of that name goes. One that exists is never overwritten.
+impl NameAndFolder {
+    /// The path for a new file of that name. Fails if the file exists, so that nothing is ever overwritten.
     fn unused_file(&self, name: &str) -> Outcome<PathBuf> {
         let file = self.dir.join(name);
         if file.exists() {
@@ -215,30 +215,38 @@ impl Host {
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
         let (node, storage) = node.map(NodeArgs::check).transpose()?.unzip();
         let contacts = self.home.enrol(role, token)?;
-        storage.map(Storage::take).transpose()?;
-        let stores = node.as_ref().map(stores).unwrap_or_default();
-        let started = self.settle(role, &file, contacts, node)?;
+        if let Some(storage) = storage {
+            storage.erase_if_asked()?;
+        }
+        let storage_note = node.as_ref().map(describe_storage).unwrap_or_default();
+        let started = self.configure_and_start(role, &file, contacts, node)?;
         let text = if started {
-            format!("{role} {name} has joined{stores}")
+            format!("{role} {name} has joined{storage_note}")
         } else {
-            format!("this host is set up as {role} {name}{stores}\n  next:  {}", run_by_hand(role, &file))
+            format!(
+                "this host is set up as {role} {name}{storage_note}\n  next:  {}",
+                run_by_hand(role, &file)
+            )
         };
         context.show(&json!({ "name": name, "config": file, "started": started }), text);
         Ok(())
     }
 
-    /// Writes the configuration, and says whether a service now runs it.
-    fn settle(
+    /// Writes the configuration, and starts the systemd service if there is one. Returns whether it did.
+    fn configure_and_start(
         &self,
         role: Role,
         file: &Path,
         contacts: Vec<SocketAddr>,
         node: Option<NodeConfig>,
     ) -> Outcome<bool> {
-        let usual = node.as_ref().map(|node| node.address).filter(|address| address.port() == USUAL_PORT);
+        let on_default_port =
+            node.as_ref().map(|node| node.address).filter(|address| address.port() == DEFAULT_PORT);
         let config = Config {
             contacts,
-            metrics: self.metrics.or(usual.map(|address| (address.ip(), USUAL_METRICS_PORT).into())),
+            metrics: self
+                .metrics
+                .or(on_default_port.map(|address| (address.ip(), DEFAULT_METRICS_PORT).into())),
             node,
             nbd: GatewayConfig { socket: Some(absolute(&self.socket)?), ..GatewayConfig::default() },
             ..Config::new(format!("{role}.pem").into())
@@ -268,7 +276,7 @@ impl NodeArgs {
     }
 }
 
-fn stores(node: &NodeConfig) -> String {
+fn describe_storage(node: &NodeConfig) -> String {
     format!(
         "\n  it stores up to {} in {}",
         size(node.capacity_bytes),
@@ -285,5 +293,5 @@ fn host_name() -> String {
 }
 
 fn parse_address(text: &str) -> Result<SocketAddr, AddrParseError> {
-    text.parse().or_else(|_| Ok(SocketAddr::new(text.parse()?, USUAL_PORT)))
+    text.parse().or_else(|_| Ok(SocketAddr::new(text.parse()?, DEFAULT_PORT)))
 }

@@ -1,4 +1,6 @@
-//! Where a node keeps its data. A device that holds anything is never erased unless the operator says so.
+//! The options that choose a node's drive, and their checks.
+//!
+//! A device that holds anything is never erased unless the operator says so.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,9 +10,10 @@ use paddock_device::{Candidate, CandidateError};
 
 use super::absolute;
 use crate::context::{Outcome, failed};
-use crate::words::parse_size;
+use crate::format::parse_size;
 
-/// The rest is for the store's own records, and for whatever else lives on the file system.
+/// The default capacity, as a share of a file system's free space. The rest is for the store's metadata, and
+/// for whatever else uses that file system.
 const FREE_SPACE_PERCENT: u64 = 80;
 
 #[derive(clap::Args)]
@@ -36,7 +39,7 @@ pub(super) struct Storage {
 impl StorageArgs {
     pub(super) fn check(&self, data: &Path) -> Outcome<Storage> {
         let Some(path) = self.device.as_deref().map(absolute).transpose()? else {
-            let capacity_bytes = self.capacity.map_or_else(|| room_in(data), Ok)?;
+            let capacity_bytes = self.capacity.map_or_else(|| default_capacity_in(data), Ok)?;
             return Ok(Storage { device: None, capacity_bytes, to_erase: None });
         };
         let device = Candidate::open(&path).map_err(unusable)?;
@@ -56,19 +59,21 @@ impl StorageArgs {
 }
 
 impl Storage {
-    /// The step that cannot be undone, so it comes after all that may be refused.
-    pub(super) fn take(self) -> Outcome {
+    /// Erases the device if `--erase` called for that. This cannot be undone, so callers do it only after
+    /// every step that may be refused.
+    pub(super) fn erase_if_asked(self) -> Outcome {
         self.to_erase.map_or(Ok(()), |device| device.erase().map_err(unusable))
     }
 }
 
-fn room_in(folder: &Path) -> Outcome<u64> {
+fn default_capacity_in(folder: &Path) -> Outcome<u64> {
     let existing = folder.ancestors().find(|path| path.exists()).unwrap_or(folder);
     let space = rustix::fs::statvfs(existing).map_err(failed("bad_path"))?;
     Ok(space.f_bavail * space.f_frsize / 100 * FREE_SPACE_PERCENT)
 }
 
-/// Only for the message: the refusal does not depend on anybody recognising the contents.
+/// Describes the contents for an error message. A device that is not blank is refused whether or not `blkid`
+/// recognises them.
 fn contents_of(device: &Path) -> String {
     let probe = Command::new("blkid")
         .args(["--probe", "-o", "value", "-s", "TYPE", "-s", "PTTYPE"])

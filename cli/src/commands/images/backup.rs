@@ -1,4 +1,6 @@
-//! Making a diff, and applying it. A diff changes only a disk that holds the bytes that it was made from.
+//! Incremental backups: making a diff between two snapshots, and applying it to a copy.
+//!
+//! A diff is applied only to a disk whose contents match the digest of the snapshot that it was made from.
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter};
@@ -10,11 +12,11 @@ use paddock_diff::{self as diff, Check, Header, Record};
 use paddock_nbd_client::Map;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{Copier, HOLE_BYTES, about, bad_diff, copy, create, gateway};
-use crate::commands::history::{SnapshotName, take_snapshot};
+use super::{Copier, HOLE_BYTES, bad_diff, copy, create, file_error, nbd_error};
+use crate::commands::snapshots::{SnapshotName, take_snapshot};
 use crate::context::{Outcome, progress_bar};
 
-/// Like the other copies, the first two return the bytes of data that they copied.
+/// `export_diff` and `apply` return the bytes of data that they copied.
 impl Copier<'_> {
     pub(super) fn export_diff(&self, name: &str, since: &str, check: Check, path: &Path) -> Outcome<u64> {
         let to = name.parse::<SnapshotName>().map_err(|_| {
@@ -32,7 +34,7 @@ impl Copier<'_> {
         let digest = self.digest(&format!("{}@{since}", to.disk), check, &ranges)?;
         let header = Header { source: to.disk, from: since.to_owned(), to: to.snapshot, size, check, digest };
         create(path, |file| {
-            let mut diff = diff::Writer::new(BufWriter::new(file), header).map_err(about(path))?;
+            let mut diff = diff::Writer::new(BufWriter::new(file), header).map_err(file_error(path))?;
             let write = |offset, data: &[u8], zero| {
                 let length = data.len().try_into().expect("at most a piece");
                 diff.push(&if zero {
@@ -40,22 +42,23 @@ impl Copier<'_> {
                 } else {
                     Record::Data { offset, data }
                 })
-                .map_err(about(path))
+                .map_err(file_error(path))
             };
-            let bytes = copy(&ranges, |offset, length| disk.read(offset, length).map_err(gateway), write)?;
-            diff.finish().map(|()| bytes).map_err(about(path))
+            let bytes = copy(&ranges, |offset, length| disk.read(offset, length).map_err(nbd_error), write)?;
+            diff.finish().map(|()| bytes).map_err(file_error(path))
         })
     }
 
+    /// Reads the file twice. The first reading checks all of it, so that a damaged diff changes nothing.
     pub(super) fn apply(&self, path: &Path, name: &str) -> Outcome<u64> {
-        let open = || File::open(path).map(BufReader::new).map_err(about(path));
+        let open = || File::open(path).map(BufReader::new).map_err(file_error(path));
         let mut changes = Vec::<Range<u64>>::new();
         let mut diff = diff::Reader::new(open()?).map_err(bad_diff)?;
         while let Some(change) = diff.next_change().map_err(bad_diff)? {
             changes.push(change.range());
         }
         let header = diff.header().clone();
-        if header.size > self.check_fit(name, &header, &changes)?.size {
+        if header.size > self.check_base(name, &header, &changes)?.size {
             self.admin.grow_disk(name, header.size)?;
         }
         let (mut disk, bar, mut bytes) = (self.open(name)?, progress_bar(changes.len() as u64), 0);
@@ -64,19 +67,20 @@ impl Copier<'_> {
             bar.inc(1);
             match change {
                 Record::Data { offset, data } => {
-                    disk.write(offset, data).inspect(|()| bytes += data.len() as u64)
+                    disk.write(offset, data).map_err(nbd_error)?;
+                    bytes += data.len() as u64;
                 }
-                Record::Zeroes { offset, length } => disk.zero(offset, length),
+                Record::Zeroes { offset, length } => disk.zero(offset, length).map_err(nbd_error)?,
                 Record::Header(_) | Record::End { .. } => unreachable!("only changes are handed over"),
             }
-            .map_err(gateway)?;
         }
         take_snapshot(self.admin, &SnapshotName { disk: name.to_owned(), snapshot: header.to })
             .map(|()| bytes)
     }
 
-    fn check_fit(&self, name: &str, header: &Header, changes: &[Range<u64>]) -> Outcome<Disk> {
-        let (disk, Header { source, from, to, .. }) = (self.unused(name, "stop its VM first")?, header);
+    /// Checks that the disk is unused, is unchanged since the diff's first snapshot, and has the same data there.
+    fn check_base(&self, name: &str, header: &Header, changes: &[Range<u64>]) -> Outcome<Disk> {
+        let (disk, Header { source, from, to, .. }) = (self.await_unused(name, "stop its VM first")?, header);
         let conflict = |code, message: String| Problem::new(Kind::Conflict, code, message);
         if disk.snapshots.iter().all(|snapshot| snapshot.name != *from) {
             return Err(conflict(
@@ -85,7 +89,8 @@ impl Copier<'_> {
             )
             .next(format!("if it is a copy of {source}@{from}: paddock disk snapshot {name} {from}")));
         }
-        // After a gateway that did not drain, some blocks count as changed although they hold the same bytes (unclean-disk rule).
+        // After a gateway's crash, a read may write a block again under a new stamp (the unclean-disk rule).
+        // Such a block is listed as changed although its bytes are the same, so the bytes are compared.
         let suspects = self.map(name, Map::ChangedSince(from), disk.size)?;
         let digest = |export: &str| self.digest(export, Check::Replaced, &suspects);
         if !suspects.is_empty() && digest(name)? != digest(&format!("{name}@{from}"))? {
@@ -103,7 +108,8 @@ impl Copier<'_> {
         Ok(disk)
     }
 
-    /// A sum over blocks, so it is the same however the ranges are cut, and whether zeroes are holes or not.
+    /// The sum of a hash of each block that is not all zeroes, seeded with its offset. So it does not depend
+    /// on how the ranges are cut, or on whether zeroes are stored or are holes.
     fn digest(&self, export: &str, check: Check, changes: &[Range<u64>]) -> Outcome<u128> {
         let mut disk = self.open(export)?;
         let size = disk.export().size;
@@ -115,14 +121,15 @@ impl Copier<'_> {
         };
         let mut sum = 0_u128;
         let add = |start, data: &[u8], zero: bool| {
-            for (block, offset) in
-                data.chunks(HOLE_BYTES).zip((start..).step_by(HOLE_BYTES)).filter(|_| !zero)
-            {
+            if zero {
+                return Ok(());
+            }
+            for (block, offset) in data.chunks(HOLE_BYTES).zip((start..).step_by(HOLE_BYTES)) {
                 sum = sum.wrapping_add(xxh3_128_with_seed(block, offset));
             }
             Ok(())
         };
-        copy(&ranges, |offset, length| disk.read(offset, length).map_err(gateway), add)?;
+        copy(&ranges, |offset, length| disk.read(offset, length).map_err(nbd_error), add)?;
         Ok(sum)
     }
 }

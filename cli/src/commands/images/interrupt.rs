@@ -1,4 +1,4 @@
-//! Turns Ctrl-C into an error, so that a copy removes what it has half made.
+//! Turns Ctrl-C into an error, so that a copy can remove the file or disk that it has half made.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -11,7 +11,8 @@ use crate::context::{Outcome, failed};
 
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
-/// A copy that waits for the cluster cannot look, so a second signal ends the program at once.
+/// A copy that is waiting for the cluster does not call [`check`], so a second signal ends the program at
+/// once.
 pub(super) fn catch() -> Outcome {
     for signal in [SIGINT, SIGTERM] {
         flag::register_conditional_default(signal, INTERRUPTED.clone()).map_err(failed("signal"))?;
@@ -21,8 +22,8 @@ pub(super) fn catch() -> Outcome {
 }
 
 pub(super) fn check() -> Outcome {
-    match INTERRUPTED.load(Ordering::Relaxed) {
-        true => Err(Problem::new(Kind::Failed, "interrupted", "interrupted, and nothing was kept")),
-        false => Ok(()),
+    if INTERRUPTED.load(Ordering::Relaxed) {
+        return Err(Problem::new(Kind::Failed, "interrupted", "interrupted, and nothing was kept"));
     }
+    Ok(())
 }

@@ -1,4 +1,4 @@
-//! The `disk` commands that move images in and out. The data goes through this host's gateway.
+//! `paddock disk import`, `export` and `apply`. The data goes over NBD, through the gateway on this host.
 
 mod backup;
 mod interrupt;
@@ -17,18 +17,19 @@ use paddock_diff::{Check, DiffError};
 use paddock_nbd_client::{self as nbd, Errno, Map, Mapper, Uri};
 use serde_json::json;
 
-use super::history::SnapshotName;
+use super::snapshots::SnapshotName;
 use crate::context::{Context, Outcome, failed, progress_bar};
-use crate::words::size;
+use crate::format::size;
 
 /// Large enough that one request at a time keeps several nodes busy.
 const PIECE_BYTES: u32 = paddock_diff::MAX_RECORD_BYTES;
 const HOLE_BYTES: usize = 4096;
 const QCOW_MAGIC: [u8; 4] = *b"QFI\xfb";
-/// Without a quorum, I/O waits. So does a copy.
-const PATIENCE: Duration = Duration::from_secs(3600);
-/// The command before this one may have had the disk open a moment ago.
-const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
+/// Long, because a copy should wait out the loss of a quorum, as a guest does.
+const IO_TIMEOUT: Duration = Duration::from_secs(3600);
+/// How long to wait for a disk to be released. The previous command of a script may have closed it only a
+/// moment ago.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -73,12 +74,12 @@ Examples:
 
 #[derive(clap::Args)]
 pub(crate) struct Gateway {
-    /// The gateway's socket on this host, if not the usual one
+    /// The gateway's socket on this host, if not the default
     #[arg(long, value_name = "PATH")]
     socket: Option<PathBuf>,
 }
 
-/// The two ways to the cluster that a copy needs.
+/// What a copy needs: the admin API to create and look up disks, and a gateway's socket for their data.
 struct Copier<'a> {
     admin: &'a Client,
     socket: PathBuf,
@@ -110,8 +111,8 @@ impl Command {
 /// Each of these returns the bytes of data that it copied.
 impl Copier<'_> {
     fn import(&self, path: &Path, name: &str, is_raw: bool) -> Outcome<u64> {
-        let mut file = File::open(path).map_err(about(path))?;
-        if is_qcow(&file).map_err(about(path))? && !is_raw {
+        let mut file = File::open(path).map_err(file_error(path))?;
+        if is_qcow(&file).map_err(file_error(path))? && !is_raw {
             let (path, uri) = (path.display(), Uri::unix(&self.socket, name));
             return Err(Problem::new(
                 Kind::Invalid,
@@ -120,47 +121,51 @@ impl Copier<'_> {
             )
             .next(format!("paddock disk create {name} SIZE; qemu-img convert -n {path} '{uri}'")));
         }
-        let length = file.seek(SeekFrom::End(0)).map_err(about(path))?;
+        let length = file.seek(SeekFrom::End(0)).map_err(file_error(path))?;
         let ranges = data_in(&file, length);
         interrupt::catch()?;
         self.admin.create_disk(name, length.next_multiple_of(512))?;
         let read = |offset, length: u32| {
             let mut data = vec![0; length as usize];
-            file.read_exact_at(&mut data, offset).map(|()| data).map_err(about(path))
+            file.read_exact_at(&mut data, offset).map(|()| data).map_err(file_error(path))
         };
         let copied = self.open(name).and_then(|mut disk| {
             copy(
                 &ranges,
                 read,
-                |offset, data, zero| if zero { Ok(()) } else { disk.write(offset, data).map_err(gateway) },
+                |offset, data, zero| if zero { Ok(()) } else { disk.write(offset, data).map_err(nbd_error) },
             )
         });
         // Half an image must not be mistaken for a whole one.
-        copied.inspect_err(|_| drop(self.admin.remove_disk(name, true)))
+        if copied.is_err() {
+            // The copy's error is the one to report, even if this fails too.
+            let _ = self.admin.remove_disk(name, true);
+        }
+        copied
     }
 
     fn export(&self, name: &str, path: &Path) -> Outcome<u64> {
-        // Under a running guest, the image would be of no one moment.
+        // A disk that is being written would give an image that mixes different moments.
         if name.parse::<SnapshotName>().is_err() {
-            self.unused(name, &format!("paddock disk snapshot {name} SNAPSHOT, and export that"))?;
+            self.await_unused(name, &format!("paddock disk snapshot {name} SNAPSHOT, and export that"))?;
         }
         let mut disk = self.open(name)?;
         let length = disk.export().size;
         let ranges = self.map(name, Map::Data, length)?;
         create(path, |file| {
-            file.set_len(length).map_err(about(path))?;
+            file.set_len(length).map_err(file_error(path))?;
             let write = |offset, data: &[u8], zero| {
-                if zero { Ok(()) } else { file.write_all_at(data, offset).map_err(about(path)) }
+                if zero { Ok(()) } else { file.write_all_at(data, offset).map_err(file_error(path)) }
             };
-            copy(&ranges, |offset, length| disk.read(offset, length).map_err(gateway), write)
+            copy(&ranges, |offset, length| disk.read(offset, length).map_err(nbd_error), write)
         })
     }
 
-    fn unused(&self, name: &str, otherwise: &str) -> Outcome<Disk> {
+    fn await_unused(&self, name: &str, otherwise: &str) -> Outcome<Disk> {
         let began = Instant::now();
-        while began.elapsed() < RELEASE_PATIENCE {
+        while began.elapsed() < RELEASE_TIMEOUT {
             match self.admin.disk(name)? {
-                Disk { in_use: true, .. } => thread::sleep(RELEASE_PATIENCE / 30),
+                Disk { in_use: true, .. } => thread::sleep(RELEASE_TIMEOUT / 30),
                 disk => return Ok(disk),
             }
         }
@@ -174,15 +179,16 @@ impl Copier<'_> {
     }
 
     fn open(&self, name: &str) -> Outcome<nbd::Client> {
-        nbd::Client::open(&Uri::unix(&self.socket, name), PATIENCE).map_err(gateway)
+        nbd::Client::open(&Uri::unix(&self.socket, name), IO_TIMEOUT).map_err(nbd_error)
     }
 
     fn map(&self, name: &str, map: Map, length: u64) -> Outcome<Vec<Range<u64>>> {
-        Mapper::open(&self.socket, name, map).and_then(|mut mapper| mapper.ranges(length)).map_err(gateway)
+        Mapper::open(&self.socket, name, map).and_then(|mut mapper| mapper.ranges(length)).map_err(nbd_error)
     }
 }
 
-/// Reads the ranges piece by piece, and writes each run of data or of zeroes, saying which it is.
+/// Reads the ranges piece by piece. Calls `write` with the offset and bytes of each run of data or of zeroes,
+/// and with whether it is zeroes. Returns the bytes of data.
 fn copy(
     ranges: &[Range<u64>],
     mut read: impl FnMut(u64, u32) -> Outcome<Vec<u8>>,
@@ -231,7 +237,8 @@ fn data_in(file: &File, length: u64) -> Vec<Range<u64>> {
     ranges
 }
 
-/// The file gets its name only once it is whole and durable, and never replaces another.
+/// Creates a file and has `fill` write it. The file gets its name only once it is complete and durable, so an
+/// interrupted export leaves nothing that looks like a backup. It never replaces another file.
 fn create(path: &Path, fill: impl FnOnce(&File) -> Outcome<u64>) -> Outcome<u64> {
     if path.exists() {
         return Err(Problem::new(
@@ -242,18 +249,18 @@ fn create(path: &Path, fill: impl FnOnce(&File) -> Outcome<u64>) -> Outcome<u64>
     }
     interrupt::catch()?;
     let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
-    let file = tempfile::NamedTempFile::new_in(folder).map_err(about(path))?;
+    let file = tempfile::NamedTempFile::new_in(folder).map_err(file_error(path))?;
     let bytes = fill(file.as_file())?;
-    file.as_file().sync_all().map_err(about(path))?;
-    file.persist_noclobber(path).map_err(|failure| about(path)(failure.error))?;
-    paddock_durable::sync_name(path).map(|()| bytes).map_err(about(path))
+    file.as_file().sync_all().map_err(file_error(path))?;
+    file.persist_noclobber(path).map_err(|failure| file_error(path)(failure.error))?;
+    paddock_durable::sync_name(path).map(|()| bytes).map_err(file_error(path))
 }
 
-fn about(path: &Path) -> impl Fn(std::io::Error) -> Problem {
+fn file_error(path: &Path) -> impl Fn(std::io::Error) -> Problem {
     move |error| Problem::new(Kind::Failed, "file", format!("{}: {error}", path.display()))
 }
 
-fn gateway(error: nbd::Error) -> Problem {
+fn nbd_error(error: nbd::Error) -> Problem {
     match error {
         nbd::Error::Refused { message, .. } => Problem::new(Kind::Conflict, "refused", message),
         nbd::Error::Socket(_) => {

@@ -1,13 +1,15 @@
+//! `paddock maintenance`: stopping and rebooting nodes in waves that are safe.
+
+mod reservation;
 mod roll;
-mod terms;
 
 use humantime::format_duration;
 use serde_json::json;
 
+use self::reservation::ReservationArgs;
 use self::roll::Roll;
-use self::terms::Terms;
 use crate::context::{Context, Outcome};
-use crate::words::{list, table};
+use crate::format::{list, table};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -26,9 +28,9 @@ pub(crate) enum Command {
         #[arg(required = true, value_name = "NAME")]
         nodes: Vec<String>,
         #[command(flatten)]
-        terms: Terms,
+        reservation: ReservationArgs,
     },
-    /// Give up the reservation of nodes
+    /// End the maintenance reservation of nodes
     End {
         #[arg(required = true, value_name = "NAME")]
         nodes: Vec<String>,
@@ -46,10 +48,10 @@ impl Command {
                 let rows = (1..).zip(&plan.waves).map(|(number, wave)| [number.to_string(), wave.join(" ")]);
                 context.show(&plan, table(["WAVE", "NODES"], rows));
             }
-            Self::Begin { nodes, terms } => {
-                let reservation = terms.reservation(&nodes);
+            Self::Begin { nodes, reservation } => {
+                let (names, lasts) = (list(&nodes), format_duration(reservation.lasts));
+                let reservation = reservation.for_nodes(&nodes);
                 client.begin_maintenance(&reservation)?;
-                let (names, lasts) = (list(&nodes), format_duration(terms.lasts));
                 let end = format!("paddock maintenance end {}", nodes.join(" "));
                 context.show(
                     &reservation,

@@ -1,7 +1,8 @@
-//! Reboots a whole cluster, one safe wave at a time.
+//! `paddock maintenance roll`: reboots a whole cluster, one safe wave at a time.
 //!
-//! Each step is noted in a file before it is taken, so a roll that was interrupted goes on where it
-//! was. A wave is over only when each of its nodes has made a new return and the cluster is whole.
+//! Each wave is recorded in a file before it is rebooted, so a roll that was interrupted resumes where it was. A
+//! wave is over only when each of its nodes has rejoined in a new epoch, and every slot has three good copies
+//! again. A node that is merely up proves nothing: its reboot may not have begun yet.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -17,9 +18,9 @@ use paddock_admin_types::{Kind, Node, Problem};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::terms::Terms;
+use super::reservation::ReservationArgs;
 use crate::context::{Context, Outcome, progress_bar};
-use crate::words::{count, list};
+use crate::format::{count, list};
 
 const RESUME: &str = "put that right, then run the same command again to go on";
 
@@ -29,7 +30,7 @@ pub(crate) struct Roll {
     /// $PADDOCK_NODE set to the node's name, and $PADDOCK_ZONE and $PADDOCK_ADDRESS set too
     #[arg(long, value_name = "CMD")]
     exec: String,
-    /// How long a wave may take to return and catch up
+    /// How long a wave may take to rejoin and catch up
     #[arg(long, default_value = "30m", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
     /// Where to note the progress [default: roll.json beside the configuration]
@@ -39,13 +40,13 @@ pub(crate) struct Roll {
     #[arg(long)]
     restart: bool,
     #[command(flatten)]
-    terms: Terms,
+    reservation: ReservationArgs,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
     done: BTreeSet<String>,
-    /// The wave under way, with each node's return epoch from before it.
+    /// The wave under way, with the epoch in which each node had last rejoined before the wave began.
     wave: BTreeMap<String, u64>,
 }
 
@@ -54,7 +55,7 @@ impl Roll {
         let _only_roll = lock(context.config())?;
         let path = self.progress.clone().unwrap_or_else(|| context.config().with_file_name("roll.json"));
         let mut progress = Progress::load(&path)?;
-        // Whatever the interrupted roll reserved would stand in this one's way.
+        // The maintenance reservation of an interrupted roll would block this one.
         client.end_maintenance(&progress.wave.keys().cloned().collect::<Vec<_>>())?;
         if self.restart {
             progress = Progress::default();
@@ -93,15 +94,15 @@ impl Roll {
     ) -> Outcome {
         let is_new = names.iter().any(|name| !progress.wave.contains_key(name));
         if is_new {
-            self.await_whole(client, bar)?;
+            self.await_full_replication(client, bar)?;
             let nodes = client.nodes()?.into_iter().filter(|node| names.contains(&node.name));
             progress.wave = nodes.map(|node| (node.name, node.rejoin_epoch)).collect();
             progress.save(path)?;
         }
-        client.begin_maintenance(&self.terms.reservation(names))?;
-        self.reboot(&progress.not_yet_back(client)?)?;
-        self.await_returns(client, progress, bar)?;
-        self.await_whole(client, bar)?;
+        client.begin_maintenance(&self.reservation.for_nodes(names))?;
+        self.reboot(&progress.not_yet_rejoined(client)?)?;
+        self.await_rejoins(client, progress, bar)?;
+        self.await_full_replication(client, bar)?;
         client.end_maintenance(names)?;
         progress.done.extend(std::mem::take(&mut progress.wave).into_keys());
         progress.save(path)
@@ -136,11 +137,11 @@ impl Roll {
         failures.into_iter().next().map_or(Ok(()), Err)
     }
 
-    fn await_returns(&self, client: &Client, progress: &Progress, bar: &ProgressBar) -> Outcome {
+    fn await_rejoins(&self, client: &Client, progress: &Progress, bar: &ProgressBar) -> Outcome {
         let began = Instant::now();
         loop {
             let names: Vec<String> =
-                progress.not_yet_back(client)?.into_iter().map(|node| node.name).collect();
+                progress.not_yet_rejoined(client)?.into_iter().map(|node| node.name).collect();
             if names.is_empty() {
                 return Ok(());
             }
@@ -153,8 +154,8 @@ impl Roll {
         }
     }
 
-    /// Slots may be moving: that costs no copy, and may take days.
-    fn await_whole(&self, client: &Client, bar: &ProgressBar) -> Outcome {
+    /// Does not wait for slots that are moving. A move takes no copy away, and may last for days.
+    fn await_full_replication(&self, client: &Client, bar: &ProgressBar) -> Outcome {
         let waited = client.wait_for(
             self.timeout,
             |status| status.is_fully_replicated(),
@@ -165,7 +166,7 @@ impl Roll {
 }
 
 impl Progress {
-    fn not_yet_back(&self, client: &Client) -> Outcome<Vec<Node>> {
+    fn not_yet_rejoined(&self, client: &Client) -> Outcome<Vec<Node>> {
         let is_as_before = |node: &Node| self.wave.get(&node.name) == Some(&node.rejoin_epoch);
         Ok(client.nodes()?.into_iter().filter(is_as_before).collect())
     }
@@ -195,8 +196,8 @@ fn unusable(path: &Path, error: &io::Error) -> Problem {
     .next("name another file with --progress")
 }
 
-/// Keeps a second roll from mistaking this one's wave for an interrupted one. Rolls from other hosts
-/// are kept apart by their reservations.
+/// Keeps a second roll on this host from mistaking this one's wave for an interrupted one. Rolls from other
+/// hosts are kept apart by their maintenance reservations.
 fn lock(config: &Path) -> Outcome<File> {
     let file = File::open(config).map_err(|error| unusable(config, &error))?;
     let busy =

@@ -59,7 +59,9 @@ pub(super) async fn detach(
     set_access(&cluster, key, &name, if to_anyone { Access::Anyone } else { Access::Nobody }).await
 }
 
-/// Take a disk from its host, even under a running VM, and bar that host from it. A disk that was attached by request is left detached
+/// Take a disk from its host, even under a running VM, and bar that host from it
+///
+/// A disk that was attached by request is left detached.
 #[utoipa::path(
     delete, path = "/disks/{name}/attachment",
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
