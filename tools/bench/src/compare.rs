@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::device::DeviceWork;
 use crate::fio::{Figures, Job};
-use crate::system::{Ceph, Floor, Paddock, Role, Shape, Site, System, process};
+use crate::system::{Ceph, Environment, Floor, Paddock, Role, Shape, System, process};
 use crate::{Error, Findings, cores, interrupt, trace};
 
 /// Run the same fio jobs on Paddock, on Ceph and on plain nbdkit, and count their CPU
@@ -53,7 +53,7 @@ pub(crate) struct Args {
     #[arg(long, default_value = "512M", default_value_if("quick", "true", "128M"), value_parser = parse_size)]
     disk_size: u64,
     #[command(flatten)]
-    site: Site,
+    environment: Environment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum, strum::Display)]
@@ -86,7 +86,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     interrupt::catch()?;
     let mut series = Vec::new();
     for &kind in &args.system {
-        series.extend(args.site.with_scratch(|dir| args.measure(kind, dir))?);
+        series.extend(args.environment.with_scratch(|dir| args.measure(kind, dir))?);
     }
     series.sort_by_key(|series| series.job as u8);
     Ok(Results { shape: args.shape(), cores: cores(), seconds_per_run: args.duration.as_secs_f64(), series })
@@ -101,7 +101,7 @@ impl Args {
     fn measure(&self, kind: Kind, dir: &Path) -> Result<Vec<Series>, Error> {
         eprintln!("starting {kind}");
         let mut system: Box<dyn System> = match kind {
-            Kind::Paddock => Box::new(Paddock::up(dir, self.site.program()?, self.shape())?),
+            Kind::Paddock => Box::new(Paddock::up(dir, self.environment.program()?, self.shape())?),
             Kind::Ceph => Box::new(Ceph::up(dir, self.shape())?),
             Kind::Floor => Box::new(Floor::up(dir, self.shape())?),
         };

@@ -35,7 +35,7 @@ impl DeviceWork {
     }
 
     /// What each of the operations that were done since `earlier` has cost.
-    pub(crate) fn for_each(self, operations: f64, earlier: Self) -> Self {
+    pub(crate) fn per_operation(self, operations: f64, earlier: Self) -> Self {
         let share = |count: fn(Self) -> f64| (count(self) - count(earlier)) / operations;
         Self {
             reads: share(|work| work.reads),

@@ -1,3 +1,5 @@
+//! Why a benchmark could not be run to its end.
+
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
@@ -26,7 +28,7 @@ pub(crate) enum Error {
     TimedOut(&'static str),
     #[error("the cluster names no leader")]
     NoLeader,
-    #[error("a node that had just returned answered a read with what it held before")]
+    #[error("a node that had just rejoined answered a read with what it held before")]
     StaleRead,
     #[error("the load failed while {phase}: {report}")]
     Load { phase: &'static str, report: Box<Report> },

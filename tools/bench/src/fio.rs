@@ -102,7 +102,7 @@ impl Job {
             held_percent: held_percent(logs.path(), tenth)?,
             device_work_per_operation: DeviceWork::under(folder)
                 .zip(device_before)
-                .map(|(work, before)| work.for_each(totals.total_ios, before)),
+                .map(|(work, before)| work.per_operation(totals.total_ios, before)),
             cpu_us_per_operation: cpu_time().saturating_sub(before).as_secs_f64() * 1e6 / totals.total_ios,
         })
     }

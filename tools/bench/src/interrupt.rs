@@ -1,4 +1,5 @@
-//! Waiting that Ctrl-C turns into an error, so that the way out ends every process and removes every file.
+//! Waits that Ctrl-C turns into an error. Returning that error drops the cluster, which ends its processes and
+//! removes its files.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -10,12 +11,12 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use crate::Error;
 
 /// How long a cluster may take over anything.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(600);
-const GLANCE: Duration = Duration::from_millis(50);
+pub(crate) const CLUSTER_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
-/// From now on these signals are only noted. A second Ctrl-C ends the program at once.
+/// From now on, SIGINT and SIGTERM only make the next wait fail. A second Ctrl-C ends the program at once.
 pub(crate) fn catch() -> Result<(), Error> {
     signal_hook::flag::register_conditional_default(SIGINT, INTERRUPTED.clone()).map_err(Error::Signal)?;
     for signal in [SIGINT, SIGTERM] {
@@ -28,18 +29,18 @@ pub(crate) fn sleep(span: Duration) -> Result<(), Error> {
     let end = Instant::now() + span;
     while !INTERRUPTED.load(Ordering::Relaxed) {
         let Some(left) = end.checked_duration_since(Instant::now()) else { return Ok(()) };
-        thread::sleep(left.min(GLANCE));
+        thread::sleep(left.min(POLL_INTERVAL));
     }
     Err(Error::Interrupted)
 }
 
 pub(crate) fn until(what: &'static str, mut holds: impl FnMut() -> Result<bool, Error>) -> Result<(), Error> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + CLUSTER_TIMEOUT;
     while !holds()? {
         if Instant::now() > deadline {
             return Err(Error::TimedOut(what));
         }
-        sleep(GLANCE)?;
+        sleep(POLL_INTERVAL)?;
     }
     Ok(())
 }

@@ -64,7 +64,7 @@ impl Guests {
             depth: self.depth.into(),
             threads: self.threads.unwrap_or(cores().div_ceil(8)),
             reconnect: true,
-            // Guests do not race on a sector, and not every peer would come out of it well.
+            // Real guests do not race on a sector, and the other systems do not promise to handle that.
             overlap: false,
             ..Options::default()
         }

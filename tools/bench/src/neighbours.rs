@@ -10,7 +10,7 @@ use paddock_units::parse_size;
 use serde::Serialize;
 
 use crate::fio::{self, Pace};
-use crate::system::{Paddock, Shape, Site, System};
+use crate::system::{Environment, Paddock, Shape, System};
 use crate::{Error, Findings, interrupt, spread, trace};
 
 const QUIET: &str = "--rw=randread --bs=4k --iodepth=1";
@@ -38,7 +38,7 @@ pub(crate) struct Args {
     #[arg(long, default_value = "256M", value_parser = parse_size)]
     disk_size: u64,
     #[command(flatten)]
-    site: Site,
+    environment: Environment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum, strum::Display)]
@@ -68,13 +68,13 @@ struct Run {
 
 pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     interrupt::catch()?;
-    args.site.with_scratch(|dir| args.measure(dir))
+    args.environment.with_scratch(|dir| args.measure(dir))
 }
 
 impl Args {
     fn measure(&self, dir: &Path) -> Result<Results, Error> {
         let shape = Shape { nodes: self.nodes, zones: 3, gateways: 1, disks: 2, disk_bytes: self.disk_size };
-        let mut paddock = Paddock::up(dir, self.site.program()?, shape)?;
+        let mut paddock = Paddock::up(dir, self.environment.program()?, shape)?;
         paddock.set_workers(self.workers)?;
         let disks = paddock.create_disks()?;
         trace::prepare("filling", Disks::blank(disks.clone()).start_fill()?)?;

@@ -10,7 +10,7 @@ const PANEL_PIXELS: (u32, u32) = (480, 260);
 const COLOURS: [RGBColor; 2] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0)];
 const FONT: &str = "sans-serif";
 
-/// One scenario, on one or more systems. The first one's marks are drawn.
+/// One scenario, on one or more systems. The first one's annotations are drawn.
 pub(crate) struct Panel<'a> {
     pub(crate) title: &'a str,
     pub(crate) traces: Vec<(String, &'a Trace)>,
@@ -61,19 +61,20 @@ impl Panel<'_> {
             .y_label_formatter(&|&ms| if ms < 1e3 { format!("{ms} ms") } else { format!("{} s", ms / 1e3) })
             .draw()?;
 
-        let marks = self.traces.first().map_or(&[][..], |(_, trace)| &trace.marks);
-        if let [from, to, ..] = marks {
+        let annotations = self.traces.first().map_or(&[][..], |(_, trace)| &trace.annotations);
+        if let [from, to, ..] = annotations {
             let corners = [(from.seconds, BOTTOM_MS), (to.seconds, top_ms)];
             chart.draw_series([Rectangle::new(corners, BLACK.mix(0.06).filled())])?;
         }
         // Each label has a row of its own, and leans towards the middle.
-        for (mark, row) in marks.iter().zip(0..) {
-            let line = [(mark.seconds, BOTTOM_MS), (mark.seconds, top_ms)];
-            let (side, gap) = if mark.seconds < end / 2.0 { (HPos::Left, 3) } else { (HPos::Right, -3) };
+        for (annotation, row) in annotations.iter().zip(0..) {
+            let line = [(annotation.seconds, BOTTOM_MS), (annotation.seconds, top_ms)];
+            let (side, gap) =
+                if annotation.seconds < end / 2.0 { (HPos::Left, 3) } else { (HPos::Right, -3) };
             let style = TextStyle::from((FONT, 12)).pos(Pos::new(side, VPos::Top));
             chart.draw_series([PathElement::new(line, BLACK.mix(0.4))])?;
             chart.draw_series([
-                EmptyElement::at(line[1]) + Text::new(mark.label, (gap, 2 + 11 * row), style)
+                EmptyElement::at(line[1]) + Text::new(annotation.label, (gap, 2 + 11 * row), style)
             ])?;
         }
 

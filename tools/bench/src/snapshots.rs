@@ -1,4 +1,4 @@
-//! `paddock-bench snapshots`: what a long chain costs a reader, and how a crowd of clones loads the nodes.
+//! `paddock-bench snapshots`: what a long chain costs a reader, and how many clones of one image load the nodes.
 
 use std::fmt;
 use std::path::Path;
@@ -12,7 +12,7 @@ use rand::{Rng, RngCore};
 use serde::Serialize;
 
 use crate::fio::Job;
-use crate::system::{BLOCK_BYTES, OBJECT_BYTES, Paddock, Shape, Site, System, disk_name, in_parallel};
+use crate::system::{BLOCK_BYTES, Environment, OBJECT_BYTES, Paddock, Shape, System, disk_name, in_parallel};
 use crate::{Error, Findings, interrupt, spread, trace};
 
 const JOBS: [Job; 3] = [Job::ReadLatency, Job::ReadOneDisk, Job::ReadStream];
@@ -49,14 +49,15 @@ pub(crate) struct Args {
     #[arg(long, default_value = "64M", value_parser = parse_size)]
     disk_size: u64,
     #[command(flatten)]
-    site: Site,
+    environment: Environment,
 }
 
 #[derive(Debug, Serialize)]
 pub(crate) struct Results {
     chain: Vec<Pair>,
-    /// For each image, how many reads of it each node served. Those of the clones' own slots carry no data, and are left out.
-    crowds: Vec<Vec<u64>>,
+    /// For each image, how many reads of it each node served. Reads of the clones' own slots carry no data,
+    /// and are left out.
+    image_reads: Vec<Vec<u64>>,
 }
 
 /// Operations a second of one job on both disks, back to back.
@@ -70,8 +71,8 @@ struct Pair {
 pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     interrupt::catch()?;
     Ok(Results {
-        chain: args.site.with_scratch(|dir| args.read_chain(dir))?,
-        crowds: args.site.with_scratch(|dir| args.read_clones(dir))?,
+        chain: args.environment.with_scratch(|dir| args.read_chain(dir))?,
+        image_reads: args.environment.with_scratch(|dir| args.read_clones(dir))?,
     })
 }
 
@@ -79,7 +80,7 @@ impl Args {
     fn read_chain(&self, dir: &Path) -> Result<Vec<Pair>, Error> {
         // On three nodes, both disks have the same replicas.
         let (paddock, disks) = self.filled(dir, 3, 2)?;
-        let mut writer = Client::open(&disks[1], interrupt::PATIENCE)?;
+        let mut writer = Client::open(&disks[1], interrupt::CLUSTER_TIMEOUT)?;
         for number in 0..self.snapshots {
             paddock.run(&format!("disk snapshot {} s{number}", disk_name(1)))?;
             scatter_writes(&mut writer)?;
@@ -99,13 +100,13 @@ impl Args {
     /// The outcome depends on where an image is placed, so there are several.
     fn read_clones(&self, dir: &Path) -> Result<Vec<Vec<u64>>, Error> {
         let (paddock, images) = self.filled(dir, self.nodes, self.images.into())?;
-        let crowd = |(number, uri): (usize, &Uri)| {
+        let per_image = |(number, uri): (usize, &Uri)| {
             let image = disk_name(number);
             paddock.run(&format!("disk snapshot {image} clean"))?;
             let clients = in_parallel(&Vec::from_iter(0..self.clones), |clone| {
                 let export = format!("{image}-{clone}");
                 paddock.run(&format!("disk clone {image}@clean {export}"))?;
-                Ok(Client::open(&Uri { export, ..uri.clone() }, interrupt::PATIENCE)?)
+                Ok(Client::open(&Uri { export, ..uri.clone() }, interrupt::CLUSTER_TIMEOUT)?)
             })?;
             let before = paddock.snapshot_reads_served()?;
             read_at_once(clients)?;
@@ -116,12 +117,12 @@ impl Args {
                 .map(|(after, before)| after - before)
                 .collect())
         };
-        images.iter().enumerate().map(crowd).collect()
+        images.iter().enumerate().map(per_image).collect()
     }
 
     fn filled(&self, dir: &Path, nodes: usize, disks: usize) -> Result<(Paddock, Vec<Uri>), Error> {
         let shape = Shape { nodes, zones: 3, gateways: 1, disks, disk_bytes: self.disk_size };
-        let mut paddock = Paddock::up(dir, self.site.program()?, shape)?;
+        let mut paddock = Paddock::up(dir, self.environment.program()?, shape)?;
         let uris = paddock.create_disks()?;
         trace::prepare("filling", Disks::blank(uris.clone()).start_fill()?)?;
         Ok((paddock, uris))
@@ -168,13 +169,17 @@ impl fmt::Display for Results {
         let header = ["job: median (range)", "plain, ops/s", "chain, ops/s", "chain of plain, %"];
         writeln!(f, "{}\n", crate::table(1, &header, JOBS.iter().map(row)).trim_fmt())?;
 
-        let crowd = |(number, reads): (usize, &Vec<u64>)| {
+        let per_image = |(number, reads): (usize, &Vec<u64>)| {
             let mean = reads.iter().sum::<u64>() as f64 / reads.len() as f64;
             let most = reads.iter().max().copied().unwrap_or_default();
             let times = format!("{:.2}", most as f64 / mean);
             vec![disk_name(number), format!("{mean:.0}"), most.to_string(), times]
         };
         let header = ["image", "reads of a node, mean", "most", "times the mean"];
-        write!(f, "{}", crate::table(1, &header, self.crowds.iter().enumerate().map(crowd)).trim_fmt())
+        write!(
+            f,
+            "{}",
+            crate::table(1, &header, self.image_reads.iter().enumerate().map(per_image)).trim_fmt()
+        )
     }
 }

@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::{Error, interrupt};
 
-const SAMPLE_EVERY: Duration = Duration::from_millis(200);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) const WARM_UP: Duration = Duration::from_secs(1);
 
 /// Latencies count from when each operation was due.
@@ -27,7 +27,7 @@ pub(crate) struct Trace {
     pub(crate) generator_lag_max_ms: f64,
     #[serde(flatten)]
     pub(crate) report: Report,
-    pub(crate) marks: Vec<Mark>,
+    pub(crate) annotations: Vec<Annotation>,
     pub(crate) samples: Vec<Sample>,
 }
 
@@ -42,21 +42,21 @@ pub(crate) struct Sample {
 }
 
 #[derive(Debug, Serialize)]
-pub(crate) struct Mark {
+pub(crate) struct Annotation {
     pub(crate) seconds: f64,
     pub(crate) label: &'static str,
 }
 
-/// What a script holds while its load runs.
-pub(crate) struct Stage<'a> {
+/// Lets a scenario reach its running load, and label moments for the plot.
+pub(crate) struct Recorder<'a> {
     pub(crate) load: &'a Load<'a>,
     start: Instant,
-    marks: Vec<Mark>,
+    annotations: Vec<Annotation>,
 }
 
-impl Stage<'_> {
-    pub(crate) fn mark(&mut self, label: &'static str) {
-        self.marks.push(Mark { seconds: seconds_since(self.start), label });
+impl Recorder<'_> {
+    pub(crate) fn annotate(&mut self, label: &'static str) {
+        self.annotations.push(Annotation { seconds: seconds_since(self.start), label });
     }
 }
 
@@ -65,21 +65,21 @@ impl Trace {
     pub(crate) fn record<T>(
         title: &str,
         load: Load<'_>,
-        script: impl FnOnce(&mut Stage<'_>) -> Result<T, Error>,
+        script: impl FnOnce(&mut Recorder<'_>) -> Result<T, Error>,
     ) -> Result<(Self, T), Error> {
         let start = Instant::now();
-        let mut stage = Stage { load: &load, start, marks: Vec::new() };
+        let mut recorder = Recorder { load: &load, start, annotations: Vec::new() };
         let (outcome, (samples, latencies)) = thread::scope(|scope| {
             let (running, ended) = mpsc::channel();
             let sampler = scope.spawn(|| sample(title, &load, start, ended));
-            let outcome = script(&mut stage).and_then(|outcome| {
+            let outcome = script(&mut recorder).and_then(|outcome| {
                 load.wind_down();
                 interrupt::until("the load has ended", || Ok(load.is_finished())).map(|()| outcome)
             });
             drop(running);
             (outcome, sampler.join().expect("sampling does not panic"))
         });
-        let (outcome, marks, seconds) = (outcome?, stage.marks, seconds_since(start));
+        let (outcome, annotations, seconds) = (outcome?, recorder.annotations, seconds_since(start));
         let trace = Self {
             seconds,
             operations_per_second: (latencies.count() as f64 / seconds).round(),
@@ -89,7 +89,7 @@ impl Trace {
             generator_lag_p999_ms: milliseconds(latencies.generator_lag(0.999)),
             generator_lag_max_ms: milliseconds(latencies.generator_lag(1.0)),
             report: load.finish(),
-            marks,
+            annotations,
             samples,
         };
         Ok((trace, outcome))
@@ -104,7 +104,7 @@ fn sample(title: &str, load: &Load<'_>, start: Instant, ended: Receiver<()>) -> 
     let (mut samples, mut all) = (Vec::new(), Latencies::default());
     let spinner = ProgressBar::new_spinner();
     loop {
-        let is_last = ended.recv_timeout(SAMPLE_EVERY) != Err(RecvTimeoutError::Timeout);
+        let is_last = ended.recv_timeout(SAMPLE_INTERVAL) != Err(RecvTimeoutError::Timeout);
         let latencies = load.take_latencies();
         all.add(&latencies);
         let sample = Sample {
@@ -113,7 +113,7 @@ fn sample(title: &str, load: &Load<'_>, start: Instant, ended: Receiver<()>) -> 
             p50_ms: milliseconds(latencies.latency(0.5)),
             max_ms: milliseconds(latencies.longest),
         };
-        let (report, rate) = (load.report(), sample.operations as f64 / SAMPLE_EVERY.as_secs_f64());
+        let (report, rate) = (load.report(), sample.operations as f64 / SAMPLE_INTERVAL.as_secs_f64());
         spinner.set_message(format!(
             "{title}: {:.0} s, {rate:.0} ops/s, p99.9 {:.1?}, longest stall {:.1?}, {} errors, {} wrong",
             sample.seconds,
@@ -137,8 +137,8 @@ fn seconds_since(start: Instant) -> f64 {
 
 /// Shows a load's progress until it ends by itself.
 pub(crate) fn follow(title: &str, load: Load<'_>) -> Result<Trace, Error> {
-    let wait = |stage: &mut Stage<'_>| {
-        while !stage.load.is_finished() {
+    let wait = |recorder: &mut Recorder<'_>| {
+        while !recorder.load.is_finished() {
             interrupt::sleep(Duration::from_millis(20))?;
         }
         Ok(())

@@ -1,3 +1,5 @@
+//! Starting, stopping and breaking the processes of a cluster.
+
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -7,15 +9,15 @@ use paddock_admin_client::{AdminConfig, Client};
 use rustix::process::Signal;
 
 use crate::error::cannot;
-use crate::process::{QuorumStatus, Run};
+use crate::process::{ProcessTable, Run};
 use crate::subnet::Subnet;
 use crate::{Error, Manifest, Options, Process, provision};
 
 /// After this long, a process that was asked to stop is killed.
-const STOP_PATIENCE: Duration = Duration::from_secs(30);
-const KILL_PATIENCE: Duration = Duration::from_secs(60);
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long `start` waits for a running process, in case someone has just told it to stop.
-const LEAVE_PATIENCE: Duration = Duration::from_secs(5);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A handle on the cluster in one folder.
 #[derive(Debug)]
@@ -60,10 +62,10 @@ impl Cluster {
         let cluster = Self { dir: dir.canonicalize().map_err(cannot("find", dir))?, lifetime };
 
         let lock = cluster.lock()?;
-        let mut claim = None;
+        let mut subnet_lock = None;
         let mut manifest = match cluster.manifest() {
             Err(Error::NoCluster(_)) => {
-                let subnet = claim.insert(Subnet::claim_unused()?).subnet;
+                let subnet = subnet_lock.insert(Subnet::lock_unused()?).subnet;
                 provision::cluster(&cluster.dir, &program, subnet, options)?
             }
             existing => existing?,
@@ -127,7 +129,7 @@ impl Cluster {
         let running = self.update(launch)?;
         if !running.is_empty() {
             signal(&running, Signal::CONT)?;
-            survivors(running, LEAVE_PATIENCE);
+            await_exits(running, EXIT_TIMEOUT);
             self.update(launch)?;
         }
         Ok(())
@@ -137,9 +139,9 @@ impl Cluster {
     pub fn stop(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
         let runs = self.update(|manifest| self.runs(manifest, names))?;
         signal(&runs, Signal::TERM)?;
-        // A paused process can say goodbye only once it runs.
+        // A paused process handles SIGTERM only once it is resumed.
         signal(&runs, Signal::CONT)?;
-        self.kill_runs(survivors(runs, STOP_PATIENCE))
+        self.kill_runs(await_exits(runs, STOP_TIMEOUT))
     }
 
     /// Sends SIGKILL, and returns when the processes are gone.
@@ -149,7 +151,7 @@ impl Cluster {
 
     fn kill_runs(&self, runs: Vec<Run>) -> Result<(), Error> {
         signal(&runs, Signal::KILL)?;
-        let stuck = survivors(runs, KILL_PATIENCE).pop();
+        let stuck = await_exits(runs, KILL_TIMEOUT).pop();
         self.update(|_| stuck.map_or(Ok(()), |run| Err(Error::Unkillable(run.name))))
     }
 
@@ -157,7 +159,9 @@ impl Cluster {
     pub fn pause(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
         let runs = self.all_running(names)?;
         signal(&runs, Signal::STOP)?;
-        runs.iter().for_each(Run::await_pause);
+        for run in &runs {
+            run.await_pause();
+        }
         Ok(())
     }
 
@@ -166,14 +170,17 @@ impl Cluster {
         signal(&self.all_running(names)?, Signal::CONT)
     }
 
-    /// Empties the nodes' data folders, as if their disks were replaced. A running node is killed
+    /// Empties the nodes' data folders, as if their drives were replaced. A running node is killed
     /// first. Its name, address and credential stay.
     pub fn wipe(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
         let manifest = self.manifest()?;
         let node = |name: &str| manifest.node(name).ok_or_else(|| self.unknown("node", name));
         let nodes = names.iter().map(|name| node(name.as_ref())).collect::<Result<Vec<_>, _>>()?;
         self.kill(names)?;
-        nodes.into_iter().try_for_each(|node| empty_folder(&node.data).map_err(cannot("empty", &node.data)))
+        for node in nodes {
+            empty_folder(&node.data).map_err(cannot("empty", &node.data))?;
+        }
+        Ok(())
     }
 
     /// Stops every process, and keeps the data.
@@ -181,7 +188,7 @@ impl Cluster {
         let manifest = self.manifest()?;
         let mut nodes = manifest.names();
         let gateways = nodes.split_off(manifest.nodes.len());
-        // Gateways go first, and need the nodes awake to finish their writes.
+        // Gateways stop first, and need the nodes to be running in order to finish their writes.
         signal(&self.update(|manifest| self.runs(manifest, &nodes))?, Signal::CONT)?;
         self.stop(&gateways)?;
         self.stop(&nodes)?;
@@ -189,14 +196,15 @@ impl Cluster {
         Ok(())
     }
 
-    /// Changes the manifest under the folder's lock, having first noted which processes run.
+    /// Changes the manifest under the folder's lock. The process ids are refreshed first, because anybody may
+    /// have started or killed a process since the manifest was saved.
     fn update<T>(&self, change: impl FnOnce(&mut Manifest) -> Result<T, Error>) -> Result<T, Error> {
         let _lock = self.lock()?;
         let saved = self.manifest()?;
         let mut manifest = saved.clone();
-        let quorum_status = QuorumStatus::take();
+        let table = ProcessTable::read();
         for process in manifest.processes_mut() {
-            record(process, quorum_status.find(process).as_ref());
+            record(process, table.find(process).as_ref());
         }
         // Saved even if the change fails part way: whatever it launched must be on record.
         let outcome = change(&mut manifest);
@@ -237,7 +245,7 @@ impl Drop for Cluster {
         if self.lifetime == Lifetime::Handle
             && let Ok(manifest) = self.manifest()
         {
-            // Nobody is left to hear of a failure.
+            // A destructor has nobody to report a failure to.
             let _ = self.kill(&manifest.names());
             provision::remove_sockets(&self.dir, &manifest);
         }
@@ -253,7 +261,7 @@ fn signal(runs: &[Run], signal: Signal) -> Result<(), Error> {
 }
 
 /// Waits for the runs to end, and returns those that have not.
-fn survivors(mut runs: Vec<Run>, timeout: Duration) -> Vec<Run> {
+fn await_exits(mut runs: Vec<Run>, timeout: Duration) -> Vec<Run> {
     let deadline = Instant::now() + timeout;
     runs.retain(|run| !run.ends_by(deadline));
     runs

@@ -1,3 +1,5 @@
+//! What can go wrong with a development cluster, and each error's code on the command line.
+
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -21,11 +23,11 @@ pub enum Error {
     TooLarge { kind: &'static str, limit: usize },
     #[error("found no free loopback addresses\n  next:  stop other clusters with `paddock dev down`")]
     NoAddresses,
-    #[error("{name} stopped while starting\n  cause: {last_words}\n  next:  read {}", .log.display())]
-    Exited { name: String, last_words: String, log: PathBuf },
+    #[error("{name} stopped while starting\n  cause: {last_log_line}\n  next:  read {}", .log.display())]
+    Exited { name: String, last_log_line: String, log: PathBuf },
     #[error("the processes were launched, but are not ready\n  cause: {obstacle}\n  next:  paddock status")]
     NotReady { obstacle: String },
-    #[error("{0} is still there after SIGKILL\n  cause: it is probably waiting for a disk")]
+    #[error("{0} is still there after SIGKILL\n  cause: it is probably waiting for a drive")]
     Unkillable(String),
     #[error("cannot signal {name}: {source}")]
     Signal { name: String, source: io::Error },

@@ -1,4 +1,6 @@
-//! Makes processes limp: alive enough to be missed by nobody, and too slow to be of use.
+//! Makes processes limp: they run often enough to keep their leases, but too seldom to be of use.
+//!
+//! This is the fault known as a gray failure, or fail-slow.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -23,13 +25,18 @@ impl Limp {
         let processes = pids.into_iter().map(open).collect::<io::Result<Vec<OwnedFd>>>()?;
         let (stop, stopped) = mpsc::channel();
         let thread = thread::spawn(move || {
-            // A process that has ended no longer limps.
-            let send = |signal| processes.iter().for_each(|process| _ = pidfd_send_signal(process, signal));
+            // Signalling fails only for a process that has exited.
+            let send = |signal| {
+                for process in &processes {
+                    let _ = pidfd_send_signal(process, signal);
+                }
+            };
             let lasts = |span| stopped.recv_timeout(span) == Err(RecvTimeoutError::Timeout);
             for (signal, tenths) in [(Signal::STOP, 9), (Signal::CONT, 1)].into_iter().cycle() {
                 send(signal);
                 if !lasts(period * tenths / 10) {
-                    return send(Signal::CONT);
+                    send(Signal::CONT);
+                    return;
                 }
             }
         });
@@ -41,6 +48,8 @@ impl Drop for Limp {
     fn drop(&mut self) {
         // These fail only if the thread has panicked, which has been reported.
         let _ = self.stop.send(());
-        let _ = self.thread.take().map(JoinHandle::join);
+        if let Some(thread) = self.thread.take() {
+            let _ = thread.join();
+        }
     }
 }

@@ -36,7 +36,8 @@ pub struct Process {
     pub name: String,
     /// `None` if it was not running when the manifest was last written.
     pub pid: Option<i32>,
-    /// When that process started, in clock ticks since boot. It tells it from a later one with the same id.
+    /// When the process started, in clock ticks since boot. This distinguishes it from a later process with
+    /// the same id.
     pub(crate) started: Option<u64>,
     /// It listens on this address, and connects from it.
     pub address: Ipv4Addr,
@@ -95,7 +96,8 @@ impl Manifest {
             json => json.map_err(cannot("read", &path))?,
         };
         let manifest: Self = serde_json::from_slice(&json).map_err(cannot("understand", &path))?;
-        // A copy would otherwise drive the original's processes, and wipe the original's data.
+        // The manifest holds absolute paths. A copy of the folder would otherwise signal the original's
+        // processes, and wipe the original's data.
         if manifest.nodes.first().is_none_or(|node| !node.data.starts_with(dir)) {
             return Err(Error::Moved(dir.to_owned()));
         }

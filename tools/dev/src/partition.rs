@@ -4,7 +4,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::net::Ipv4Addr;
 use std::process::{Child, Command, Stdio};
 
-/// Packets vanish without a word until this is dropped.
+/// Packets are silently discarded until this value is dropped.
 ///
 /// The rules are in a table of their own, which the kernel removes when the `nft` that made it ends.
 /// That `nft` ends with its input, so not even a killed caller leaves a rule behind.
@@ -36,7 +36,7 @@ impl Partition {
         let rules: String = flows.iter().map(|&(from, to)| rule(from, to)).collect();
         let table = format!("ip paddock_{:016x}", rand::random::<u64>());
 
-        // It would keep a history of its input at home.
+        // Without this HOME, `nft` would save a history of its input in the user's home folder.
         let nft = Command::new("nft")
             .arg("--interactive")
             .env("HOME", "/dev/null")
@@ -45,14 +45,16 @@ impl Partition {
             .spawn()?;
         let mut partition = Self { nft };
         let input = partition.nft.stdin.as_mut().expect("piped above");
-        // Dropping on the way in is silent. On the way out, the sender would get an error.
+        // The rules are on the input hook, where dropping is silent. On the output hook the sender would get
+        // an error.
         writeln!(
             input,
             "table {table} {{ flags owner; chain cut {{ type filter hook input priority 0; {rules}}}; }}"
         )?;
         writeln!(input, "list table {table}\ndescribe ip version")?;
 
-        // The listing shows that the rules are in force. The description only watermarks the end.
+        // The listing shows whether the rules are in force. The output of `describe` only marks where the
+        // listing ends.
         let mut in_force = false;
         for line in BufReader::new(partition.nft.stdout.as_mut().expect("piped above")).lines() {
             let line = line?;

@@ -30,10 +30,10 @@ pub(crate) struct Run {
 
 /// The machine's processes at one moment, by their arguments. The program's path is left out, since
 /// someone may have started a node with another build.
-pub(crate) struct QuorumStatus(BTreeMap<Vec<u8>, i32>);
+pub(crate) struct ProcessTable(BTreeMap<Vec<u8>, i32>);
 
-impl QuorumStatus {
-    pub(crate) fn take() -> Self {
+impl ProcessTable {
+    pub(crate) fn read() -> Self {
         let arguments_of = |entry: io::Result<fs::DirEntry>| {
             let entry = entry.ok()?;
             let pid = entry.file_name().to_str()?.parse().ok()?;
@@ -115,12 +115,12 @@ impl Run {
     /// Waits, briefly, until SIGSTOP has reached every thread: until then they may still answer.
     pub(crate) fn await_pause(&self) {
         let deadline = Instant::now() + Duration::from_secs(2);
-        let is_at_work = |thread: fs::DirEntry| {
+        let is_running = |thread: fs::DirEntry| {
             let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
             matches!(stat_field(&stat, STATE), Some("R" | "S" | "D"))
         };
         let threads = || fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
-        while threads().any(is_at_work) && Instant::now() < deadline {
+        while threads().any(is_running) && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(1));
         }
     }

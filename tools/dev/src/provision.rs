@@ -20,11 +20,11 @@ use crate::subnet::Subnet;
 use crate::{Error, Manifest, Node, Process};
 
 const AUTHORITY: &str = "authority.pem";
-const CONTACTS: usize = 9;
+const MAX_CONTACTS: usize = 9;
 const PORT: u16 = 7400;
 const METRICS_PORT: u16 = 7401;
 /// The kernel's limit on the path of a unix socket.
-const SOCKET_PATH_BYTES: usize = 107;
+const MAX_SOCKET_PATH_BYTES: usize = 107;
 
 /// The shape of a new cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,9 +35,9 @@ pub struct Options {
     pub grace: Duration,
     pub hold: Duration,
     pub lease: Duration,
-    /// Of each node. Its files are sparse.
+    /// The capacity of each node. Its files are sparse.
     pub capacity_bytes: u64,
-    /// Every process begins by admitting to no later format, like those of an older release.
+    /// Makes every process claim to understand no later format than this, as those of an older release would.
     #[serde(default)]
     pub hold_format: Option<Format>,
 }
@@ -68,8 +68,8 @@ impl Options {
         format!("z{}", zone + 1)
     }
 
-    /// The numbers of the first `count` nodes, taking one from each zone in turn. Whoever tries them
-    /// in this order soon gets past a zone that is away.
+    /// The numbers of the first `count` nodes, taking one from each zone in turn. A client that tries them in
+    /// this order soon gets past a zone that is away.
     fn across_zones(&self, count: usize) -> Vec<usize> {
         let mut seen = BTreeMap::<String, usize>::new();
         let mut numbers: Vec<usize> = (1..=count).collect();
@@ -91,10 +91,12 @@ pub(crate) fn cluster(
     }
     // Fail before anything is written.
     subnet.node(options.nodes).and(subnet.gateway(options.gateways))?;
-    let site = Site { dir, program, subnet, options, authority: Authority::generate()? };
+    let provisioner = Provisioner { dir, program, subnet, options, authority: Authority::generate()? };
     let manifest = Manifest {
-        nodes: (1..=options.nodes).map(|number| site.node(number)).collect::<Result<_, _>>()?,
-        gateways: (1..=options.gateways).map(|number| site.gateway(number)).collect::<Result<_, _>>()?,
+        nodes: (1..=options.nodes).map(|number| provisioner.node(number)).collect::<Result<_, _>>()?,
+        gateways: (1..=options.gateways)
+            .map(|number| provisioner.gateway(number))
+            .collect::<Result<_, _>>()?,
         options: options.clone(),
     };
     let founder = &manifest.nodes[0];
@@ -105,9 +107,9 @@ pub(crate) fn cluster(
         format: options.hold_format.unwrap_or(Format::NEWEST),
         ..Settings::default()
     };
-    paddock_daemon::init(&founder.process.name, &site.node_config(1, founder), settings)?;
-    site.authority.save(&dir.join(AUTHORITY))?;
-    admin_config(&manifest).issue(&site.authority, dir)?;
+    paddock_daemon::init(&founder.process.name, &provisioner.node_config(1, founder), settings)?;
+    provisioner.authority.save(&dir.join(AUTHORITY))?;
+    admin_config(&manifest).issue(&provisioner.authority, dir)?;
     Ok(manifest)
 }
 
@@ -117,9 +119,9 @@ pub(crate) fn nodes(dir: &Path, manifest: &mut Manifest, count: usize) -> Result
     let (program, subnet) = (Path::new(&first.command[0]), Subnet::containing(first.address));
     subnet.node(manifest.nodes.len().saturating_add(count))?;
     let authority = Authority::load(&dir.join(AUTHORITY))?;
-    let site = Site { dir, program, subnet, options: &manifest.options, authority };
+    let provisioner = Provisioner { dir, program, subnet, options: &manifest.options, authority };
     let numbers = (manifest.nodes.len() + 1..).take(count);
-    let added: Vec<Node> = numbers.map(|number| site.node(number)).collect::<Result<_, _>>()?;
+    let added: Vec<Node> = numbers.map(|number| provisioner.node(number)).collect::<Result<_, _>>()?;
     let names = added.iter().map(|node| node.process.name.clone()).collect();
     manifest.nodes.extend(added);
     let admin = AdminConfig::path_in(dir);
@@ -134,7 +136,7 @@ fn admin_config(manifest: &Manifest) -> AdminConfig {
     AdminConfig::new(nodes, manifest.first_gateway().socket.clone())
 }
 
-struct Site<'a> {
+struct Provisioner<'a> {
     dir: &'a Path,
     program: &'a Path,
     subnet: Subnet,
@@ -142,7 +144,7 @@ struct Site<'a> {
     authority: Authority,
 }
 
-impl Site<'_> {
+impl Provisioner<'_> {
     fn node(&self, number: usize) -> Result<Node, Error> {
         let process = self.process(Role::Node, format!("n{number}"), self.subnet.node(number)?)?;
         let data = self.dir.join(&process.name).join("data");
@@ -170,7 +172,8 @@ impl Site<'_> {
         let credential = self.dir.join(&process.name).join(format!("{role}.pem"));
         self.authority.issue(role, &process.name)?.save(&credential)?;
         let contact = |number| Ok(SocketAddr::from((self.subnet.node(number)?, PORT)));
-        let contacts = self.options.across_zones(self.options.nodes).into_iter().take(CONTACTS).map(contact);
+        let contacts =
+            self.options.across_zones(self.options.nodes).into_iter().take(MAX_CONTACTS).map(contact);
         // Hundreds of nodes may share this machine, and their own gateways are mostly idle.
         let workers = node.as_ref().map(|_| NonZeroUsize::MIN);
         let config = Config {
@@ -191,7 +194,7 @@ impl Site<'_> {
         let config = folder.join(format!("{role}.toml"));
         let command = [&self.program.to_string_lossy(), role.name(), "run", &config.to_string_lossy()];
         let mut socket = folder.join("nbd.sock");
-        if socket.as_os_str().len() > SOCKET_PATH_BYTES {
+        if socket.as_os_str().len() > MAX_SOCKET_PATH_BYTES {
             socket = short_folder(self.dir).join(format!("{name}.sock"));
         }
         Ok(Process {

@@ -16,9 +16,10 @@ const NODE_HOSTS: usize = HOSTS - 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Subnet(u32);
 
-/// Keeps others from choosing a subnet on which nothing listens yet. The kernel ends it with its replica.
+/// Keeps other clusters from choosing a subnet on which nothing listens yet. It is an abstract unix socket,
+/// so the kernel releases it when the process that holds it ends.
 #[derive(Debug)]
-pub(crate) struct Claim {
+pub(crate) struct SubnetLock {
     pub(crate) subnet: Subnet,
     _name: UnixListener,
 }
@@ -28,18 +29,19 @@ impl Subnet {
         Self(address.to_bits() >> HOST_BITS << HOST_BITS)
     }
 
-    /// Chooses at random, because a cluster that is down leaves no trace to avoid.
-    pub(crate) fn claim_unused() -> Result<Claim, Error> {
+    /// Chooses at random, because a cluster that is down has no sockets by which its subnet could be
+    /// recognised and avoided.
+    pub(crate) fn lock_unused() -> Result<SubnetLock, Error> {
         let used = subnets_with_sockets();
         let any = || Self::containing(Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 0));
         let mut unused = std::iter::repeat_with(any).take(1000).filter(|subnet| !used.contains(subnet));
-        unused.find_map(Self::claim).ok_or(Error::NoAddresses)
+        unused.find_map(Self::lock).ok_or(Error::NoAddresses)
     }
 
-    fn claim(self) -> Option<Claim> {
+    fn lock(self) -> Option<SubnetLock> {
         let name =
             SocketAddr::from_abstract_name(format!("paddock-dev/{}", Ipv4Addr::from_bits(self.0))).ok()?;
-        Some(Claim { subnet: self, _name: UnixListener::bind_addr(&name).ok()? })
+        Some(SubnetLock { subnet: self, _name: UnixListener::bind_addr(&name).ok()? })
     }
 
     /// Nodes are numbered from 1.
@@ -73,11 +75,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_subnet_is_taken_while_it_is_claimed_or_listened_on() {
-        let claim = Subnet::claim_unused().unwrap();
-        assert!(claim.subnet.claim().is_none());
+    fn a_subnet_is_taken_while_it_is_locked_or_listened_on() {
+        let subnet_lock = Subnet::lock_unused().unwrap();
+        assert!(subnet_lock.subnet.lock().is_none());
 
-        let _listener = TcpListener::bind((claim.subnet.node(660).unwrap(), 0)).unwrap();
-        assert!(subnets_with_sockets().contains(&claim.subnet));
+        let _listener = TcpListener::bind((subnet_lock.subnet.node(660).unwrap(), 0)).unwrap();
+        assert!(subnets_with_sockets().contains(&subnet_lock.subnet));
     }
 }

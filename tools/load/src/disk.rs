@@ -10,37 +10,39 @@ use rand::rngs::SmallRng;
 
 use crate::history::{Finding, History, Operation};
 use crate::nbd::{self, Command, Connection, Errno, Request, Uri};
-use crate::report::{Tally, Written};
+use crate::report::{WorkerStats, Written};
 use crate::start::{Options, StartError};
 use crate::violation::{Anomaly, Violation};
 use crate::workload::{Area, Mix};
 
-const CONSISTENCY_CHECK_BYTES: u64 = 256 << 10;
-/// A consistency check has no schedule to keep, and thousands of disks consistency check at once.
-const CONSISTENCY_CHECK_DEPTH: usize = 4;
+const SCAN_BYTES: u64 = 256 << 10;
+/// A scan has no schedule to keep, and thousands of disks may be scanned at once, so each keeps few requests
+/// in flight.
+const SCAN_DEPTH: usize = 4;
 const MAX_BACKLOG: usize = 1 << 22;
-const STALL: Duration = Duration::from_secs(1);
+const STALL_THRESHOLD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Disk {
-    pub(crate) record: Record,
+    pub(crate) record: DiskRecord,
     options: Options,
     link: Link,
-    /// When each operation not yet sent was due. What it does is drawn only when it is sent.
+    /// The time at which each unsent operation was due. Its kind and offset are drawn only when it is sent.
     backlog: VecDeque<Instant>,
     /// Operations that a lost connection left unanswered.
-    replays: Vec<(Request, Ticket)>,
-    /// Where a consistency check goes on, until it is through.
+    replays: Vec<(Request, InFlight)>,
+    /// The offset at which a scan continues. `None` once it has finished, or if the job is not a scan.
     cursor: Option<u64>,
 }
 
-/// What outlives a load.
-pub(crate) struct Record {
+/// What is kept of a disk from one load to the next.
+pub(crate) struct DiskRecord {
     pub(crate) number: usize,
     pub(crate) uri: Uri,
     pub(crate) history: History,
     pub(crate) stalled: bool,
 }
 
+/// `Fill` and `ReadBack` are *scans*: they go through each disk once, from front to back.
 #[derive(Clone)]
 pub(crate) enum Job {
     Fill,
@@ -50,26 +52,29 @@ pub(crate) enum Job {
 
 enum Link {
     Down { since: Instant },
-    Opening { since: Instant, connection: Connection<Ticket> },
-    Open { area: Area, connection: Connection<Ticket> },
+    Opening { since: Instant, connection: Connection<InFlight> },
+    Open { area: Area, connection: Connection<InFlight> },
     Lost(StartError),
 }
 
-struct Ticket {
+struct InFlight {
     due: Instant,
     sent: Instant,
     operation: Operation,
 }
 
 impl Disk {
-    pub(crate) fn new(record: Record, options: Options, job: &Job) -> Self {
+    pub(crate) fn new(record: DiskRecord, options: Options, job: &Job) -> Self {
         Self {
-            record: Record { stalled: false, ..record },
+            record: DiskRecord { stalled: false, ..record },
             options,
             link: Link::Down { since: Instant::now() },
             backlog: VecDeque::new(),
             replays: Vec::new(),
-            cursor: (!matches!(job, Job::Mixed(_))).then_some(0),
+            cursor: match job {
+                Job::Fill | Job::ReadBack => Some(0),
+                Job::Mixed(_) => None,
+            },
         }
     }
 
@@ -89,58 +94,61 @@ impl Disk {
         matches!(self.link, Link::Lost(_)) || (self.oldest_due().is_none() && self.cursor.is_none())
     }
 
-    pub(crate) fn fall_due(&mut self, due: Instant, tally: &mut Tally) {
+    pub(crate) fn enqueue(&mut self, due: Instant, stats: &mut WorkerStats) {
         if self.backlog.len() == MAX_BACKLOG {
-            tally.report.fail(&self.record.uri, "too many operations are waiting");
+            stats.report.fail(&self.record.uri, "too many operations are waiting");
         } else if !matches!(self.link, Link::Lost(_)) {
             self.backlog.push_back(due);
         }
     }
 
     /// Dials if there is no connection, gives up on a silent server, and accounts for a stall so far.
-    pub(crate) fn tend(&mut self, registry: &Registry, token: Token, now: Instant, tally: &mut Tally) {
+    pub(crate) fn run_timers(
+        &mut self,
+        registry: &Registry,
+        token: Token,
+        now: Instant,
+        stats: &mut WorkerStats,
+    ) {
         if let Some(due) = self.oldest_due() {
-            self.record.waited(now.saturating_duration_since(due), tally);
+            self.record.waited(now.saturating_duration_since(due), stats);
         }
         let timeout = self.options.timeout;
-        let consistency_check_is_stuck =
-            self.cursor.is_some() && self.oldest_due().is_some_and(|due| now > due + timeout);
+        let scan_is_stuck = self.cursor.is_some() && self.oldest_due().is_some_and(|due| now > due + timeout);
         match self.link {
             Link::Down { since } | Link::Opening { since, .. } if now > since + timeout => {
-                self.give_up(nbd::Error::TimedOut(timeout), tally);
+                self.give_up(nbd::Error::TimedOut(timeout), stats);
             }
-            Link::Open { .. } if consistency_check_is_stuck => {
-                self.give_up(nbd::Error::TimedOut(timeout), tally)
-            }
+            Link::Open { .. } if scan_is_stuck => self.give_up(nbd::Error::TimedOut(timeout), stats),
             Link::Down { since } => match Connection::dial(&self.record.uri, registry, token) {
                 Ok(connection) => self.link = Link::Opening { since, connection },
                 // The listener's queue is full.
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(error) => self.disconnect(error.into(), tally),
+                Err(error) => self.disconnect(error.into(), stats),
             },
             _ => {}
         }
     }
 
     /// Takes in what the server sent, and returns how many operations it answered.
-    pub(crate) fn receive(&mut self, closed: bool, job: &Job, tally: &mut Tally) -> usize {
+    pub(crate) fn receive(&mut self, closed: bool, job: &Job, stats: &mut WorkerStats) -> usize {
         let (Link::Opening { connection, .. } | Link::Open { connection, .. }) = &mut self.link else {
             return 0;
         };
         let mut answers = 0;
-        let health = connection.receive(closed, |request, ticket, answer| {
+        let progress = connection.receive(closed, |request, pending, answer| {
             answers += 1;
-            self.record.answered(request, &ticket, answer, job, tally);
+            self.record.answered(request, &pending, answer, job, stats);
         });
-        match health {
-            Ok(()) => self.finish_opening(tally),
-            Err(error) => self.disconnect(error, tally),
+        match progress {
+            Ok(()) => self.finish_opening(stats),
+            Err(error) => self.disconnect(error, stats),
         }
         answers
     }
 
     /// Sends what is due, as far as the queue depth allows.
-    pub(crate) fn send(&mut self, job: &Job, rng: &mut SmallRng, tally: &mut Tally) {
+    pub(crate) fn send(&mut self, job: &Job, rng: &mut SmallRng, stats: &mut WorkerStats) {
         while let Some((due, command, bytes)) = self.next_operation(job, rng) {
             let Link::Open { connection, .. } = &mut self.link else {
                 unreachable!("only an open disk draws")
@@ -154,39 +162,37 @@ impl Disk {
             };
             let force_unit_access = self.options.force_unit_access && command != Command::Read;
             let request = Request { command, offset, length, force_unit_access };
-            let ticket = Ticket { due, sent: Instant::now(), operation: operation.clone() };
-            connection.send(request, ticket, |payload| history.print(&operation, payload));
+            let pending = InFlight { due, sent: Instant::now(), operation: operation.clone() };
+            connection.send(request, pending, |payload| history.encode(&operation, payload));
         }
-        self.flush(tally);
+        self.flush(stats);
     }
 
-    pub(crate) fn flush(&mut self, tally: &mut Tally) {
+    pub(crate) fn flush(&mut self, stats: &mut WorkerStats) {
         if let Link::Opening { connection, .. } | Link::Open { connection, .. } = &mut self.link
             && let Err(error) = connection.flush()
         {
-            self.disconnect(error, tally);
+            self.disconnect(error, stats);
         }
     }
 
     /// Hangs up. What is still unanswered counts as failed, with no known outcome.
-    pub(crate) fn close(mut self, tally: &mut Tally) -> Record {
+    pub(crate) fn close(mut self, stats: &mut WorkerStats) -> DiskRecord {
         if !self.is_idle() {
-            self.give_up(nbd::Error::TimedOut(self.options.timeout), tally);
+            self.give_up(nbd::Error::TimedOut(self.options.timeout), stats);
         }
         self.record
     }
 
     fn next_operation(&mut self, job: &Job, rng: &mut SmallRng) -> Option<(Instant, Command, Range<u64>)> {
         let Link::Open { area, connection } = &self.link else { return None };
-        let depth = if self.cursor.is_some() { CONSISTENCY_CHECK_DEPTH } else { self.options.depth };
+        let depth = if self.cursor.is_some() { SCAN_DEPTH } else { self.options.depth };
         if connection.in_flight().len() >= depth {
             return None;
         }
         let (command, bytes) = match job {
-            Job::Fill => (Command::Write, area.next(self.cursor?, CONSISTENCY_CHECK_BYTES)),
-            Job::ReadBack => {
-                (Command::Read, self.record.history.next_written(self.cursor?, CONSISTENCY_CHECK_BYTES))
-            }
+            Job::Fill => (Command::Write, area.next(self.cursor?, SCAN_BYTES)),
+            Job::ReadBack => (Command::Read, self.record.history.next_written(self.cursor?, SCAN_BYTES)),
             Job::Mixed(mix) => {
                 self.backlog.front()?;
                 let can_zero = connection.export().is_some_and(|export| export.can_zero);
@@ -198,7 +204,8 @@ impl Disk {
                     self.options.overlap
                         || !connection.in_flight().any(|(other, _)| conflicts(other, command, bytes))
                 };
-                // If every draw collides, something is in flight, and its answer brings us back here.
+                // If every draw collides, some request is in flight, and this is called again when it is
+                // answered.
                 let draws = std::iter::repeat_with(|| mix.draw_bytes(*area, self.record.number as u64, rng));
                 let bytes = draws.take(32).find(is_free)?;
                 return Some((self.backlog.pop_front()?, command, bytes));
@@ -208,63 +215,65 @@ impl Disk {
         Some((Instant::now(), command, bytes?))
     }
 
-    fn finish_opening(&mut self, tally: &mut Tally) {
+    fn finish_opening(&mut self, stats: &mut WorkerStats) {
         let Link::Opening { connection, .. } = &self.link else { return };
         let Some(export) = connection.export() else { return };
         let uri = self.record.uri.clone();
         let Some(area) = self.options.area.within(export.size) else {
-            tally.report.fail(&uri, "the export is smaller than one block");
-            return self.link = Link::Lost(StartError::TooSmall(uri));
+            stats.report.fail(&uri, "the export is smaller than one block");
+            self.link = Link::Lost(StartError::TooSmall(uri));
+            return;
         };
         let placeholder = Link::Down { since: Instant::now() };
         let Link::Opening { mut connection, .. } = std::mem::replace(&mut self.link, placeholder) else {
             return;
         };
         let history = &mut self.record.history;
-        for (request, ticket) in self.replays.drain(..) {
-            let operation = ticket.operation.clone();
+        for (request, pending) in self.replays.drain(..) {
+            let operation = pending.operation.clone();
             if request.command != Command::Read {
                 history.replay_write(&operation, request.command == Command::Zero);
             }
-            connection.send(request, ticket, |payload| history.print(&operation, payload));
+            connection.send(request, pending, |payload| history.encode(&operation, payload));
         }
         self.link = Link::Open { area, connection };
     }
 
-    fn disconnect(&mut self, error: nbd::Error, tally: &mut Tally) {
+    fn disconnect(&mut self, error: nbd::Error, stats: &mut WorkerStats) {
         let since = match self.link {
             Link::Down { since } | Link::Opening { since, .. } => since,
             _ => Instant::now(),
         };
-        // The last attempt's own error says more than that time ran out.
-        let hopeless = since.elapsed() > self.options.timeout.saturating_sub(STALL);
-        if !self.options.reconnect || hopeless || matches!(error, nbd::Error::Protocol(_)) {
-            return self.give_up(error, tally);
+        // Give up a little before the timeout, so that the report has the last attempt's own error, which
+        // says more than that time ran out.
+        let is_out_of_time = since.elapsed() > self.options.timeout.saturating_sub(STALL_THRESHOLD);
+        if !self.options.reconnect || is_out_of_time || matches!(error, nbd::Error::Protocol(_)) {
+            return self.give_up(error, stats);
         }
         if let Link::Open { connection, .. } = std::mem::replace(&mut self.link, Link::Down { since }) {
-            tally.report.reconnects += 1;
+            stats.report.reconnects += 1;
             self.replays.extend(connection.close());
         }
     }
 
-    fn give_up(&mut self, error: nbd::Error, tally: &mut Tally) {
+    fn give_up(&mut self, error: nbd::Error, stats: &mut WorkerStats) {
         let uri = self.record.uri.clone();
-        tally.report.fail(&uri, &error);
+        stats.report.fail(&uri, &error);
         let lost = Link::Lost(StartError::Open { uri, source: error });
         if let Link::Open { connection, .. } = std::mem::replace(&mut self.link, lost) {
             self.replays.extend(connection.close());
         }
-        tally.report.errors += (self.replays.len() + self.backlog.len()) as u64;
+        stats.report.errors += (self.replays.len() + self.backlog.len()) as u64;
         self.backlog.clear();
-        for (request, ticket) in self.replays.drain(..) {
-            self.record.abandon(request, &ticket);
+        for (request, pending) in self.replays.drain(..) {
+            self.record.abandon(request, &pending);
         }
     }
 
     fn oldest_due(&self) -> Option<Instant> {
         let in_flight = match &self.link {
-            Link::Open { connection, .. } => connection.in_flight().map(|(_, ticket)| ticket.due).min(),
-            _ => self.replays.iter().map(|(_, ticket)| ticket.due).min(),
+            Link::Open { connection, .. } => connection.in_flight().map(|(_, pending)| pending.due).min(),
+            _ => self.replays.iter().map(|(_, pending)| pending.due).min(),
         };
         in_flight.or(self.backlog.front().copied())
     }
@@ -275,59 +284,62 @@ fn conflicts(other: &Request, command: Command, bytes: &Range<u64>) -> bool {
     overlaps && (other.command, command) != (Command::Read, Command::Read)
 }
 
-impl Record {
+impl DiskRecord {
     fn answered(
         &mut self,
         request: Request,
-        ticket: &Ticket,
+        pending: &InFlight,
         answer: Result<&[u8], Errno>,
         job: &Job,
-        tally: &mut Tally,
+        stats: &mut WorkerStats,
     ) {
         let now = Instant::now();
-        let latency = now - ticket.due;
-        tally.report.longest_answer = tally.report.longest_answer.max(now - ticket.sent);
-        tally.latencies.record(latency);
-        self.waited(latency, tally);
+        let latency = now - pending.due;
+        stats.report.longest_answer = stats.report.longest_answer.max(now - pending.sent);
+        stats.latencies.record(latency);
+        self.waited(latency, stats);
         let Request { command, offset, length, .. } = request;
         match answer {
             Err(errno) => {
-                tally
+                stats
                     .report
                     .fail(&self.uri, format_args!("{command:?} of {length} bytes at {offset}: {errno}"));
-                self.abandon(request, ticket);
+                self.abandon(request, pending);
             }
             Ok(data) if command == Command::Read => {
-                tally.report.reads += 1;
-                tally.report.read_bytes += u64::from(length);
-                if let Err(finding) = self.history.end_read(&ticket.operation, data) {
-                    tally.report.violate(self.describe(finding, job));
+                stats.report.reads += 1;
+                stats.report.read_bytes += u64::from(length);
+                if let Err(finding) = self.history.end_read(&pending.operation, data) {
+                    stats.report.record_violation(self.describe(finding, job));
                 }
             }
             Ok(_) => {
-                tally.report.writes += 1;
-                tally.report.written_bytes += u64::from(length);
-                self.history.end_write(&ticket.operation, true);
-                if let Some(written) = &mut tally.written {
+                stats.report.writes += 1;
+                stats.report.written_bytes += u64::from(length);
+                self.history.end_write(&pending.operation, true);
+                if let Some(written) = &mut stats.written {
                     written.push(Written { disk: self.number, bytes: offset..offset + u64::from(length) });
                 }
             }
         }
     }
 
-    fn abandon(&mut self, request: Request, ticket: &Ticket) {
+    fn abandon(&mut self, request: Request, pending: &InFlight) {
         match request.command {
-            Command::Read => self.history.abandon_read(&ticket.operation),
-            Command::Write | Command::Zero => self.history.end_write(&ticket.operation, false),
+            Command::Read => self.history.abandon_read(&pending.operation),
+            Command::Write | Command::Zero => self.history.end_write(&pending.operation, false),
         }
     }
 
-    fn waited(&mut self, wait: Duration, tally: &mut Tally) {
-        tally.report.longest_stall = tally.report.longest_stall.max(wait);
-        tally.latencies.longest = tally.latencies.longest.max(wait);
-        if wait >= STALL {
-            tally.latencies.stalled_disks.insert(self.number);
-            tally.report.stalled_disks += u64::from(!std::mem::replace(&mut self.stalled, true));
+    fn waited(&mut self, wait: Duration, stats: &mut WorkerStats) {
+        stats.report.longest_stall = stats.report.longest_stall.max(wait);
+        stats.latencies.longest = stats.latencies.longest.max(wait);
+        if wait >= STALL_THRESHOLD {
+            stats.latencies.stalled_disks.insert(self.number);
+            if !self.stalled {
+                self.stalled = true;
+                stats.report.stalled_disks += 1;
+            }
         }
     }
 

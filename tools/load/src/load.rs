@@ -8,17 +8,17 @@ use std::{io, mem, panic};
 use rand::distr::weighted::WeightedIndex;
 use rustix::process::{Resource, Rlimit};
 
-use crate::disk::{Job, Record};
+use crate::disk::{DiskRecord, Job};
 use crate::history::{History, Value};
 use crate::nbd::{self, Uri};
 use crate::report::{Latencies, Report, Written};
 use crate::start::{Options, StartError};
-use crate::worker::{Schedule, Shared, Team, Worker};
+use crate::worker::{Lockstep, Schedule, Shared, Worker};
 use crate::workload::Workload;
 
 /// Exports, and the history of all that was done to them. They are open only while a load runs.
 pub struct Disks {
-    records: Vec<Record>,
+    records: Vec<DiskRecord>,
     pub options: Options,
 }
 
@@ -35,7 +35,7 @@ impl Disks {
 
     fn holding(initial: Value, uris: impl IntoIterator<Item = Uri>) -> Self {
         let run = rand::random();
-        let record = |(number, uri)| Record {
+        let record = |(number, uri)| DiskRecord {
             number,
             uri,
             history: History::new(run, number as u64, initial),
@@ -46,7 +46,9 @@ impl Disks {
 
     /// Makes later loads reach the same exports at another address, such as another gateway's.
     pub fn move_to(&mut self, address: &nbd::Address) {
-        self.records.iter_mut().for_each(|record| record.uri.address = address.clone());
+        for record in &mut self.records {
+            record.uri.address = address.clone();
+        }
     }
 
     /// Returns once every disk is open and the workload is running in the background.
@@ -76,74 +78,81 @@ impl Disks {
         allow_many_sockets();
         let weight = |disk| if let Job::Mixed(mix) = job { mix.weight(disk) } else { 1.0 };
         let total: f64 = (0..self.records.len()).map(weight).sum();
-        let mut crews = (0..self.options.threads.max(1).min(self.records.len()) as u64)
+        let mut plans = (0..self.options.threads.max(1).min(self.records.len()) as u64)
             .map(|index| {
-                Ok(Crew::new(Worker::new(job.clone(), self.options, workload.seed ^ (index << 32))?))
+                Ok(WorkerPlan::new(Worker::new(job.clone(), self.options, workload.seed ^ (index << 32))?))
             })
             .collect::<io::Result<Vec<_>>>()?;
-        let team = Arc::new(Team::new(crews.len(), self.records.len() * self.options.depth));
+        let lockstep = Arc::new(Lockstep::new(plans.len(), self.records.len() * self.options.depth));
         for record in self.records.drain(..) {
-            let idlest =
-                crews.iter_mut().min_by(|a, b| a.share.total_cmp(&b.share)).expect("a disk has a crew");
-            idlest.adopt(weight(record.number) / total, record);
+            let least_loaded =
+                plans.iter_mut().min_by(|a, b| a.share.total_cmp(&b.share)).expect("there is a worker");
+            least_loaded.add_disk(weight(record.number) / total, record);
         }
-        if let Err(error) = open_all(&mut crews) {
-            self.restore(crews.into_iter().map(|crew| crew.worker.close()));
+        if let Err(error) = open_all(&mut plans) {
+            self.restore(plans.into_iter().map(|plan| plan.worker.close()));
             return Err(error);
         }
-        let shared = crews.iter().map(|crew| crew.worker.shared()).collect();
+        let shared = plans.iter().map(|plan| plan.worker.shared()).collect();
         let workload = matches!(job, Job::Mixed(_)).then_some(workload);
-        let threads =
-            (0..).zip(crews).map(|(member, crew)| crew.spawn(member, team.clone(), workload)).collect();
+        let threads = (0..)
+            .zip(plans)
+            .map(|(worker_index, plan)| plan.spawn(worker_index, lockstep.clone(), workload))
+            .collect();
         Ok(Load { disks: self, shared, threads })
     }
 
-    fn restore(&mut self, records: impl Iterator<Item = Vec<Record>>) {
+    fn restore(&mut self, records: impl Iterator<Item = Vec<DiskRecord>>) {
         self.records.extend(records.flatten());
         self.records.sort_by_key(|record| record.number);
     }
 }
 
-/// A worker, and how much of the load falls on each of its disks.
-struct Crew {
+/// A worker that has not started yet, and the share of the load that falls on each of its disks.
+struct WorkerPlan {
     worker: Worker,
     weights: Vec<f64>,
     share: f64,
 }
 
-impl Crew {
+impl WorkerPlan {
     fn new(worker: Worker) -> Self {
         Self { worker, weights: Vec::new(), share: 0.0 }
     }
 
-    fn adopt(&mut self, share: f64, record: Record) {
-        self.worker.adopt(record);
+    fn add_disk(&mut self, share: f64, record: DiskRecord) {
+        self.worker.add_disk(record);
         self.weights.push(share);
         self.share += share;
     }
 
-    fn spawn(self, member: usize, team: Arc<Team>, workload: Option<&Workload>) -> JoinHandle<Vec<Record>> {
+    fn spawn(
+        self,
+        worker_index: usize,
+        lockstep: Arc<Lockstep>,
+        workload: Option<&Workload>,
+    ) -> JoinHandle<Vec<DiskRecord>> {
         let Self { mut worker, weights, share } = self;
         let schedule = workload.map(|workload| Schedule {
             pace: workload.pace,
-            member,
+            worker_index,
             share,
-            disks: WeightedIndex::new(weights).expect("a crew has a disk"),
+            disks: WeightedIndex::new(weights).expect("a worker has a disk"),
             duration: workload.duration,
         });
         thread::spawn(move || {
             match schedule {
-                Some(schedule) => worker.run(&schedule, &team),
-                None => worker.consistency_check(),
+                Some(schedule) => worker.run(&schedule, &lockstep),
+                None => worker.run_scan(),
             }
             worker.close()
         })
     }
 }
 
-fn open_all(crews: &mut [Crew]) -> Result<(), StartError> {
+fn open_all(plans: &mut [WorkerPlan]) -> Result<(), StartError> {
     thread::scope(|scope| {
-        let threads: Vec<_> = crews.iter_mut().map(|crew| scope.spawn(|| crew.worker.open())).collect();
+        let threads: Vec<_> = plans.iter_mut().map(|plan| scope.spawn(|| plan.worker.open())).collect();
         threads
             .into_iter()
             .try_for_each(|thread| thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
@@ -153,7 +162,7 @@ fn open_all(crews: &mut [Crew]) -> Result<(), StartError> {
 /// The usual soft limit of 1,024 files is too low for thousands of disks.
 fn allow_many_sockets() {
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    // If this fails, the first disk too many says so.
+    // If this fails, opening the first disk beyond the limit reports the error.
     let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
@@ -161,14 +170,16 @@ fn allow_many_sockets() {
 pub struct Load<'a> {
     disks: &'a mut Disks,
     shared: Vec<Arc<Shared>>,
-    threads: Vec<JoinHandle<Vec<Record>>>,
+    threads: Vec<JoinHandle<Vec<DiskRecord>>>,
 }
 
 impl Load<'_> {
     /// Everything since the start.
     pub fn report(&self) -> Report {
         let mut report = Report::default();
-        self.shared.iter().for_each(|shared| report.add(&shared.tally().report));
+        for shared in &self.shared {
+            report.add(&shared.stats().report);
+        }
         report
     }
 
@@ -177,7 +188,7 @@ impl Load<'_> {
         let mut all = Latencies::default();
         for shared in &self.shared {
             let mut latencies = Latencies::default();
-            mem::swap(&mut latencies, &mut shared.tally().latencies);
+            mem::swap(&mut latencies, &mut shared.stats().latencies);
             all.add(&latencies);
         }
         all
@@ -185,17 +196,21 @@ impl Load<'_> {
 
     /// Notes every write acknowledged from now until [`Self::take_writes`].
     pub fn note_writes(&self) {
-        self.shared.iter().for_each(|shared| shared.tally().written = Some(Vec::new()));
+        for shared in &self.shared {
+            shared.stats().written = Some(Vec::new());
+        }
     }
 
     pub fn take_writes(&self) -> Vec<Written> {
-        let notes: Vec<_> = self.shared.iter().filter_map(|shared| shared.tally().written.take()).collect();
+        let notes: Vec<_> = self.shared.iter().filter_map(|shared| shared.stats().written.take()).collect();
         notes.concat()
     }
 
     /// Lets no further operation fall due, and returns at once.
     pub fn wind_down(&self) {
-        self.shared.iter().for_each(|shared| shared.stop.store(true, Ordering::Relaxed));
+        for shared in &self.shared {
+            shared.stop.store(true, Ordering::Relaxed);
+        }
     }
 
     pub fn is_finished(&self) -> bool {

@@ -13,7 +13,7 @@ use crate::units::as_milliseconds;
 use crate::violation::{Anomaly, Violation};
 
 /// How many failures, and how many violations of each kind, are kept in full.
-const EXAMPLES: usize = 4;
+const MAX_EXAMPLES: usize = 4;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
@@ -26,7 +26,8 @@ pub struct Report {
     /// The longest that any operation waited from when it was due, those still waiting included.
     #[serde(rename = "longest_stall_ms", serialize_with = "as_milliseconds")]
     pub longest_stall: Duration,
-    /// The longest from sending a request to its answer. If this is much the shorter, a disk fell behind its schedule.
+    /// The longest time from sending a request to its answer. If this is much shorter than `longest_stall`,
+    /// the stall was spent in the queue of a disk that had fallen behind its schedule.
     #[serde(rename = "longest_answer_ms", serialize_with = "as_milliseconds")]
     pub longest_answer: Duration,
     /// Disks on which an operation has waited for a second or more.
@@ -85,27 +86,31 @@ impl Report {
         self.reconnects += other.reconnects;
         self.errors += other.errors;
         self.first_errors.extend_from_slice(&other.first_errors);
-        self.first_errors.truncate(EXAMPLES);
+        self.first_errors.truncate(MAX_EXAMPLES);
         for (&anomaly, count) in &other.violations {
             *self.violations.entry(anomaly).or_default() += count;
         }
-        other.first_violations.iter().cloned().for_each(|violation| self.keep_example(violation));
+        for violation in &other.first_violations {
+            self.keep_example(violation.clone());
+        }
     }
 
     pub(crate) fn fail(&mut self, uri: &impl fmt::Display, cause: impl fmt::Display) {
         self.errors += 1;
-        if self.first_errors.len() < EXAMPLES {
+        if self.first_errors.len() < MAX_EXAMPLES {
             self.first_errors.push(Failure { uri: uri.to_string(), cause: cause.to_string() });
         }
     }
 
-    pub(crate) fn violate(&mut self, violation: Violation) {
+    pub(crate) fn record_violation(&mut self, violation: Violation) {
         *self.violations.entry(violation.anomaly).or_default() += 1;
         self.keep_example(violation);
     }
 
     fn keep_example(&mut self, violation: Violation) {
-        if self.first_violations.iter().filter(|kept| kept.anomaly == violation.anomaly).count() < EXAMPLES {
+        if self.first_violations.iter().filter(|kept| kept.anomaly == violation.anomaly).count()
+            < MAX_EXAMPLES
+        {
             self.first_violations.push(violation);
         }
     }
@@ -120,18 +125,22 @@ impl fmt::Display for Report {
         for Failure { uri, cause } in &self.first_errors {
             write!(f, "\n  error on {uri}: {cause}")?;
         }
-        self.first_violations.iter().try_for_each(|violation| write!(f, "\n  {violation}"))
+        for violation in &self.first_violations {
+            write!(f, "\n  {violation}")?;
+        }
+        Ok(())
     }
 }
 
 /// Times from when operations were due, to within 1%.
 #[derive(Clone, Debug)]
 pub struct Latencies {
-    /// Until the answer came.
+    /// From the due time until the answer came.
     answer: Histogram<u64>,
-    /// Until the generator got round to the operation: its own share of the above.
+    /// From the due time until the generator handled the operation. This is the generator's own share of the
+    /// latency.
     lag: Histogram<u64>,
-    /// Exact, and counts the operations that are still waiting too.
+    /// The longest latency. It is exact, and includes the operations that are still waiting.
     pub longest: Duration,
     /// The disks on which an operation has waited for a second or more, by their place among the URIs.
     pub stalled_disks: BTreeSet<usize>,
@@ -182,7 +191,7 @@ impl Latencies {
 
 /// What one worker has seen. Other threads read it while the load runs.
 #[derive(Default)]
-pub(crate) struct Tally {
+pub(crate) struct WorkerStats {
     pub(crate) report: Report,
     pub(crate) latencies: Latencies,
     /// `Some` while somebody wants to know what is written.

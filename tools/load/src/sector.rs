@@ -1,14 +1,14 @@
-//! What the load writes. Every sector is new, does not compress, and says where it belongs.
+//! The data that the load writes. Every sector is unique, does not compress, and says where it belongs.
 //!
-//! A sector is 64 words: a zero, its label's four words, then zeroes. Each is xored with a fixed pad
-//! and with a hash of the label. So any word vouches for the label, and making or checking a sector
-//! costs about as much as copying it.
+//! A sector is 64 words: a zero, the four words of its tag, and then zeroes. Each word is xored with a fixed pad
+//! and with a hash of the tag. So every word depends on the tag, and a sector that mixes two writes or has a wrong
+//! bit is recognised, while making or checking a sector costs about as much as copying it.
 
 pub(crate) const SECTOR_BYTES: u64 = 512;
 pub(crate) type Sector = [u8; 512];
 
 const WORDS: usize = 64;
-const LABEL_WORDS: usize = 4;
+const TAG_WORDS: usize = 4;
 const PAD: [u64; WORDS] = {
     let mut pad = [0; WORDS];
     let mut index = 0;
@@ -20,7 +20,7 @@ const PAD: [u64; WORDS] = {
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Label {
+pub(crate) struct SectorTag {
     /// Tells our sectors from those that an earlier run left.
     pub(crate) run: u64,
     pub(crate) disk: u64,
@@ -30,17 +30,17 @@ pub(crate) struct Label {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Contents {
-    Whole(Label),
-    /// Begins as this label's sector, and ends as another or as zeroes.
-    Torn(Label),
-    /// Has this label, and some wrong bits.
-    Damaged(Label),
+    Whole(SectorTag),
+    /// Begins as this tag's sector, and ends as another or as zeroes.
+    Torn(SectorTag),
+    /// Has this tag, and some wrong bits.
+    Damaged(SectorTag),
     Zeroes,
     Foreign,
 }
 
-impl Label {
-    pub(crate) fn print(self, sector: &mut Sector) {
+impl SectorTag {
+    pub(crate) fn encode(self, sector: &mut Sector) {
         let key = self.key();
         let words = sector.as_chunks_mut::<8>().0;
         for (word, pad) in words.iter_mut().zip(PAD) {
@@ -51,7 +51,7 @@ impl Label {
         }
     }
 
-    fn fields(self) -> [u64; LABEL_WORDS] {
+    fn fields(self) -> [u64; TAG_WORDS] {
         [self.run, self.disk, self.sector, self.write]
     }
 
@@ -66,16 +66,16 @@ impl Contents {
         let unpadded = |index: usize| u64::from_le_bytes(words[index]) ^ PAD[index];
         let key = unpadded(0);
         let [run, disk, number, write] = [1, 2, 3, 4].map(|index| unpadded(index) ^ key);
-        let label = Label { run, disk, sector: number, write };
-        if label.key() != key {
+        let tag = SectorTag { run, disk, sector: number, write };
+        if tag.key() != key {
             return if *sector == [0; 512] { Self::Zeroes } else { Self::Foreign };
         }
-        if (1 + LABEL_WORDS..WORDS).fold(0, |wrong, index| wrong | (unpadded(index) ^ key)) == 0 {
-            return Self::Whole(label);
+        if (1 + TAG_WORDS..WORDS).fold(0, |wrong, index| wrong | (unpadded(index) ^ key)) == 0 {
+            return Self::Whole(tag);
         }
         let last = unpadded(WORDS - 1);
         let ends_as_another = last != key && (last == unpadded(WORDS - 2) || words[WORDS - 1] == [0; 8]);
-        if ends_as_another { Self::Torn(label) } else { Self::Damaged(label) }
+        if ends_as_another { Self::Torn(tag) } else { Self::Damaged(tag) }
     }
 }
 
@@ -90,19 +90,19 @@ const fn scramble(mut word: u64) -> u64 {
 mod tests {
     use super::*;
 
-    const LABEL: Label = Label { run: 7, disk: 1, sector: 99, write: 3 };
+    const TAG: SectorTag = SectorTag { run: 7, disk: 1, sector: 99, write: 3 };
 
-    fn printed(label: Label) -> Sector {
+    fn encoded(tag: SectorTag) -> Sector {
         let mut sector = [0; 512];
-        label.print(&mut sector);
+        tag.encode(&mut sector);
         sector
     }
 
     #[test]
     fn no_flipped_bit_goes_unnoticed() {
-        assert_eq!(Contents::of(&printed(LABEL)), Contents::Whole(LABEL));
+        assert_eq!(Contents::of(&encoded(TAG)), Contents::Whole(TAG));
         for bit in 0..4096 {
-            let mut sector = printed(LABEL);
+            let mut sector = encoded(TAG);
             sector[bit / 8] ^= 1 << (bit % 8);
             assert!(!matches!(Contents::of(&sector), Contents::Whole(_) | Contents::Zeroes), "bit {bit}");
         }
@@ -110,8 +110,8 @@ mod tests {
 
     #[test]
     fn halves_of_two_writes_are_torn() {
-        let mut sector = printed(LABEL);
-        sector[256..].copy_from_slice(&printed(Label { write: 2, ..LABEL })[256..]);
-        assert_eq!(Contents::of(&sector), Contents::Torn(LABEL));
+        let mut sector = encoded(TAG);
+        sector[256..].copy_from_slice(&encoded(SectorTag { write: 2, ..TAG })[256..]);
+        assert_eq!(Contents::of(&sector), Contents::Torn(TAG));
     }
 }

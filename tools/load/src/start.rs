@@ -15,10 +15,11 @@ pub struct Options {
     /// After losing a connection, dial again and repeat what was unanswered, as QEMU does with
     /// `reconnect-delay`. Otherwise the disk drops out of this load with an error.
     pub reconnect: bool,
-    /// How long to wait for an export to open, for a consistency check's answer, and for the last answers.
+    /// How long to wait for an export to open, for an answer during a fill or a read-back, and for the last
+    /// answers of a load.
     pub timeout: Duration,
-    /// Let a write be in flight together with other operations on its sectors. NBD itself does not
-    /// promise that each sector then behaves as a register; Paddock does.
+    /// Let a write be in flight together with other operations on its sectors. NBD itself does not require
+    /// that each sector then behaves as an atomic register, but Paddock promises it.
     pub overlap: bool,
     /// Set FUA on writes, for servers that do not make every write durable.
     pub force_unit_access: bool,

@@ -116,7 +116,9 @@ pub fn confirm(uris: &[Uri]) -> io::Result<bool> {
     };
     let mut terminal = io::stderr();
     writeln!(terminal, "This destroys the data on:")?;
-    uris.iter().try_for_each(|uri| writeln!(terminal, "  {uri}"))?;
+    for uri in uris {
+        writeln!(terminal, "  {uri}")?;
+    }
     write!(terminal, "Type `{word}` to go on: ")?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;

@@ -39,8 +39,9 @@ impl Default for Workload {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Pace {
-    /// Open loop: operations fall due at random at this mean rate over all disks, whether or not the
-    /// earlier ones were answered. Latency counts from when each was due, so no stall can hide.
+    /// Open loop: operations fall due at random at this mean rate over all disks, whether or not the earlier
+    /// ones were answered. Latency counts from when each was due, which avoids coordinated omission: a stall
+    /// delays, and so is seen by, every operation that falls due during it.
     PerSecond(f64),
     /// Closed loop: each answer makes the next operation due, to find the peak rate.
     Peak,

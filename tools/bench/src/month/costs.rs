@@ -14,8 +14,9 @@ use crate::system::{LARGE_DISK_BYTES, disk_name, process};
 use crate::{Error, interrupt, trace};
 
 const SCREEN_LINES: usize = 24;
-/// The balancer has gone through the slots by then, and the logs are written.
-const WINDING_DOWN: Duration = Duration::from_secs(3);
+/// A wait before costs at rest are measured. By its end the balancer has been through all slots, and the logs
+/// are written.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
 
 pub(super) fn found(dir: &Path, program: &Path, plan: Plan, results: &mut Results) -> Result<Testbed, Error> {
     results.begin("setting up");
@@ -67,34 +68,38 @@ pub(super) fn status(testbed: &Testbed, results: &mut Results) -> Result<(), Err
     Ok(())
 }
 
-pub(super) fn rest(testbed: &Testbed, chapter: &'static str, results: &mut Results) -> Result<(), Error> {
-    results.begin(chapter);
+pub(super) fn rest(testbed: &Testbed, section: &'static str, results: &mut Results) -> Result<(), Error> {
+    results.begin(section);
     status(testbed, results)?;
     let voters = testbed.voters()?;
-    interrupt::sleep(WINDING_DOWN)?;
+    interrupt::sleep(SETTLING_TIME)?;
 
     let nodes = testbed.nodes()?;
     let cpu = |node: &Process| node.pid.map(process::cpu_time).unwrap_or_default();
     let (before, began): (Vec<_>, _) = (nodes.iter().map(cpu).collect(), Instant::now());
     interrupt::sleep(testbed.plan.outage)?;
-    let (mut of_voters, mut of_others) = (Vec::new(), Vec::new());
+    let (mut of_voters, mut of_learners) = (Vec::new(), Vec::new());
     for (node, before) in nodes.iter().zip(before) {
         let percent = 100.0 * cpu(node).saturating_sub(before).div_duration_f64(began.elapsed());
-        if voters.contains(&node.name) { &mut of_voters } else { &mut of_others }.push(percent);
+        if voters.contains(&node.name) {
+            of_voters.push(percent);
+        } else {
+            of_learners.push(percent);
+        }
     }
     let memory = nodes.iter().flat_map(|node| node.pid).map(|pid| process::memory_bytes(pid) as f64 / MIB);
 
-    let (median, most) = median_and_most(memory.collect());
+    let (median, most) = median_and_max(memory.collect());
     results.note("memory of the median node", median, "MiB", None);
     results.note("memory of the largest node", most, "MiB", Some(64.0));
-    let (median, most) = median_and_most(of_others);
+    let (median, most) = median_and_max(of_learners);
     results.note("CPU of the median node", median, "%", None);
-    results.note("CPU of the busiest without a voter", most, "%", Some(1.0));
-    results.note("CPU of the busiest voter", median_and_most(of_voters).1, "%", Some(5.0));
+    results.note("CPU of the busiest learner", most, "%", Some(1.0));
+    results.note("CPU of the busiest voter", median_and_max(of_voters).1, "%", Some(5.0));
     Ok(())
 }
 
-fn median_and_most(mut values: Vec<f64>) -> (f64, f64) {
+fn median_and_max(mut values: Vec<f64>) -> (f64, f64) {
     values.sort_by(f64::total_cmp);
     (values.get(values.len() / 2).copied().unwrap_or(0.0), values.last().copied().unwrap_or(0.0))
 }

@@ -18,8 +18,8 @@ use crate::system::{disk_name, gauge, in_parallel};
 use crate::{Error, interrupt};
 
 /// A disk has stalled when an operation has waited this long.
-const STALL: Duration = Duration::from_secs(1);
-const GLANCE: Duration = Duration::from_millis(250);
+const STALL_THRESHOLD: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(super) enum Event {
@@ -31,7 +31,7 @@ pub(super) enum Event {
     Joins,
     /// Healthy nodes, voters among them, go unheard until they are reported gone
     FalseAlarm,
-    /// A returning node is the only way to a quorum for blocks that it missed
+    /// A rejoining node is the only way to a quorum for blocks that it missed
     OnlyWay,
     /// A node crashes during a wave
     Crash,
@@ -39,7 +39,7 @@ pub(super) enum Event {
     ColdStart,
 }
 
-pub(super) struct Play<'a> {
+pub(super) struct EventRunner<'a> {
     testbed: &'a Testbed,
     load: &'a Load<'a>,
     results: &'a mut Results,
@@ -48,7 +48,7 @@ pub(super) struct Play<'a> {
     latencies: Latencies,
 }
 
-impl<'a> Play<'a> {
+impl<'a> EventRunner<'a> {
     pub(super) fn new(testbed: &'a Testbed, load: &'a Load<'a>, results: &'a mut Results) -> Self {
         let rng = SmallRng::seed_from_u64(testbed.plan.seed);
         Self { testbed, load, results, rng, latencies: Latencies::default() }
@@ -73,7 +73,7 @@ impl<'a> Play<'a> {
             Event::Crash => self.crash(),
             Event::ColdStart => self.cold_start(),
         }?;
-        self.await_flow()?;
+        self.await_no_stalls()?;
         self.note_latencies(matches!(event, Event::Wave | Event::Joins));
         let after = self.load.report();
         let wrong = after.errors + after.violation_count() - before.errors - before.violation_count();
@@ -135,7 +135,7 @@ impl<'a> Play<'a> {
 
         // A rebalance that began before the last join would have to be followed by another.
         let causes: Vec<_> = epochs.range(since + 1..).map(|(_, record)| &record.cause).collect();
-        let is_join = |cause: &&&String| cause.contains("joined");
+        let is_join = |cause: &&&String| cause.contains(" joined");
         let late_joins = causes.iter().skip_while(is_join).filter(is_join).count();
         self.results.count("epochs", causes.len(), None);
         self.results.count("rebalances", 1 + late_joins, Some(1));
@@ -179,30 +179,32 @@ impl<'a> Play<'a> {
         let Testbed { cluster, admin, plan, .. } = self.testbed;
         let (name, gateway) = (disk_name(plan.disks - 1), cluster.manifest()?.first_gateway().clone());
         let replicas = admin.locate(&name, 0)?.replicas;
-        let (sleeper, other) = (&replicas[..1], &replicas[1..2]);
-        let mut disk = Client::open(&Uri::unix(&gateway.socket, name), interrupt::PATIENCE)?;
+        let (rejoiner, other) = (&replicas[..1], &replicas[1..2]);
+        let mut disk = Client::open(&Uri::unix(&gateway.socket, name), interrupt::CLUSTER_TIMEOUT)?;
         let [old, new] = [1, 2].map(|byte| vec![byte; MISSED_BYTES as usize]);
         disk.write(0, &old)?;
-        cluster.stop(sleeper)?;
+        cluster.stop(rejoiner)?;
         disk.write(0, &new)?;
         cluster.stop(other)?;
 
-        // The gateway learns of the return as soon as anybody does.
+        // The gateway learns of the rejoin as soon as anybody does.
         let away = || gauge(&gateway.metrics, r#"paddock_nodes{state="away"}"#);
         interrupt::until("both are away", || Ok(away()? == 2))?;
         let reader = thread::spawn(move || (disk.read(0, MISSED_BYTES), Instant::now()));
         let launched = Instant::now();
-        cluster.start(sleeper)?;
+        cluster.start(rejoiner)?;
         let mut last_seen_away = launched;
-        interrupt::until("it has returned", || {
+        interrupt::until("it has rejoined", || {
             let now = Instant::now();
             let has_rejoined = away()? < 2;
-            last_seen_away = if has_rejoined { last_seen_away } else { now };
+            if !has_rejoined {
+                last_seen_away = now;
+            }
             Ok(has_rejoined)
         })?;
         let (read, answered) = reader.join().expect("reading does not panic");
         self.results.seconds("from its launch to the read", answered - launched, None);
-        self.results.seconds("from its return to the read", answered - last_seen_away, Some(1.0));
+        self.results.seconds("from its rejoin to the read", answered - last_seen_away, Some(1.0));
         if read? != new {
             return Err(Error::StaleRead);
         }
@@ -227,7 +229,7 @@ impl<'a> Play<'a> {
         let unnamed = self.latencies.stalled_disks.iter().filter(|&&disk| !named.contains(&disk_name(disk)));
         self.results.count("stalled disks that status did not name", unnamed.count(), Some(0));
         // The goal is for 600 nodes. With fewer, each holds a larger share of the slots.
-        let goal = Some(2.0).filter(|_| plan.nodes >= 600);
+        let goal = (plan.nodes >= 600).then_some(2.0);
         self.results.note(
             "all disks that status named",
             100.0 * named.len() as f64 / plan.disks as f64,
@@ -243,10 +245,10 @@ impl<'a> Play<'a> {
         let everything = self.testbed.cluster.manifest()?.names();
         self.testbed.cluster.kill(&everything)?;
         // By now every disk has an operation waiting, or soon will.
-        interrupt::sleep(STALL)?;
+        interrupt::sleep(STALL_THRESHOLD)?;
         let began = Instant::now();
         self.testbed.cluster.start(&everything)?;
-        self.await_flow()?;
+        self.await_no_stalls()?;
         self.results.seconds("until every disk was served", began.elapsed(), Some(60.0));
         self.testbed.settle()?;
         self.results.seconds("until settled", began.elapsed(), None);
@@ -280,10 +282,10 @@ impl<'a> Play<'a> {
     }
 
     /// Waits until no disk is stalled.
-    fn await_flow(&mut self) -> Result<(), Error> {
+    fn await_no_stalls(&mut self) -> Result<(), Error> {
         self.latencies.add(&self.load.take_latencies());
         interrupt::until("every disk is served", || {
-            interrupt::sleep(GLANCE)?;
+            interrupt::sleep(POLL_INTERVAL)?;
             let latest = self.load.take_latencies();
             self.latencies.add(&latest);
             Ok(latest.count() > 0 && latest.stalled_disks.is_empty())

@@ -14,16 +14,16 @@ use paddock_load::{Area, Disks, Mix, Options, Pace, Workload};
 use paddock_units::parse_size;
 use serde::Serialize;
 
-use self::events::{Event, Play};
+use self::events::{Event, EventRunner};
 pub(crate) use self::results::Results;
 use self::testbed::Testbed;
-use crate::system::{OBJECT_BYTES, Site};
+use crate::system::{Environment, OBJECT_BYTES};
 use crate::{Error, cores, interrupt};
 
 /// A disk's first objects lie in this many different slots, which are all that it has.
 const STRIPE_WIDTH: u64 = 16;
 /// A node is not at rest until its links for guests and resyncs have closed for being idle.
-const LINKS_CLOSING: Duration = Duration::from_secs(45);
+const IDLE_LINK_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// Start a large cluster on this machine, and replay waves, joins, false alarms, crashes and a cold start
 #[derive(Debug, clap::Args)]
@@ -64,10 +64,10 @@ pub(crate) struct Args {
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[command(flatten)]
-    site: Site,
+    environment: Environment,
 }
 
-/// The size of everything. With 600 nodes it is the customer's.
+/// The size of everything. The goals are stated for 600 nodes.
 #[derive(Clone, Copy, Debug, Serialize)]
 struct Plan {
     nodes: usize,
@@ -86,15 +86,15 @@ struct Plan {
 pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     interrupt::catch()?;
     let plan = args.plan();
-    args.site.with_scratch(|dir| {
+    args.environment.with_scratch(|dir| {
         let mut results = Results::new(plan);
-        let testbed = costs::found(dir, &args.site.program()?, plan, &mut results)?;
+        let testbed = costs::found(dir, &args.environment.program()?, plan, &mut results)?;
         costs::create_disks(&testbed, &mut results)?;
         costs::rest(&testbed, "at rest", &mut results)?;
         if !args.events.is_empty() {
             args.replay(&testbed, &mut results)?;
             if !args.quick {
-                interrupt::sleep(LINKS_CLOSING)?;
+                interrupt::sleep(IDLE_LINK_TIMEOUT)?;
             }
             costs::rest(&testbed, "at rest afterwards", &mut results)?;
         }
@@ -127,7 +127,7 @@ impl Args {
             area: Area::first(STRIPE_WIDTH * OBJECT_BYTES).thinned_to(self.piece),
             threads: cores().div_ceil(8),
             reconnect: true,
-            timeout: interrupt::PATIENCE,
+            timeout: interrupt::CLUSTER_TIMEOUT,
             ..Options::default()
         };
         costs::attach_and_fill(&mut disks, testbed, results)?;
@@ -137,9 +137,11 @@ impl Args {
         let pace = Pace::PerSecond(testbed.plan.rate.into());
         let load =
             disks.start(&Workload { pace, mix, duration: Duration::from_secs(1 << 30), seed: self.seed })?;
-        let mut play = Play::new(testbed, &load, results);
-        play.calm()?;
-        self.events.iter().try_for_each(|&event| play.perform(event))?;
+        let mut runner = EventRunner::new(testbed, &load, results);
+        runner.calm()?;
+        for &event in &self.events {
+            runner.perform(event)?;
+        }
 
         let mut report = load.stop();
         report.add(&disks.read_back()?);

@@ -8,16 +8,16 @@ use paddock_load::{Client, Disks, Mix, Pace, Uri, Workload};
 use super::Plan;
 use super::results::{MIB, Results};
 use super::testbed::Testbed;
-use crate::system::{LARGE_DISK_BYTES, OBJECT_BYTES, Site, disk_name, in_parallel, process};
+use crate::system::{Environment, LARGE_DISK_BYTES, OBJECT_BYTES, disk_name, in_parallel, process};
 use crate::{Error, interrupt, trace};
 
 const RATE: u32 = 2000;
 /// Long enough for the load to fill every cache.
-const WARMING: Duration = Duration::from_secs(15);
+const CACHE_WARM_UP: Duration = Duration::from_secs(15);
 const AWAY: Duration = Duration::from_secs(7);
 const ZEROING_BYTES: u32 = 256 << 20;
 
-/// Give three nodes as many objects as 10 TB would be, kill one, and measure its return
+/// Give three nodes as many objects as 10 TB would be, kill one, and measure its rejoin
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:\n  paddock-bench objects --count 625000")]
 pub(crate) struct Args {
@@ -25,7 +25,7 @@ pub(crate) struct Args {
     #[arg(long, default_value_t = 2_500_000, value_parser = clap::value_parser!(u32).range(1..))]
     count: u32,
     #[command(flatten)]
-    site: Site,
+    environment: Environment,
 }
 
 pub(crate) fn run(args: &Args) -> Result<Results, Error> {
@@ -35,20 +35,21 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     let (loaded_disks, away, outage) = (disks, AWAY, AWAY);
     let plan =
         Plan { nodes: 3, zones: 3, gateways: 1, disks, loaded_disks, rate: RATE, away, outage, seed: 1 };
-    args.site.with_scratch(|dir| {
-        let (testbed, mut results) = (Testbed::up(dir, &args.site.program()?, plan)?, Results::new(plan));
+    args.environment.with_scratch(|dir| {
+        let (testbed, mut results) =
+            (Testbed::up(dir, &args.environment.program()?, plan)?, Results::new(plan));
         results.begin("many objects");
         let disk = |number| NewDisk { name: disk_name(number), size: LARGE_DISK_BYTES };
         testbed.admin.create_disks(&Vec::from_iter((0..disks).map(disk)))?;
         in_parallel(&testbed.loaded_uris()?, zero)?;
         results.note("on each node", (disks as u64 * LARGE_DISK_BYTES / OBJECT_BYTES) as f64, "", None);
-        kill_and_return(&testbed, &mut results)?;
+        kill_and_rejoin(&testbed, &mut results)?;
         Ok(results)
     })
 }
 
 fn zero(uri: &Uri) -> Result<(), Error> {
-    let mut disk = Client::open(uri, interrupt::PATIENCE)?;
+    let mut disk = Client::open(uri, interrupt::CLUSTER_TIMEOUT)?;
     for offset in (0..LARGE_DISK_BYTES).step_by(ZEROING_BYTES as usize) {
         interrupt::sleep(Duration::ZERO)?;
         disk.zero(offset, u32::try_from(LARGE_DISK_BYTES - offset).unwrap_or(u32::MAX).min(ZEROING_BYTES))?;
@@ -56,12 +57,12 @@ fn zero(uri: &Uri) -> Result<(), Error> {
     Ok(())
 }
 
-fn kill_and_return(testbed: &Testbed, results: &mut Results) -> Result<(), Error> {
+fn kill_and_rejoin(testbed: &Testbed, results: &mut Results) -> Result<(), Error> {
     let mut disks = Disks::blank(testbed.loaded_uris()?);
     let mix = Mix { writes: 50, zeroes: 0, sizes: "4K".parse().expect("a valid size"), skew: 0.0 };
     let workload =
         |duration, seed| Workload { pace: Pace::PerSecond(RATE.into()), mix: mix.clone(), duration, seed };
-    let mut report = trace::follow("loading", disks.start(&workload(WARMING, 1))?)?.report;
+    let mut report = trace::follow("loading", disks.start(&workload(CACHE_WARM_UP, 1))?)?.report;
     testbed.settle()?;
     let pids = || Ok::<_, Error>(testbed.nodes()?.into_iter().flat_map(|node| node.pid));
     let peak = || Ok::<_, Error>(pids()?.map(process::peak_memory_bytes).max().unwrap_or(0) as f64 / MIB);
@@ -73,8 +74,8 @@ fn kill_and_return(testbed: &Testbed, results: &mut Results) -> Result<(), Error
     let read = || sources.iter().copied().map(process::read_bytes).sum::<u64>();
     let (resynced, read_before, began) = (testbed.resynced()?, read(), Instant::now());
     testbed.cluster.start(&["n3"])?;
-    testbed.await_status("it has returned", |status| status.nodes.away == 0)?;
-    results.seconds("from its launch to its return", began.elapsed(), Some(10.0));
+    testbed.await_status("it has rejoined", |status| status.nodes.away == 0)?;
+    results.seconds("from its launch to its rejoin", began.elapsed(), Some(10.0));
     testbed.settle()?;
     results.seconds("until it had caught up", began.elapsed(), None);
     results.note("it had missed", missed.written_bytes as f64 / MIB, "MiB", None);

@@ -19,12 +19,12 @@ pub(crate) struct Results {
     /// All that the guests did and saw, with the final reading back.
     load: Report,
     #[serde(skip)]
-    chapter: &'static str,
+    section: &'static str,
 }
 
 #[derive(Debug, Serialize)]
 pub(super) struct Figure {
-    chapter: &'static str,
+    section: &'static str,
     name: &'static str,
     value: f64,
     unit: &'static str,
@@ -33,18 +33,18 @@ pub(super) struct Figure {
 
 impl Results {
     pub(super) fn new(plan: Plan) -> Self {
-        Self { plan, figures: Vec::new(), load: Report::default(), chapter: "" }
+        Self { plan, figures: Vec::new(), load: Report::default(), section: "" }
     }
 
     /// The figures that follow belong here.
-    pub(super) fn begin(&mut self, chapter: &'static str) {
-        eprintln!("{chapter}");
-        self.chapter = chapter;
+    pub(super) fn begin(&mut self, section: &'static str) {
+        eprintln!("{section}");
+        self.section = section;
     }
 
     /// A run takes minutes and may be cut short, so each figure is also printed at once.
     pub(super) fn note(&mut self, name: &'static str, value: f64, unit: &'static str, at_most: Option<f64>) {
-        let figure = Figure { chapter: self.chapter, name, value, unit, at_most };
+        let figure = Figure { section: self.section, name, value, unit, at_most };
         eprintln!("  {name}: {} {}", figure.amount(value), figure.verdict());
         self.figures.push(figure);
     }
@@ -104,9 +104,9 @@ impl fmt::Display for Results {
         )?;
         let mut last = "";
         let rows = self.figures.iter().map(|figure| {
-            let is_first = std::mem::replace(&mut last, figure.chapter) != figure.chapter;
+            let is_first = std::mem::replace(&mut last, figure.section) != figure.section;
             vec![
-                if is_first { figure.chapter } else { "" }.to_owned(),
+                if is_first { figure.section } else { "" }.to_owned(),
                 figure.name.to_owned(),
                 figure.amount(figure.value),
                 figure.at_most.map(|limit| figure.amount(limit)).unwrap_or_default(),

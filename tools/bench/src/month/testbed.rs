@@ -1,4 +1,4 @@
-//! The cluster on which the month is played, and what can be seen of it from outside.
+//! The cluster on which the month is replayed, and what can be measured of it from outside.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -19,7 +19,7 @@ use super::{Action, Block, Copied, Member, Replicated, Role, Shape, System, disk
 use crate::error::{Error, cannot};
 use crate::interrupt;
 
-const CHATTY: &str = "asok auth bdev bluefs bluestore buffer client context crush filer finisher heartbeatmap \
+const VERBOSE_SUBSYSTEMS: &str = "asok auth bdev bluefs bluestore buffer client context crush filer finisher heartbeatmap \
     journal lockdep mgrc monc ms objclass objecter optracker osd perfcounter rados rbd rocksdb throttle timer tp";
 
 pub(crate) struct Ceph {
@@ -51,7 +51,8 @@ impl Ceph {
     }
 
     fn start_monitor(&self) -> Result<(), Error> {
-        let quiet: Vec<_> = CHATTY.split_whitespace().map(|part| format!("debug_{part} = 0/0")).collect();
+        let quiet: Vec<_> =
+            VERBOSE_SUBSYSTEMS.split_whitespace().map(|part| format!("debug_{part} = 0/0")).collect();
         let mut config = include_str!("ceph.conf")
             .replace("@FSID@", &Uuid::new_v4().to_string())
             .replace("@MONITOR@", &self.monitor.to_string())
@@ -86,7 +87,7 @@ impl Ceph {
         self.launch(&name)
     }
 
-    /// Room for its share of three copies, for an uneven spread, and for its own database.
+    /// Enough for its share of three copies, for an uneven spread, and for its own database.
     fn osd_bytes(&self) -> u64 {
         let Shape { disks, disk_bytes, nodes, .. } = self.shape;
         (3 * disks as u64 * disk_bytes / nodes as u64 * 3 / 2 + (1 << 30)).next_multiple_of(4 << 20)
@@ -102,10 +103,10 @@ impl Ceph {
 
     fn launch(&self, name: &str) -> Result<(), Error> {
         let (kind, id) = name.split_once('.').expect("Ceph's names are KIND.ID");
-        self.adopt(name, &mut self.command(&format!("ceph-{kind} --foreground --id {id}")))
+        self.supervise(name, &mut self.command(&format!("ceph-{kind} --foreground --id {id}")))
     }
 
-    fn adopt(&self, name: &str, command: &mut Command) -> Result<(), Error> {
+    fn supervise(&self, name: &str, command: &mut Command) -> Result<(), Error> {
         let daemon = Daemon::launch(command, &self.dir.join(format!("{name}.output.log")))?;
         self.daemons().insert(name.to_owned(), daemon);
         Ok(())
@@ -122,7 +123,7 @@ impl Ceph {
         let mut qemu_nbd =
             self.command("qemu-nbd --persistent --shared=0 --format=raw --cache=none --socket");
         qemu_nbd.arg(&socket).arg(image);
-        self.adopt(disk, &mut qemu_nbd)?;
+        self.supervise(disk, &mut qemu_nbd)?;
         let uri = Uri::unix(socket, "");
         interrupt::until("qemu-nbd serves", || Ok(Client::open(&uri, Duration::from_secs(10)).is_ok()))?;
         Ok(uri)
@@ -190,12 +191,13 @@ impl Replicated for Ceph {
             Action::Resume => Signal::CONT,
         };
         let mut daemons = self.daemons();
-        members.iter().try_for_each(|member| daemons[&member.name].signal(signal))?;
+        for member in members {
+            daemons[&member.name].signal(signal)?;
+        }
         if matches!(action, Action::Stop | Action::Kill) {
-            members
-                .iter()
-                .filter_map(|member| daemons.remove(&member.name))
-                .try_for_each(Daemon::await_exit)?;
+            for daemon in members.iter().filter_map(|member| daemons.remove(&member.name)) {
+                daemon.await_exit()?;
+            }
         }
         Ok(())
     }

@@ -83,9 +83,9 @@ pub(crate) struct Block {
 /// Bytes that went from node to node.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub(crate) struct Copied {
-    /// To nodes that missed writes, by catch-up or repair.
+    /// Received by nodes that had missed writes, in a catch-up or a repair.
     pub(crate) catch_up_bytes: u64,
-    /// To new replicas.
+    /// Received by incoming replicas.
     pub(crate) moved_bytes: u64,
 }
 
@@ -101,7 +101,7 @@ pub(crate) struct Shape {
 
 /// Where a benchmark sets its systems up.
 #[derive(Debug, clap::Args)]
-pub(crate) struct Site {
+pub(crate) struct Environment {
     /// Keep the data in a scratch folder under this one. The default is in memory
     #[arg(long, default_value = "/dev/shm", value_name = "FOLDER")]
     dir: PathBuf,
@@ -129,12 +129,13 @@ impl Program {
     }
 }
 
-impl Site {
+impl Environment {
     /// Runs `work` in a scratch folder. If it fails, the logs in that folder are kept.
     pub(crate) fn with_scratch<T>(&self, work: impl FnOnce(&Path) -> Result<T, Error>) -> Result<T, Error> {
         let scratch = tempfile::Builder::new().prefix("paddock-bench-").tempdir_in(&self.dir);
         let scratch = scratch.map_err(cannot("create a folder in", &self.dir))?;
-        // The kernel would write out what a build left in its cache at some time in the run, and stall the disk.
+        // Otherwise the kernel would write back what a build left in the page cache at some time during the
+        // run, and stall the drive.
         let flushed = fs::File::open(&self.dir).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
         flushed.map_err(cannot("flush the file system of", &self.dir))?;
         work(scratch.path()).map_err(|error| match error {
@@ -152,7 +153,7 @@ impl Site {
     }
 }
 
-/// As far as it can: the error that led here matters more than any on the way.
+/// Ignores failures, because the error that led here is the one to report.
 fn remove_all_but_logs(folder: &Path) {
     for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
         if path.is_dir() && !path.is_symlink() {

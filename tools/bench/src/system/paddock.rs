@@ -60,7 +60,8 @@ impl Paddock {
         Ok(Self { cluster: Cluster::up(dir, &program, &options, Lifetime::Handle)?, program, shape })
     }
 
-    /// It may understand neither this build's files nor its API, so it founds its own cluster and says when that serves.
+    /// Another build may understand neither this build's files nor its API. So that build founds the cluster
+    /// itself, and its own `paddock wait` says when the cluster serves.
     fn up_another_build(
         dir: &Path,
         program: PathBuf,
@@ -87,7 +88,7 @@ impl Paddock {
             .voters
             .into_iter()
             .find(|status| status.state == "leading")
-            .map(|replica| replica.node);
+            .map(|status| status.node);
         self.members()?
             .into_iter()
             .find(|member| Some(&member.name) == leader.as_ref())
@@ -131,7 +132,7 @@ impl Paddock {
         process::run(&mut command).map(drop)
     }
 
-    /// By each node, since it started.
+    /// How many reads of snapshots each node has served since it started.
     pub(crate) fn snapshot_reads_served(&self) -> Result<Vec<u64>, Error> {
         let nodes = self.cluster.manifest()?.nodes;
         nodes
@@ -192,7 +193,7 @@ impl Replicated for Paddock {
     }
 
     fn settle(&self) -> Result<(), Error> {
-        self.run(&format!("wait --timeout {}s", interrupt::PATIENCE.as_secs()))
+        self.run(&format!("wait --timeout {}s", interrupt::CLUSTER_TIMEOUT.as_secs()))
     }
 
     fn copied(&self) -> Result<BTreeMap<i32, Copied>, Error> {

@@ -1,4 +1,4 @@
-//! `paddock-bench wave`: what guests notice while a zone reboots, and what its return costs.
+//! `paddock-bench wave`: what guests notice while a zone reboots, and what its catch-up costs.
 
 mod results;
 mod scenario;
@@ -15,7 +15,9 @@ pub(crate) use self::results::Results;
 use self::results::{Outcome, Run};
 pub(crate) use self::scenario::Scenario;
 use crate::load::Guests;
-use crate::system::{BLOCK_BYTES, Block, Ceph, Copied, Paddock, Replicated, Role, Shape, Site, process};
+use crate::system::{
+    BLOCK_BYTES, Block, Ceph, Copied, Environment, Paddock, Replicated, Role, Shape, process,
+};
 use crate::trace::{self, Trace};
 use crate::{Error, interrupt};
 
@@ -41,7 +43,7 @@ pub(crate) struct Args {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
     #[command(flatten)]
-    site: Site,
+    environment: Environment,
     #[command(flatten)]
     plan: Plan,
 }
@@ -101,12 +103,12 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     let mut runs = Vec::new();
     for number in 1..=args.runs {
         for &kind in &args.system {
-            runs.push(args.site.with_scratch(|dir| {
+            runs.push(args.environment.with_scratch(|dir| {
                 eprintln!("run {number}: starting {kind}");
                 let shape = args.plan.shape();
                 match kind {
                     Kind::Paddock => {
-                        args.play(kind, number, &mut Paddock::up(dir, args.site.program()?, shape)?)
+                        args.play(kind, number, &mut Paddock::up(dir, args.environment.program()?, shape)?)
                     }
                     Kind::Ceph => args.play(kind, number, &mut Ceph::up(dir, shape)?),
                 }
@@ -117,7 +119,8 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
 }
 
 impl Args {
-    /// In the order of their definition, which has those that change the cluster last.
+    /// The scenarios to play, in the order of their definition. That puts those which change the cluster for
+    /// good last.
     fn scenarios(&self) -> BTreeSet<Scenario> {
         let chosen = match (self.all, self.quick, &self.scenarios[..]) {
             (true, ..) => Scenario::value_variants(),
@@ -134,7 +137,7 @@ impl Args {
         let plan = &self.plan;
         let mut disks = Disks::blank(system.create_disks()?);
         disks.options = plan.guests.options(plan.disk_size);
-        // A peer's stall can outlast the fault.
+        // Ceph's stall can outlast the fault.
         disks.options.timeout += plan.away;
         if !plan.empty {
             trace::prepare("filling", disks.start_fill()?)?;
@@ -149,7 +152,7 @@ impl Args {
             }
         };
         let mut outcomes = Vec::new();
-        for scenario in self.scenarios().into_iter().filter(|scenario| scenario.suits(system)) {
+        for scenario in self.scenarios().into_iter().filter(|scenario| scenario.is_supported_by(system)) {
             let outcome = plan.measure(scenario, system, &mut disks, rate, number)?;
             eprintln!("run {number}: {scenario} at {rate} ops/s: {}", outcome.trace.report);
             outcomes.push(outcome);
@@ -176,18 +179,20 @@ impl Plan {
         // What an earlier load left to repair is not this scenario's cost.
         system.settle()?;
         let before = system.copied()?;
-        gateways(system)?.into_iter().for_each(process::forget_peak_memory);
+        for pid in gateways(system)? {
+            process::forget_peak_memory(pid);
+        }
 
         let load = disks.start(&scenario.workload(self, rate, seed.into()))?;
-        let (trace, episode) =
-            Trace::record(&scenario.to_string(), load, |stage| scenario.play(self, system, stage))?;
+        let (trace, fault) =
+            Trace::record(&scenario.to_string(), load, |recorder| scenario.play(self, system, recorder))?;
 
-        let missed = system.copies_on(&episode.absent, &distinct_blocks(&episode.written))?;
+        let missed = system.copies_on(&fault.absent, &distinct_blocks(&fault.written))?;
         Ok(Outcome {
             scenario,
             copied: copied_between(&before, &system.copied()?),
             missed_bytes: missed * BLOCK_BYTES,
-            seconds_to_three_copies: episode.recovery.map(|span| span.as_secs_f64()),
+            seconds_to_three_copies: fault.recovery.map(|span| span.as_secs_f64()),
             gateway_peak_bytes: gateways(system)?
                 .into_iter()
                 .map(process::peak_memory_bytes)

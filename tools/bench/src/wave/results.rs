@@ -70,7 +70,7 @@ impl Findings for Results {
                 .collect(),
         };
         let scenarios = <Scenario as clap::ValueEnum>::value_variants().iter();
-        let panels = scenarios.filter(|scenario| scenario.has_the_usual_load()).map(panel);
+        let panels = scenarios.filter(|scenario| scenario.has_standard_load()).map(panel);
         panels.filter(|panel| !panel.traces.is_empty()).collect()
     }
 }
@@ -85,7 +85,9 @@ impl Results {
             figures.fold(0.0, f64::max)
         };
         let mut total = Report::default();
-        runs.iter().for_each(|run| total.add(&run.total()));
+        for run in &runs {
+            total.add(&run.total());
+        }
         write!(f, "worst: rate={}", runs.iter().map(|run| run.rate).fold(f64::MAX, f64::min))?;
         write!(f, " stall_ms={:.1}", worst(&|_, outcome| Some(outcome.trace.longest_stall_ms())))?;
         write!(f, " p999_ms={:.2}", worst(&|_, outcome| Some(outcome.trace.p999_ms)))?;
@@ -100,12 +102,14 @@ impl Results {
 impl Run {
     fn total(&self) -> Report {
         let mut total = self.read_back.clone();
-        self.outcomes.iter().for_each(|outcome| total.add(&outcome.trace.report));
+        for outcome in &self.outcomes {
+            total.add(&outcome.trace.report);
+        }
         total
     }
 
     fn against_calm(&self, outcome: &Outcome) -> Option<f64> {
-        outcome.scenario.has_the_usual_load().then(|| outcome.trace.p999_ms / self.outcomes[0].trace.p999_ms)
+        outcome.scenario.has_standard_load().then(|| outcome.trace.p999_ms / self.outcomes[0].trace.p999_ms)
     }
 
     fn row(&self, outcome: &Outcome) -> Vec<String> {
@@ -159,7 +163,9 @@ impl fmt::Display for Results {
         writeln!(f, "{disks} disks of {}, faults of {away:?}", size(disk_size))?;
         for run in &self.runs {
             write!(f, "\n{}, run {}: {} ops/s", run.system, run.number, run.rate)?;
-            run.peak.iter().try_for_each(|peak| write!(f, " of a peak of {peak}"))?;
+            if let Some(peak) = run.peak {
+                write!(f, " of a peak of {peak}")?;
+            }
             let rows = run.outcomes.iter().map(|outcome| run.row(outcome));
             writeln!(f, "\n{}\nread back: {}", crate::table(1, &HEADER, rows).trim_fmt(), run.read_back)?;
         }

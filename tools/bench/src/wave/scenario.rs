@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Plan;
 use crate::system::{Action, Member, OBJECT_BYTES, Replicated, Role};
-use crate::trace::{Stage, WARM_UP};
+use crate::trace::{Recorder, WARM_UP};
 use crate::{Error, interrupt};
 
 /// A calm run is as long as a fault, up to this. That is ample for a p99.9.
-const LONGEST_CALM: Duration = Duration::from_secs(30);
+const MAX_CALM_TIME: Duration = Duration::from_secs(30);
 
 #[derive(
     Clone,
@@ -63,7 +63,7 @@ pub(crate) enum Scenario {
 
 /// What happened, beside the latencies.
 #[derive(Default)]
-pub(super) struct Episode {
+pub(super) struct FaultOutcome {
     pub(super) absent: Vec<Member>,
     /// From the fault until its end was set in motion. A node misses a little more, while it starts.
     pub(super) written: Vec<Written>,
@@ -72,7 +72,7 @@ pub(super) struct Episode {
 }
 
 impl Scenario {
-    pub(super) fn suits(self, system: &dyn Replicated) -> bool {
+    pub(super) fn is_supported_by(self, system: &dyn Replicated) -> bool {
         self <= Self::Idle || system.as_paddock().is_some()
     }
 
@@ -96,7 +96,7 @@ impl Scenario {
     }
 
     /// Whether it runs the same load as the calm run, and so compares with it.
-    pub(super) fn has_the_usual_load(self) -> bool {
+    pub(super) fn has_standard_load(self) -> bool {
         !matches!(self, Self::Scatter | Self::Idle)
     }
 
@@ -110,30 +110,36 @@ impl Scenario {
             Self::Idle => (0.0, plan.guests.mix.clone()),
             _ => (rate, plan.guests.mix.clone()),
         };
-        Workload { pace: Pace::PerSecond(rate), mix, duration: plan.away + 3 * interrupt::PATIENCE, seed }
+        Workload {
+            pace: Pace::PerSecond(rate),
+            mix,
+            duration: plan.away + 3 * interrupt::CLUSTER_TIMEOUT,
+            seed,
+        }
     }
 
     pub(super) fn play(
         self,
         plan: &Plan,
         system: &dyn Replicated,
-        stage: &mut Stage<'_>,
-    ) -> Result<Episode, Error> {
+        recorder: &mut Recorder<'_>,
+    ) -> Result<FaultOutcome, Error> {
         let absent = self.victims(system)?;
         interrupt::sleep(WARM_UP)?;
         if self == Self::Calm {
-            return interrupt::sleep(plan.away.min(LONGEST_CALM) + WARM_UP).map(|()| Episode::default());
+            return interrupt::sleep(plan.away.min(MAX_CALM_TIME) + WARM_UP)
+                .map(|()| FaultOutcome::default());
         }
         if !absent.is_empty() {
-            stage.load.note_writes();
+            recorder.load.note_writes();
         }
-        let written = self.disturb(plan, system, &absent, stage)?;
+        let written = self.disturb(plan, system, &absent, recorder)?;
         let ended = Instant::now();
         system.settle()?;
         let recovery = Some(ended.elapsed());
-        stage.mark("3 copies");
+        recorder.annotate("3 copies");
         interrupt::sleep(WARM_UP)?;
-        Ok(Episode { absent, written, recovery })
+        Ok(FaultOutcome { absent, written, recovery })
     }
 
     /// The nodes that go away and come back.
@@ -143,7 +149,9 @@ impl Scenario {
         Ok(match self {
             Self::Stop | Self::Kill | Self::Pause | Self::Cut | Self::Limp | Self::Scatter => zone.collect(),
             Self::Idle => zone.take(1).collect(),
-            Self::LeaderKill | Self::LeaderPause => vec![system.as_paddock().expect("it suits").leader()?],
+            Self::LeaderKill | Self::LeaderPause => {
+                vec![system.as_paddock().expect("only Paddock plays this scenario").leader()?]
+            }
             Self::Calm | Self::Gateway | Self::Roll | Self::Lose | Self::Join => Vec::new(),
         })
     }
@@ -154,11 +162,11 @@ impl Scenario {
         plan: &Plan,
         system: &dyn Replicated,
         absent: &[Member],
-        stage: &mut Stage<'_>,
+        recorder: &mut Recorder<'_>,
     ) -> Result<Vec<Written>, Error> {
         let members = system.members()?;
-        let paddock = || system.as_paddock().expect("it suits");
-        let load = stage.load;
+        let paddock = || system.as_paddock().expect("only Paddock plays this scenario");
+        let load = recorder.load;
         let wait = || interrupt::sleep(plan.away).map(|()| load.take_writes());
         let absence = |leave, come_back| {
             system.apply(leave, absent)?;
@@ -167,7 +175,7 @@ impl Scenario {
         };
         let no_absence = |()| Vec::new();
 
-        stage.mark("fault begins");
+        recorder.annotate("fault begins");
         let written = match self {
             Self::Calm => Vec::new(),
             Self::Stop | Self::Scatter | Self::Idle => absence(Action::Stop, Action::Start)?,
@@ -197,7 +205,7 @@ impl Scenario {
             Self::Lose => paddock().lose(&members[0]).map(no_absence)?,
             Self::Join => paddock().add(plan.joiners).map(no_absence)?,
         };
-        stage.mark("fault ends");
+        recorder.annotate("fault ends");
         Ok(written)
     }
 }

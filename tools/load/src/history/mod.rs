@@ -10,9 +10,9 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-pub(crate) use register::{Moment, Value};
+pub(crate) use register::{LogicalTime, Value};
 
-use crate::sector::{Contents, Label, SECTOR_BYTES};
+use crate::sector::{Contents, SECTOR_BYTES, SectorTag};
 use crate::violation::Anomaly;
 use register::Register;
 
@@ -20,19 +20,20 @@ pub(crate) struct History {
     run: u64,
     disk: u64,
     initial: Value,
-    clock: Moment,
+    clock: LogicalTime,
     /// Each register covers the sectors from its key up to the next key.
     registers: BTreeMap<u64, Register>,
     reads: Vec<Operation>,
-    /// Writes that ended with no known outcome. One that shows up late is unstable, not stale.
-    doubtful: BTreeSet<Moment>,
+    /// Writes that ended with no known outcome. If one of them shows up late, the read is reported as
+    /// unstable and not as stale.
+    indeterminate: BTreeSet<LogicalTime>,
 }
 
 /// A read or write in flight.
 #[derive(Clone, Debug)]
 pub(crate) struct Operation {
     sectors: Range<u64>,
-    begun: Moment,
+    begun: LogicalTime,
 }
 
 /// The first wrong sector of a read.
@@ -51,10 +52,10 @@ impl History {
             run,
             disk,
             initial,
-            clock: Moment::default(),
+            clock: LogicalTime::default(),
             registers,
             reads: Vec::new(),
-            doubtful: BTreeSet::new(),
+            indeterminate: BTreeSet::new(),
         }
     }
 
@@ -73,16 +74,16 @@ impl History {
         }
     }
 
-    pub(crate) fn print(&self, write: &Operation, payload: &mut [u8]) {
+    pub(crate) fn encode(&self, write: &Operation, payload: &mut [u8]) {
         for (bytes, sector) in payload.as_chunks_mut().0.iter_mut().zip(write.sectors.clone()) {
-            Label { run: self.run, disk: self.disk, sector, write: write.begun.0 }.print(bytes);
+            SectorTag { run: self.run, disk: self.disk, sector, write: write.begun.0 }.encode(bytes);
         }
     }
 
     pub(crate) fn end_write(&mut self, write: &Operation, acknowledged: bool) {
         let (now, horizon) = (self.tick(), self.horizon(&write.sectors));
         if !acknowledged {
-            self.doubtful.insert(write.begun);
+            self.indeterminate.insert(write.begun);
         }
         let mut redundant = Vec::new();
         let mut previous = None;
@@ -138,19 +139,19 @@ impl History {
     }
 
     fn identify(&self, sector: u64, contents: Contents, read: &Operation) -> Result<Value, Finding> {
-        let ours = |label: Label| label.run == self.run;
+        let ours = |tag: SectorTag| tag.run == self.run;
         let (anomaly, found) = match contents {
             Contents::Zeroes => return Ok(Value::Zeroes),
-            Contents::Whole(label) if ours(label) => {
-                let Label { disk, sector: home, write, .. } = label;
+            Contents::Whole(tag) if ours(tag) => {
+                let SectorTag { disk, sector: home, write, .. } = tag;
                 if (disk, home) == (self.disk, sector) {
-                    return Ok(Value::Data(Moment(write)));
+                    return Ok(Value::Data(LogicalTime(write)));
                 }
                 (Anomaly::Misplaced, format!("write {write} to byte {} of disk {disk}", home * SECTOR_BYTES))
             }
-            Contents::Torn(label) if ours(label) => (Anomaly::Torn, format!("part of write {}", label.write)),
-            Contents::Damaged(label) if ours(label) => {
-                (Anomaly::Corrupt, format!("write {} with wrong bits", label.write))
+            Contents::Torn(tag) if ours(tag) => (Anomaly::Torn, format!("part of write {}", tag.write)),
+            Contents::Damaged(tag) if ours(tag) => {
+                (Anomaly::Corrupt, format!("write {} with wrong bits", tag.write))
             }
             _ => return Ok(Value::Unknown),
         };
@@ -158,7 +159,13 @@ impl History {
     }
 
     /// Returns the first sector that may not hold `found`.
-    fn observe(&mut self, sectors: Range<u64>, found: Value, begun: Moment, now: Moment) -> Result<(), u64> {
+    fn observe(
+        &mut self,
+        sectors: Range<u64>,
+        found: Value,
+        begun: LogicalTime,
+        now: LogicalTime,
+    ) -> Result<(), u64> {
         let mut sector = sectors.start;
         while sector < sectors.end {
             // What this read teaches holds only for the sectors that it covered.
@@ -182,7 +189,7 @@ impl History {
         let allowed = self.register_at(sector).1.allowed(read.begun);
         let missing = allowed.iter().find_map(|&(value, acknowledged)| acknowledged.then_some(value));
         let anomaly = match (found, missing) {
-            (Value::Data(write), _) if self.doubtful.contains(&write) => Anomaly::Unstable,
+            (Value::Data(write), _) if self.indeterminate.contains(&write) => Anomaly::Unstable,
             (_, Some(missing @ Value::Data(_))) if neighbours.contains(&missing) => Anomaly::Torn,
             (Value::Unknown, _) if self.initial == Value::Blank => Anomaly::Corrupt,
             (_, None) => Anomaly::Unstable,
@@ -202,13 +209,13 @@ impl History {
         Operation { sectors, begun: self.tick() }
     }
 
-    fn tick(&mut self) -> Moment {
+    fn tick(&mut self) -> LogicalTime {
         self.clock.0 += 1;
         self.clock
     }
 
     /// When the oldest read of these sectors that is still in flight began.
-    fn horizon(&self, sectors: &Range<u64>) -> Moment {
+    fn horizon(&self, sectors: &Range<u64>) -> LogicalTime {
         let overlaps =
             |read: &&Operation| read.sectors.start < sectors.end && sectors.start < read.sectors.end;
         self.reads.iter().find(overlaps).map_or(self.clock, |read| read.begun)

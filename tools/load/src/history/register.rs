@@ -3,16 +3,16 @@
 //! A sector must behave as a register: each operation takes effect at one moment between its request
 //! and its answer. Group each write with the reads that returned it. One group precedes another if
 //! any of its operations ended before any of the other's began, and a history is legal exactly when no
-//! two groups precede each other (Gibbons and Korach, 1997). So three moments a write are enough, and
-//! no search is needed.
+//! two groups precede each other (Gibbons and Korach, 1997). So it is enough to keep three times for
+//! each write, and no search is needed.
 
 use std::fmt;
 
-/// A moment in one disk's history. Every request and every answer has its own.
+/// A logical clock value in one disk's history. Every request and every answer has its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Moment(pub(super) u64);
+pub(crate) struct LogicalTime(pub(super) u64);
 
-const NEVER: Moment = Moment(u64::MAX);
+const NEVER: LogicalTime = LogicalTime(u64::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Value {
@@ -22,7 +22,7 @@ pub(crate) enum Value {
     Blank,
     Zeroes,
     /// The data of the write that began at this moment.
-    Data(Moment),
+    Data(LogicalTime),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,21 +35,22 @@ pub(super) enum Register {
 pub(super) struct Candidate {
     value: Value,
     /// When the write began, which names it.
-    write: Moment,
+    write: LogicalTime,
     /// When the write, or the latest read that returned it, began.
-    last_begun: Moment,
+    last_begun: LogicalTime,
     /// When the write or a read that returned it first ended.
-    first_ended: Moment,
+    first_ended: LogicalTime,
     /// Reads that begin after this may not return the value.
-    replaced: Moment,
+    replaced: LogicalTime,
     acknowledged: bool,
 }
 
 impl Register {
-    /// Also serves for a replay, which may take effect a second time.
-    pub(super) fn begin_write(&mut self, write: Moment, value: Value) {
+    /// Also called when a write is sent again after a reconnection, since it may then take effect a second
+    /// time.
+    pub(super) fn begin_write(&mut self, write: LogicalTime, value: Value) {
         if let Self::Settled(old) = *self {
-            let origin = Moment::default();
+            let origin = LogicalTime::default();
             let old = Candidate { first_ended: origin, acknowledged: true, ..Candidate::new(origin, old) };
             *self = Self::Open(vec![old, Candidate::new(write, value)]);
         } else if let Self::Open(candidates) = self {
@@ -59,7 +60,7 @@ impl Register {
     }
 
     /// A write that was not acknowledged has taken effect by now, or never will (promise 6).
-    pub(super) fn end_write(&mut self, write: Moment, now: Moment, acknowledged: bool) {
+    pub(super) fn end_write(&mut self, write: LogicalTime, now: LogicalTime, acknowledged: bool) {
         let Self::Open(candidates) = self else { return };
         let Some(index) = candidates.iter().position(|candidate| candidate.write == write) else { return };
         candidates[index].first_ended = candidates[index].first_ended.min(now);
@@ -70,7 +71,7 @@ impl Register {
     }
 
     /// Whether a read from `begun` to `now` may have returned `found`. If so, later ones must agree.
-    pub(super) fn observe(&mut self, found: Value, begun: Moment, now: Moment) -> bool {
+    pub(super) fn observe(&mut self, found: Value, begun: LogicalTime, now: LogicalTime) -> bool {
         let candidates = match self {
             Self::Settled(value) => return value.admits(found),
             Self::Open(candidates) => candidates,
@@ -86,7 +87,7 @@ impl Register {
     }
 
     /// Forgets the values that no read begun at `horizon` or later may return.
-    pub(super) fn prune(&mut self, horizon: Moment) {
+    pub(super) fn prune(&mut self, horizon: LogicalTime) {
         let Self::Open(candidates) = self else { return };
         candidates.retain(|candidate| candidate.replaced > horizon);
         if let [Candidate { value, acknowledged: true, .. }] = candidates[..] {
@@ -95,7 +96,7 @@ impl Register {
     }
 
     /// The values that a read begun at `begun` may return, each with whether it was acknowledged.
-    pub(super) fn allowed(&self, begun: Moment) -> Vec<(Value, bool)> {
+    pub(super) fn allowed(&self, begun: LogicalTime) -> Vec<(Value, bool)> {
         match self {
             Self::Settled(value) => vec![(*value, true)],
             Self::Open(candidates) => {
@@ -107,7 +108,7 @@ impl Register {
 }
 
 /// An operation from `begun` to `now` proves that a candidate took effect, after all that had ended.
-fn took_effect(candidates: &mut [Candidate], index: usize, begun: Moment, now: Moment) {
+fn took_effect(candidates: &mut [Candidate], index: usize, begun: LogicalTime, now: LogicalTime) {
     let winner = &mut candidates[index];
     winner.last_begun = winner.last_begun.max(begun);
     winner.first_ended = winner.first_ended.min(now);
@@ -120,7 +121,7 @@ fn took_effect(candidates: &mut [Candidate], index: usize, begun: Moment, now: M
 }
 
 impl Candidate {
-    fn new(write: Moment, value: Value) -> Self {
+    fn new(write: LogicalTime, value: Value) -> Self {
         Self { value, write, last_begun: write, first_ended: NEVER, replaced: NEVER, acknowledged: false }
     }
 }

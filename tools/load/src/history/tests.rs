@@ -1,3 +1,5 @@
+//! Tests of the history checker: some histories by hand, and random ones against an exhaustive search.
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -14,7 +16,7 @@ impl History {
     fn start(&mut self) -> (Operation, Vec<u8>) {
         let write = self.begin_write(0, BLOCK, false);
         let mut data = BLANK.to_vec();
-        self.print(&write, &mut data);
+        self.encode(&write, &mut data);
         (write, data)
     }
 
@@ -108,7 +110,9 @@ fn play(rng: &mut SmallRng) -> (Vec<Span>, bool) {
             let is_write = rng.random();
             let operation =
                 if is_write { history.begin_write(0, 512, false) } else { history.begin_read(0, 512) };
-            values.extend(is_write.then_some(operation.begun.0));
+            if is_write {
+                values.push(operation.begun.0);
+            }
             in_flight.push((operation, is_write));
             continue;
         }
@@ -120,7 +124,7 @@ fn play(rng: &mut SmallRng) -> (Vec<Span>, bool) {
         } else {
             let mut data = [0; 512];
             if recent != 0 {
-                Label { run: 7, disk: 0, sector: 0, write: recent }.print(&mut data);
+                SectorTag { run: 7, disk: 0, sector: 0, write: recent }.encode(&mut data);
             }
             accepted &= history.end_read(&operation, &data).is_ok();
         }
