@@ -51,6 +51,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Installing](installing.md) | What does a real systemd need? |
 | [Upgrades](upgrades.md) | How do two releases run side by side? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |
+| [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | **Checking** | |
 | [The simulator](simulator.md) | What did it find, and where was it wrong? |
 | [Guests that reconnect](reconnecting-guests.md) | Why did a million seeds miss that a reconnecting guest could overwrite its successor? |
