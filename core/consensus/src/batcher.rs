@@ -1,5 +1,8 @@
-//! What a voter does with proposals. The leader makes entries of them, and adds what nobody else
-//! proposes: who is gone, who has the voters, and the balancer's plans. Any other voter passes them on.
+//! What a voter does with proposals.
+//!
+//! The leader batches them into entries, and paces the entries that make epochs. It also adds the events that
+//! no other process proposes: which processes are gone, changes of voters, and the balancer's plans. Any
+//! other voter forwards its proposals to the leader.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,61 +11,66 @@ use paddock_membership::{Balancer, Command, Departure, Event, Proposal, Proposal
 use paddock_types::{GatewayId, NodeId, Time};
 
 use crate::Tuning;
-use crate::codec::{budget, size_of};
-use crate::liveness::{Roll, Stay};
-use crate::message::Request;
-use crate::order::Order;
-use crate::output::Outbox;
-use crate::proposer::Ids;
 use crate::queue::{Origin, ProposalQueue, Waiting};
-use crate::voters::VoterPlan;
+use crate::raft_node::RaftNode;
+use crate::voter_plan::VoterPlan;
+use paddock_learner::Outbox;
+use paddock_learner::codec::{budget, size_of};
+use paddock_learner::liveness::{Incarnation, LivenessTable};
+use paddock_learner::message::Request;
+use paddock_learner::proposer::ProposalIds;
 
-/// Events that make an epoch wait this long for others of the same cause, such as a zone that stops.
-const GATHER: Duration = Duration::from_millis(5);
-/// An operation ends only if its answers share an epoch. The more nodes, the longer an epoch takes to reach
-/// the last, and the more events there are to make one, so the gaps between epochs grow with the cluster.
-/// That before a return grows only up to the one before a join.
+/// An event that makes an epoch waits this long for others with the same cause, such as a zone that stops.
+const BATCH_DELAY: Duration = Duration::from_millis(5);
+/// The least time before a rejoin's epoch, for each member of the cluster. `Tuning::join_gap` caps the total.
+///
+/// A read or write completes only if its replies share an epoch. The more nodes there are, the longer an
+/// epoch takes to reach the last of them, and the more events there are to make epochs. So the gaps must grow
+/// with the cluster, or I/O could starve.
 const REJOIN_GAP_PER_MEMBER: Duration = Duration::from_micros(250);
-/// For events that no I/O waits for.
-const LEISURELY_GAP_PER_MEMBER: Duration = Duration::from_micros(600);
-/// Without a leader, proposals are kept this long. Their proposers retry anyway.
-const KEEP: Duration = Duration::from_secs(2);
-const REVIEW_GAP: Duration = Duration::from_millis(20);
+/// The same for events that no I/O waits for, with no cap.
+const BACKGROUND_GAP_PER_MEMBER: Duration = Duration::from_micros(600);
+/// While there is no leader, proposals are kept for this long. Their proposers retry anyway.
+const LEADERLESS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The least time between two reviews of the voters, unless the epoch or the voters change.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(crate) struct Chair {
+pub(crate) struct Batcher {
     me: NodeId,
     tuning: Tuning,
     queue: ProposalQueue,
     /// When paced events last went into an entry, or anything made an epoch.
     last_batch_at: Option<Time>,
-    office: Option<Office>,
+    leader_state: Option<LeaderState>,
     wake_at: Time,
 }
 
-/// What lasts only while this voter leads.
-struct Office {
+/// What a voter keeps only for one term as the leader.
+struct LeaderState {
     term: u64,
     balancer: Balancer,
     reports: Reports,
-    /// The state or the roll has changed since the balancer, and the voters, were last looked at.
+    /// The state or the liveness table has changed since the balancer was last polled.
     balancer_due: bool,
+    /// The same for the review of the voters.
     review_due: bool,
     review_not_before: Time,
-    reported_gone: BTreeSet<Stay>,
+    /// The incarnations whose end this leader has proposed already.
+    reported_gone: BTreeSet<Incarnation>,
 }
 
-/// What the chair works with.
-pub(crate) struct Table<'a> {
+/// The other parts of the node that the batcher works with.
+pub(crate) struct LeaderContext<'a> {
     pub(crate) state: &'a State,
-    pub(crate) roll: &'a Roll,
-    pub(crate) order: &'a mut Order,
-    pub(crate) ids: &'a mut Ids,
+    pub(crate) liveness: &'a LivenessTable,
+    pub(crate) raft: &'a mut RaftNode,
+    pub(crate) ids: &'a mut ProposalIds,
 }
 
-impl Chair {
+impl Batcher {
     pub(crate) fn new(me: NodeId, tuning: Tuning) -> Self {
         let queue = ProposalQueue::new(tuning.gateway_events);
-        Self { me, tuning, queue, last_batch_at: None, office: None, wake_at: Time::NEVER }
+        Self { me, tuning, queue, last_batch_at: None, leader_state: None, wake_at: Time::NEVER }
     }
 
     pub(crate) fn submit(&mut self, now: Time, origin: Origin, proposal: Proposal) {
@@ -77,32 +85,33 @@ impl Chair {
         if new_epoch {
             self.last_batch_at = Some(now);
         }
-        if let Some(office) = &mut self.office {
-            (office.balancer_due, office.review_due) = (true, true);
+        if let Some(leader_state) = &mut self.leader_state {
+            (leader_state.balancer_due, leader_state.review_due) = (true, true);
             if new_epoch || new_voters {
-                office.review_not_before = now;
+                leader_state.review_not_before = now;
             }
         }
     }
 
-    pub(crate) fn roll_changed(&mut self, now: Time, roll: &Roll) {
-        if let Some(office) = &mut self.office {
-            office.reports = roll.reports(now);
-            (office.balancer_due, office.review_due) = (true, true);
+    pub(crate) fn liveness_changed(&mut self, now: Time, liveness: &LivenessTable) {
+        if let Some(leader_state) = &mut self.leader_state {
+            leader_state.reports = liveness.reports(now);
+            (leader_state.balancer_due, leader_state.review_due) = (true, true);
         }
     }
 
-    pub(crate) fn poll(&mut self, now: Time, table: &mut Table, outbox: &mut Outbox) {
+    pub(crate) fn poll(&mut self, now: Time, context: &mut LeaderContext, outbox: &mut Outbox) {
         self.wake_at = Time::NEVER;
-        let term = table.order.leads().then(|| table.order.ballot().term);
-        if self.office.as_ref().map(|office| office.term) != term {
-            self.office = term.map(|term| Office::new(term, &self.tuning, table.roll.reports(now)));
+        let term = context.raft.leads().then(|| context.raft.term());
+        if self.leader_state.as_ref().map(|leader_state| leader_state.term) != term {
+            self.leader_state =
+                term.map(|term| LeaderState::new(term, &self.tuning, context.liveness.reports(now)));
             self.queue.forget_taken();
         }
-        if table.order.can_append() {
-            self.preside(now, table);
-        } else if !table.order.leads() {
-            self.pass_on(now, table.order.leader(now), outbox);
+        if context.raft.can_append() {
+            self.append_entry(now, context);
+        } else if !context.raft.leads() {
+            self.forward(now, context.raft.leader(now), outbox);
         }
     }
 
@@ -110,8 +119,13 @@ impl Chair {
         self.wake_at
     }
 
-    fn pass_on(&mut self, now: Time, leader: Option<NodeId>, outbox: &mut Outbox) {
-        let Some(leader) = leader else { return self.queue.expire(now, KEEP) };
+    pub(crate) fn check_invariants(&self) {
+        self.queue.check_invariants();
+    }
+
+    /// Gateways' proposals keep their origin, so that the leader can apply each gateway's quota.
+    fn forward(&mut self, now: Time, leader: Option<NodeId>, outbox: &mut Outbox) {
+        let Some(leader) = leader else { return self.queue.expire(now, LEADERLESS_TIMEOUT) };
         while !self.queue.is_empty() {
             let mut fits = budget(self.tuning.batch_bytes);
             let batch = self.queue.take(|waiting| fits(size_of(&(GatewayId(u64::MAX), &waiting.proposal))));
@@ -123,53 +137,56 @@ impl Chair {
                 }
             }
             if !of_nodes.is_empty() {
-                outbox.tell(leader, Request::Propose(of_nodes));
+                outbox.send_to_node(leader, Request::Propose(of_nodes));
             }
             if !of_gateways.is_empty() {
-                outbox.tell(leader, Request::Forward(of_gateways));
+                outbox.send_to_node(leader, Request::Forward(of_gateways));
             }
         }
         self.queue.forget_taken();
     }
 
-    fn preside(&mut self, now: Time, table: &mut Table) {
-        let office = self.office.as_mut().expect("this voter leads");
-        let voter_change = office.review_voters(now, self.me, table);
-        let events = office.initiatives(now, table);
-        // It has begun to hand over, and the balancer's deadline is no longer its concern.
-        if !table.order.can_append() {
+    /// Appends one entry with the proposals that are due, if there are any.
+    fn append_entry(&mut self, now: Time, context: &mut LeaderContext) {
+        let leader_state = self.leader_state.as_mut().expect("this voter leads");
+        let voter_change = leader_state.review_voters(now, self.me, context);
+        let events = leader_state.own_events(now, context);
+        // The review has begun to transfer the leadership, so the balancer's deadline no longer concerns this
+        // node.
+        if !context.raft.can_append() {
             return;
         }
-        self.wake_at = office.deadline();
+        self.wake_at = leader_state.deadline();
         for event in events {
-            self.queue.initiate(now, Proposal { id: table.ids.draw(), event });
+            self.queue.submit_own(now, Proposal { id: context.ids.draw(), event });
         }
-        let state = table.state;
+        let state = context.state;
         let dues = self.queue.iter().filter_map(|waiting| self.batch_due(waiting, state));
         let batch_due = dues.min().unwrap_or(Time::NEVER);
         if now >= batch_due {
             self.last_batch_at = Some(now);
         }
-        // No guest's data may rest on events that only the founder's disk has. It is about to voter two more.
+        // A guest's data must not depend on events that only the founder's drive has. So no disk is created
+        // while the founder is about to add two voters.
         let is_growing = || {
             let joins = self.queue.iter().any(|waiting| matches!(waiting.proposal.event, Event::Arrive(_)));
-            joins || table.state.placement().zones() >= 3
+            joins || context.state.placement().zones() >= 3
         };
-        let holds_disks = table.state.voters().len() == 1 && is_growing();
+        let defers_new_disks = context.state.voters().len() == 1 && is_growing();
         let mut proposals = self.take_entry(state, |event| match event {
-            Event::Command(Command::CreateDisk { .. }) => !holds_disks,
+            Event::Command(Command::CreateDisk { .. }) => !defers_new_disks,
             _ => now >= batch_due || !is_paced(event, state),
         });
-        proposals.extend(voter_change.into_iter().map(|event| Proposal { id: table.ids.draw(), event }));
+        proposals.extend(voter_change.into_iter().map(|event| Proposal { id: context.ids.draw(), event }));
         if proposals.is_empty() {
             self.wake_at = self.wake_at.min(batch_due);
         } else {
-            table.order.append(proposals);
+            context.raft.append(proposals);
             self.wake_at = Time::NEVER;
         }
     }
 
-    /// When a proposal may be ordered; `None` if it need not wait.
+    /// When a proposal may go into an entry. `None` if it need not wait.
     fn batch_due(&self, Waiting { since, proposal, .. }: &Waiting, state: &State) -> Option<Time> {
         if !is_paced(&proposal.event, state) {
             return None;
@@ -179,27 +196,28 @@ impl Chair {
         let gap = match &proposal.event {
             Event::Arrive(arrival) if arrival.previous_rejoin.is_none() => join_gap,
             Event::Arrive(_) => epoch_gap.max(join_gap.min(REJOIN_GAP_PER_MEMBER * members)),
-            // A node that says goodbye waits only a second for it, and a drained disk's guest is paused.
+            // These cannot wait long. A node that says goodbye exits within a second, and a quiesced disk's
+            // guest is paused.
             Event::Leave { .. } | Event::Quiesced { .. } => epoch_gap,
-            _ => epoch_gap.max(LEISURELY_GAP_PER_MEMBER * members),
+            _ => epoch_gap.max(BACKGROUND_GAP_PER_MEMBER * members),
         };
-        Some((*since + GATHER).max(self.last_batch_at.map_or(Time::ZERO, |last| last + gap)))
+        Some((*since + BATCH_DELAY).max(self.last_batch_at.map_or(Time::ZERO, |last| last + gap)))
     }
 
-    /// Takes as many of the proposals that are `ready` as one entry may hold. Those that take no work to
-    /// apply pass the ones that must wait for a later entry.
+    /// Takes as many of the proposals that are `ready` as one entry may hold. Proposals that take no work to
+    /// apply may overtake those that have to wait for a later entry.
     fn take_entry(&mut self, state: &State, ready: impl Fn(&Event) -> bool) -> Vec<Proposal> {
-        let (mut fits, mut affords) = (budget(self.tuning.batch_bytes), budget(self.tuning.entry_work));
+        let (mut fits, mut fits_work) = (budget(self.tuning.batch_bytes), budget(self.tuning.entry_work));
         let taken = self.queue.take(|Waiting { proposal, .. }| {
             let work = state.work_of(&proposal.event);
-            ready(&proposal.event) && (work == 0 || affords(work)) && fits(size_of(proposal))
+            ready(&proposal.event) && (work == 0 || fits_work(work)) && fits(size_of(proposal))
         });
         taken.into_iter().map(|waiting| waiting.proposal).collect()
     }
 }
 
-/// The events that come in crowds and make epochs, or only lead to them: each entry wakes every process.
-/// An operator's rare commands about nodes need no pacing.
+/// Whether the event is of a kind that comes in large numbers and makes epochs, or leads to them. Each such
+/// entry wakes every process. An operator's commands about nodes are rare, and need no pacing.
 fn is_paced(event: &Event, state: &State) -> bool {
     let concerns_nodes = matches!(
         event,
@@ -213,7 +231,7 @@ fn is_paced(event: &Event, state: &State) -> bool {
     concerns_nodes || state.makes_epoch_for_a_disk(event)
 }
 
-impl Office {
+impl LeaderState {
     fn new(term: u64, tuning: &Tuning, reports: Reports) -> Self {
         Self {
             term,
@@ -230,38 +248,46 @@ impl Office {
         self.balancer.deadline().min(if self.review_due { self.review_not_before } else { Time::NEVER })
     }
 
-    /// Hands over the lead if this voter should not keep it. Otherwise yields the next change of voters.
-    fn review_voters(&mut self, now: Time, me: NodeId, table: &mut Table) -> Vec<Event> {
+    /// Transfers the leadership if this voter should not keep it. Otherwise returns the events for the next
+    /// change of voters, if one is due.
+    fn review_voters(&mut self, now: Time, me: NodeId, context: &mut LeaderContext) -> Vec<Event> {
         if !self.review_due || now < self.review_not_before {
             return Vec::new();
         }
-        let Table { state, roll, order, .. } = table;
-        let voter_plan = VoterPlan::plan(state, |node| roll.fitness(node));
-        // Which voters take part changes without notice, so a plan that is held up is looked at again.
-        (self.review_due, self.review_not_before) = (!voter_plan.is_reached(state), now + REVIEW_GAP);
+        let LeaderContext { state, liveness, raft, .. } = context;
+        let voter_plan = VoterPlan::plan(state, |node| liveness.fitness(node));
+        // No input says when a voter begins or ceases to take part, so a plan that is not yet reached is
+        // reviewed periodically.
+        (self.review_due, self.review_not_before) = (!voter_plan.is_reached(state), now + REVIEW_INTERVAL);
         if !voter_plan.is_staying(me)
             && let Some(successor) =
-                state.voters().find(|&voter| voter_plan.is_staying(voter) && order.hears(now, voter))
+                state.voters().find(|&voter| voter_plan.is_staying(voter) && raft.hears(now, voter))
         {
             self.review_due = true;
-            order.hand_over(successor);
+            raft.transfer_leadership(successor);
             return Vec::new();
         }
-        voter_plan.next_step(state, me, |voter| order.hears(now, voter))
+        voter_plan.next_step(state, me, |voter| raft.hears(now, voter))
     }
 
-    fn initiatives(&mut self, now: Time, table: &Table) -> Vec<Event> {
-        if !table.order.can_append() {
+    /// The balancer's events, and one for each incarnation that a majority of voters have just found gone.
+    fn own_events(&mut self, now: Time, context: &LeaderContext) -> Vec<Event> {
+        if !context.raft.can_append() {
             return Vec::new();
         }
         let mut events = Vec::new();
         if std::mem::take(&mut self.balancer_due) || now >= self.balancer.deadline() {
-            events = self.balancer.poll(now, table.state, &self.reports);
+            events = self.balancer.poll(now, context.state, &self.reports);
         }
-        self.reported_gone.retain(|stay| stay.lasts(table.state));
-        for stay in table.roll.gone(now).filter(|stay| stay.lasts(table.state)) {
-            if self.reported_gone.insert(stay) {
-                events.push(stay.end(Departure::Gone, table.roll.watermark(stay.peer(), table.state)));
+        self.reported_gone.retain(|incarnation| incarnation.is_current(context.state));
+        for incarnation in
+            context.liveness.gone(now).filter(|incarnation| incarnation.is_current(context.state))
+        {
+            if self.reported_gone.insert(incarnation) {
+                events.push(
+                    incarnation
+                        .end(Departure::Gone, context.liveness.watermark(incarnation.peer(), context.state)),
+                );
             }
         }
         events

@@ -1,15 +1,19 @@
-//! The one file that a node keeps: a header, a snapshot, and then one frame for each append.
+//! The one file that a node's control keeps: a header, a frame with a snapshot, and then one frame for each
+//! append.
 //!
 //! ```text
 //! header  magic (8) | version (1) | checksum of both (8)
 //! frame   length (8) | checksum of the length (8) | checksum of the body (8) | body
 //! ```
 //!
-//! Recovery keeps everything before the first bad frame. Only one append is ever unsynced, so a bad
-//! frame with more behind it was once good, and the disk is known to have lost something.
+//! Parsing keeps everything before the first bad frame. Only one append is ever unsynced, so a bad *last*
+//! frame may be a torn write that was never acknowledged. A bad frame with more behind it was once durable.
+//! The file has then lost something, and is not *intact* (voter-recovery rule).
 
 use std::sync::Arc;
 
+use paddock_learner::applied::{AppliedState, Snapshot};
+use paddock_learner::log::Log;
 use paddock_membership::{Entry, Event, Proposal, ProposalId, Settings, State, View};
 use paddock_types::{NodeId, Position};
 use serde::de::DeserializeOwned;
@@ -17,18 +21,18 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::FormatError;
-use crate::ledger::{Ledger, Snapshot};
-use crate::order::{Ballot, Log};
+use crate::raft_node::TermAndVote;
 
 const MAGIC: &[u8; 8] = b"PADDOCKG";
 const VERSION: u8 = 1;
 const HEADER_BYTES: usize = 17;
 pub(crate) const FRAME_HEAD_BYTES: usize = 24;
 
-/// The byte that pads a file at this offset, and that whoever reads the file strips off.
+/// The byte that pads a preallocated file at this offset. The driver strips the padding before it passes the
+/// file on.
 ///
-/// No [`Write`] ends in such a byte, because each ends in a varint. A constant would not do, because a sector that
-/// rots to all zeroes or all ones must not pass for unused.
+/// No [`Write`] ends in such a byte, because each ends in a varint, whose last byte is below `0x80`. A
+/// constant byte would not do: a sector that is corrupted to all zeroes or all ones must not look unused.
 pub fn padding(offset: usize) -> u8 {
     0x80 | offset.to_le_bytes()[0]
 }
@@ -42,17 +46,19 @@ pub struct Write {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Change {
-    pub(crate) ballot: Ballot,
-    /// False from when the disk is known to have lost something until it has caught up (voter-recovery rule).
-    pub(crate) whole: bool,
-    /// They replace whatever the log had from the first one on.
+    pub(crate) term_and_vote: TermAndVote,
+    /// False from when the file is known to have lost something until the node has caught up (voter-recovery
+    /// rule).
+    pub(crate) intact: bool,
+    /// These replace whatever the log had from the first of them on.
     pub(crate) entries: Vec<Arc<Entry>>,
-    /// Must stay last, for [`padding`].
+    /// This field must stay last, so that a write ends in a varint (see [`padding`]).
     pub(crate) committed: Position,
 }
 
 impl Write {
-    /// If so, replace the file atomically (write another, sync, exchange, sync the folder). If not, append and sync.
+    /// If true, replace the file atomically: write another file, sync it, exchange the two and sync the
+    /// folder. If false, append and sync.
     pub fn replaces_file(&self) -> bool {
         self.snapshot.is_some()
     }
@@ -69,70 +75,96 @@ impl Write {
     }
 }
 
-/// The file of a cluster's first node, which is its only voter. It joins like any other node.
+/// The file of a cluster's first node, the *founder*. The founder is the only voter, and then joins like any
+/// other node.
 pub fn genesis(settings: Settings, founder: NodeId) -> Vec<u8> {
     let mut state = State::genesis(settings);
     let proposals = vec![Proposal { id: ProposalId(0), event: Event::AddVoter(founder) }];
     state.apply(&Entry { position: state.position().next(), term: 1, proposals });
-    let ballot = Ballot { term: 1, vote: 0 };
-    let change = Change { ballot, whole: true, entries: Vec::new(), committed: state.position() };
+    let term_and_vote = TermAndVote::without_vote(1);
+    let change = Change { term_and_vote, intact: true, entries: Vec::new(), committed: state.position() };
     Write { snapshot: Some(Arc::new(Snapshot { state, term: 1, ..Snapshot::blank() })), change }.to_bytes()
 }
 
 /// The view that a stopped node's file leads to, if it holds any.
 pub fn recorded_view(file: &[u8]) -> Result<Option<Arc<View>>, FormatError> {
-    let Recovered { snapshot, log, last, .. } = recover(file)?;
-    let ledger = Ledger::replaying(snapshot, &log, last.committed, 1);
-    Ok((!ledger.is_blank()).then(|| ledger.view().clone()))
+    let FileContents { snapshot, log, last, .. } = parse(file)?;
+    let applied = replay_committed(snapshot, &log, last.committed, 1);
+    Ok((!applied.is_blank()).then(|| applied.view().clone()))
+}
+
+/// Starts from the snapshot, and applies the log as far as it is known to be committed.
+pub(crate) fn replay_committed(
+    snapshot: Snapshot,
+    log: &Log,
+    committed: Position,
+    history_epochs: usize,
+) -> AppliedState {
+    let mut applied = AppliedState::new(snapshot, history_epochs);
+    for entry in log.slice(log.base(), log.last_id().position, usize::MAX) {
+        // Whatever a sole voter has written is committed, even if the write that says so was lost. This
+        // matters when the entry adds voters: the founder must never act alone again.
+        if entry.position > committed && applied.state().voters().len() > 1 {
+            break;
+        }
+        applied.apply(entry.clone());
+    }
+    applied
 }
 
 /// What a file still holds.
-pub(crate) struct Recovered {
+pub(crate) struct FileContents {
     pub(crate) snapshot: Snapshot,
     pub(crate) log: Log,
     /// The last change, without its entries.
     pub(crate) last: Change,
-    /// How much follows the snapshot; `None` if the file cannot be appended to.
+    /// How many bytes follow the snapshot. `None` if the file has a bad frame, and so must be replaced by the
+    /// next write.
     pub(crate) appended_bytes: Option<usize>,
 }
 
-pub(crate) fn recover(file: &[u8]) -> Result<Recovered, FormatError> {
+pub(crate) fn parse(file: &[u8]) -> Result<FileContents, FormatError> {
     let mut rest = after_header(file)?;
     let (snapshot, mut sound) = match take_frame::<Snapshot>(&mut rest) {
         Ok(snapshot) => (snapshot, true),
         Err(_) => (Snapshot::blank(), false),
     };
-    let (appended_bytes, mut log) = (rest.len(), Log::new(snapshot.tip()));
+    let (appended_bytes, mut log) = (rest.len(), Log::new(snapshot.last_id()));
     let mut last = Change { committed: snapshot.state.position(), ..Change::default() };
     while sound && !rest.is_empty() {
-        match take_frame::<Change>(&mut rest).and_then(|change| replay(change, &last, &mut log)) {
+        match take_frame::<Change>(&mut rest).and_then(|change| apply_change(change, &last, &mut log)) {
             Ok(change) => last = change,
-            Err(flaw) => (sound, last.whole) = (false, last.whole && flaw == Flaw::Torn),
+            Err(flaw) => (sound, last.intact) = (false, last.intact && flaw == Flaw::Torn),
         }
     }
     log.take_unwritten();
-    last.ballot = last.ballot.at_least(log.tip().term);
-    Ok(Recovered { snapshot, log, last, appended_bytes: sound.then_some(appended_bytes) })
+    last.term_and_vote = last.term_and_vote.at_least(log.last_id().term);
+    Ok(FileContents { snapshot, log, last, appended_bytes: sound.then_some(appended_bytes) })
 }
 
-fn replay(mut change: Change, last: &Change, log: &mut Log) -> Result<Change, Flaw> {
+/// Puts the change's entries into the log. A change that leaves a gap, overwrites a committed entry or
+/// commits a missing one cannot have been written after `last`.
+fn apply_change(mut change: Change, last: &Change, log: &mut Log) -> Result<Change, Flaw> {
     let entries = std::mem::take(&mut change.entries);
-    let first = entries.first().map_or(log.tip().position.next(), |entry| entry.position);
-    let fits = (last.committed.next()..=log.tip().position.next()).contains(&first)
+    let first = entries.first().map_or(log.last_id().position.next(), |entry| entry.position);
+    let fits = (last.committed.next()..=log.last_id().position.next()).contains(&first)
         && entries.iter().zip(first.0..).all(|(entry, position)| entry.position.0 == position)
         && (last.committed.0..first.0 + entries.len() as u64).contains(&change.committed.0);
     if !fits {
-        return Err(Flaw::Rotten);
+        return Err(Flaw::Corrupt);
     }
-    entries.into_iter().for_each(|entry| log.put(entry));
+    for entry in entries {
+        log.put(entry);
+    }
     Ok(change)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Flaw {
-    /// May be an append that a crash cut short.
+    /// This may be an append that a crash cut short.
     Torn,
-    Rotten,
+    /// This was once durable.
+    Corrupt,
 }
 
 fn header(version: u8) -> Vec<u8> {
@@ -141,7 +173,8 @@ fn header(version: u8) -> Vec<u8> {
     header
 }
 
-/// Nothing if the header is damaged, which must not pass for a newer version.
+/// What follows the header. That is nothing if the header is damaged, since damage must not look like a newer
+/// version.
 fn after_header(file: &[u8]) -> Result<&[u8], FormatError> {
     match file.split_at_checked(HEADER_BYTES) {
         Some((head, rest)) if head == header(VERSION) => Ok(rest),
@@ -166,15 +199,19 @@ fn take_frame<T: DeserializeOwned>(file: &mut &[u8]) -> Result<T, Flaw> {
     let (words, _) = head.as_chunks::<8>();
     let begins_frame = |head: &[u8]| xxh3_64(&head[..8]).to_le_bytes() == head[8..16];
     if !begins_frame(head) {
-        return Err(if rest.windows(FRAME_HEAD_BYTES).any(begins_frame) { Flaw::Rotten } else { Flaw::Torn });
+        return Err(if rest.windows(FRAME_HEAD_BYTES).any(begins_frame) {
+            Flaw::Corrupt
+        } else {
+            Flaw::Torn
+        });
     }
-    let length = usize::try_from(u64::from_le_bytes(words[0])).map_err(|_| Flaw::Rotten)?;
+    let length = usize::try_from(u64::from_le_bytes(words[0])).map_err(|_| Flaw::Corrupt)?;
     let (body, rest) = rest.split_at_checked(length).ok_or(Flaw::Torn)?;
     if xxh3_64(body).to_le_bytes() != words[2] {
-        return Err(if rest.is_empty() { Flaw::Torn } else { Flaw::Rotten });
+        return Err(if rest.is_empty() { Flaw::Torn } else { Flaw::Corrupt });
     }
     *file = rest;
-    postcard::from_bytes(body).map_err(|_| Flaw::Rotten)
+    postcard::from_bytes(body).map_err(|_| Flaw::Corrupt)
 }
 
 #[cfg(test)]
@@ -187,8 +224,12 @@ mod tests {
         let mut starts = Vec::new();
         for position in (2..7).map(Position) {
             let entries = vec![Arc::new(Entry { position, term: 1, proposals: Vec::new() })];
-            let change =
-                Change { ballot: Ballot { term: 1, vote: 0 }, whole: true, entries, committed: position };
+            let change = Change {
+                term_and_vote: TermAndVote::without_vote(1),
+                intact: true,
+                entries,
+                committed: position,
+            };
             starts.push(file.len());
             file.extend(Write { snapshot: None, change }.to_bytes());
         }
@@ -199,10 +240,10 @@ mod tests {
     fn a_torn_append_costs_only_itself() {
         let (file, starts) = sample();
         for end in starts[0]..file.len() {
-            let recovered = recover(&file[..end]).unwrap();
+            let contents = parse(&file[..end]).unwrap();
             let begun = starts.iter().filter(|&&start| start <= end).count();
-            assert!(recovered.last.whole && recovered.log.tip().position == Position(begun as u64));
-            assert_eq!(recovered.appended_bytes.is_some(), starts.contains(&end));
+            assert!(contents.last.intact && contents.log.last_id().position == Position(begun as u64));
+            assert_eq!(contents.appended_bytes.is_some(), starts.contains(&end));
         }
     }
 
@@ -212,9 +253,9 @@ mod tests {
         for bit in 0..file.len() * 8 {
             let mut file = file.clone();
             file[bit / 8] ^= 1 << (bit % 8);
-            let recovered = recover(&file).unwrap();
-            assert!(recovered.appended_bytes.is_none() && recovered.log.tip().position < Position(6));
-            assert_eq!(recovered.last.whole, bit / 8 >= starts[4]);
+            let contents = parse(&file).unwrap();
+            assert!(contents.appended_bytes.is_none() && contents.log.last_id().position < Position(6));
+            assert_eq!(contents.last.intact, bit / 8 >= starts[4]);
         }
     }
 
@@ -229,6 +270,6 @@ mod tests {
 
     #[test]
     fn a_file_of_a_newer_format_is_refused() {
-        assert_eq!(recover(&header(VERSION + 1)).err(), Some(FormatError::Version(VERSION + 1)));
+        assert_eq!(parse(&header(VERSION + 1)).err(), Some(FormatError::Version(VERSION + 1)));
     }
 }

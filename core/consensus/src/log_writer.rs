@@ -1,8 +1,12 @@
-//! Decides when the file is written, and holds back every message that speaks for the disk until it is,
-//! and until the voter's attesters know (voter-recovery rule).
+//! Decides when the log file is written, and holds back each message that asserts something about the file.
 //!
-//! Entries are installed before they are written. A voter writes at once whatever it must acknowledge;
-//! everything else can be fetched again, so it waits a little and shares a sync.
+//! Raft requires a vote or an acknowledgement to be durable before it is sent. Paddock requires more: the
+//! voter's attesters must also have confirmed the new watermark (see `attestation`). So a write is *begun*,
+//! then *durable*, and then *released*, and only then do its messages leave.
+//!
+//! Committed entries are installed before they are written. A voter writes at once whatever it has to
+//! acknowledge. Any other node can fetch its entries again after a crash, so it waits a little and writes
+//! many with one sync.
 
 use std::mem;
 use std::sync::Arc;
@@ -10,38 +14,41 @@ use std::time::Duration;
 
 use paddock_types::{NodeId, Position, Time};
 
-use crate::codec::size_of;
+use paddock_learner::Outbox;
+use paddock_learner::applied::AppliedState;
+use paddock_learner::codec::size_of;
+use paddock_learner::log::LogWatermark;
+use paddock_learner::message::Statement;
+
 use crate::file::{Change, FRAME_HEAD_BYTES};
-use crate::ledger::Ledger;
-use crate::message::Statement;
-use crate::order::{Ballot, LogWatermark, Order};
-use crate::output::Outbox;
-use crate::{Config, Output, Write};
+use crate::raft_node::{RaftNode, TermAndVote};
+use crate::{Config, Write};
 
-const LAZINESS: Duration = Duration::from_millis(100);
-const MOST_HELD: usize = 1024;
+const LAZY_WRITE_DELAY: Duration = Duration::from_millis(100);
+/// Further messages are dropped, as the network might drop them.
+const MAX_HELD: usize = 1024;
 
-pub(crate) struct Keeper {
-    has_file: bool,
-    /// As of the last write that was begun.
+pub(crate) struct LogWriter {
+    /// What the last write that was begun says.
     written: Written,
     durable: LogWatermark,
-    /// Whether a restart would find the file whole.
-    is_whole: bool,
-    /// `None` if the next write must replace the file.
+    /// Whether a restart would find the file marked intact.
+    is_intact: bool,
+    /// How many bytes follow the snapshot in the file. `None` if the next write must replace the file.
     appended_bytes: Option<usize>,
     compact_at_bytes: usize,
-    /// Lasts until what it promises has been released.
+    /// The write that has been begun and not yet released.
     in_flight: Option<InFlight>,
-    /// For a write that has not begun.
+    /// The messages that wait for a write that has not begun.
     held: Vec<(NodeId, Statement)>,
+    /// When the next write must begin. `Time::ZERO` after [`Self::replace_file`].
     due: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Written {
-    ballot: Ballot,
-    whole: bool,
+    term_and_vote: TermAndVote,
+    intact: bool,
     committed: Position,
 }
 
@@ -51,16 +58,16 @@ struct InFlight {
     held: Vec<(NodeId, Statement)>,
 }
 
-impl Keeper {
-    pub(crate) fn new(config: &Config, order: &Order, whole: bool, appended_bytes: Option<usize>) -> Self {
-        // All nodes write the same entries, and should not all compact at the same moment.
+impl LogWriter {
+    pub(crate) fn new(config: &Config, raft: &RaftNode, intact: bool, appended_bytes: Option<usize>) -> Self {
+        // All nodes write the same entries. A random threshold keeps them from all compacting at the same
+        // moment.
         let log_bytes = config.tuning.log_bytes;
         let compact_at_bytes = fastrand::Rng::with_seed(config.session.0).usize(log_bytes..=log_bytes * 2);
         Self {
-            has_file: config.node().is_some(),
-            written: Written { ballot: order.ballot(), whole, committed: order.committed() },
-            durable: order.watermark(),
-            is_whole: whole,
+            written: Written { term_and_vote: raft.term_and_vote(), intact, committed: raft.committed() },
+            durable: raft.watermark(),
+            is_intact: intact,
             appended_bytes,
             compact_at_bytes,
             in_flight: None,
@@ -73,76 +80,81 @@ impl Keeper {
         self.durable
     }
 
-    pub(crate) fn is_whole(&self) -> bool {
-        self.is_whole
+    pub(crate) fn is_intact(&self) -> bool {
+        self.is_intact
     }
 
     pub(crate) fn is_idle(&self) -> bool {
         self.in_flight.is_none() && self.due == Time::NEVER
     }
 
-    /// Sends this once the ballot and the log, as they are now, are durable.
+    /// Sends the statement once the term, the vote and the log, as they are now, are durable and released.
     pub(crate) fn hold(&mut self, to: NodeId, statement: Statement) {
-        if self.held.len() < MOST_HELD {
+        if self.held.len() < MAX_HELD {
             self.held.push((to, statement));
         }
     }
 
-    /// The log no longer continues what the file has.
-    pub(crate) fn start_over(&mut self) {
+    /// The log now begins at a snapshot, so it no longer continues the file.
+    pub(crate) fn replace_file(&mut self) {
         self.appended_bytes = None;
         self.due = Time::ZERO;
     }
 
+    /// Returns the next write, if one is due and none is in flight.
     pub(crate) fn poll(
         &mut self,
         now: Time,
-        order: &mut Order,
-        ledger: &Ledger,
-        wish: Wish,
+        raft: &mut RaftNode,
+        applied: &AppliedState,
+        conditions: WriteConditions,
         outbox: &mut Outbox,
-    ) {
-        let current = Written { ballot: order.ballot(), whole: wish.whole, committed: order.committed() };
-        let promises =
-            order.log().has_unwritten() || current.ballot != self.written.ballot || self.due == Time::ZERO;
-        if !promises {
-            self.pass_held(wish.is_witnessed, outbox);
+    ) -> Option<Write> {
+        let current = Written {
+            term_and_vote: raft.term_and_vote(),
+            intact: conditions.is_intact,
+            committed: raft.committed(),
+        };
+        // Held messages speak of the term, the vote and the entries. They do not depend on `committed` or
+        // `intact`.
+        let has_unwritten_state = raft.log().has_unwritten()
+            || current.term_and_vote != self.written.term_and_vote
+            || self.due == Time::ZERO;
+        if !has_unwritten_state {
+            self.pass_held(conditions.is_watermark_confirmed, outbox);
         }
-        if ledger.is_blank() || !(promises || current != self.written) {
-            return;
+        if applied.is_blank() || (!has_unwritten_state && current == self.written) {
+            return None;
         }
-        self.due = self.due.min(now + LAZINESS);
-        let urgent = wish.at_once
-            || current.whole != self.written.whole
-            || (promises && (order.is_voter() || !self.held.is_empty()));
-        if self.in_flight.is_some() || !(urgent || now >= self.due) {
-            return;
+        self.due = self.due.min(now + LAZY_WRITE_DELAY);
+        let is_urgent = conditions.is_leaving
+            || current.intact != self.written.intact
+            || (has_unwritten_state && (raft.is_voter() || !self.held.is_empty()));
+        if self.in_flight.is_some() || (!is_urgent && now < self.due) {
+            return None;
         }
         (self.written, self.due) = (current, Time::NEVER);
         self.in_flight = Some(InFlight {
-            watermark: order.watermark(),
+            watermark: raft.watermark(),
             is_durable: false,
             held: mem::take(&mut self.held),
         });
-        if self.has_file {
-            outbox.push(Output::Persist(self.write(order, ledger)));
-        } else {
-            order.log_mut().take_unwritten();
-            self.persisted();
-            self.release(order, outbox);
-        }
+        Some(self.write(raft, applied))
     }
 
     pub(crate) fn persisted(&mut self) {
         let write = self.in_flight.as_mut().expect("a write is outstanding");
-        (write.is_durable, self.durable, self.is_whole) = (true, write.watermark, self.written.whole);
+        (write.is_durable, self.durable, self.is_intact) = (true, write.watermark, self.written.intact);
     }
 
-    /// The attesters know of the durable watermark, so the voter may act on it.
-    pub(crate) fn release(&mut self, order: &mut Order, outbox: &mut Outbox) {
+    /// The attesters have confirmed the durable watermark. Tells Raft of the write, if it is durable, and
+    /// sends its messages.
+    pub(crate) fn release(&mut self, raft: &mut RaftNode, outbox: &mut Outbox) {
         if let Some(InFlight { watermark, held, .. }) = self.in_flight.take_if(|write| write.is_durable) {
-            order.persisted(watermark.tip);
-            held.into_iter().for_each(|(to, statement)| outbox.tell(to, statement));
+            raft.persisted(watermark.last);
+            for (to, statement) in held {
+                outbox.send_to_node(to, statement);
+            }
         }
     }
 
@@ -150,23 +162,41 @@ impl Keeper {
         if self.in_flight.is_some() { Time::NEVER } else { self.due }
     }
 
-    /// The held messages need no write beyond the one in flight, if there is one.
-    fn pass_held(&mut self, is_witnessed: bool, outbox: &mut Outbox) {
+    pub(crate) fn check_invariants(&self, raft: &RaftNode) {
+        assert!(
+            self.durable.term <= self.written.term_and_vote.term,
+            "a term is durable that was never written"
+        );
+        assert!(self.written.term_and_vote.term <= raft.term(), "Raft's term is behind the file's");
+        assert!(self.written.committed <= raft.committed(), "Raft has forgotten that entries are committed");
+        if let Some(write) = &self.in_flight {
+            assert!(
+                !write.is_durable || write.watermark == self.durable,
+                "the attesters are told of another write"
+            );
+        }
+    }
+
+    /// Nothing is unwritten, so the held messages need only wait for the write in flight, if there is one.
+    fn pass_held(&mut self, is_watermark_confirmed: bool, outbox: &mut Outbox) {
         match &mut self.in_flight {
             Some(write) => {
-                write.held.extend(self.held.drain(..).take(MOST_HELD.saturating_sub(write.held.len())))
+                write.held.extend(self.held.drain(..).take(MAX_HELD.saturating_sub(write.held.len())))
             }
-            None if is_witnessed => {
-                self.held.drain(..).for_each(|(to, statement)| outbox.tell(to, statement))
+            None if is_watermark_confirmed => {
+                for (to, statement) in self.held.drain(..) {
+                    outbox.send_to_node(to, statement);
+                }
             }
             None => {}
         }
     }
 
-    fn write(&mut self, order: &mut Order, ledger: &Ledger) -> Write {
-        let Written { ballot, whole, committed } = self.written;
-        assert_eq!(committed, ledger.state().position(), "entries are installed before they are written");
-        let mut change = Change { ballot, whole, entries: order.log_mut().take_unwritten(), committed };
+    /// An append, or a compacted file if the old one has grown too long.
+    fn write(&mut self, raft: &mut RaftNode, applied: &AppliedState) -> Write {
+        let Written { term_and_vote, intact, committed } = self.written;
+        assert_eq!(committed, applied.state().position(), "entries are installed before they are written");
+        let mut change = Change { term_and_vote, intact, entries: raft.take_unwritten(), committed };
         let grown = self.appended_bytes.map(|bytes| bytes + FRAME_HEAD_BYTES + size_of(&change));
         if let Some(bytes) = grown.filter(|&bytes| bytes < self.compact_at_bytes) {
             self.appended_bytes = Some(bytes);
@@ -174,17 +204,17 @@ impl Keeper {
         }
         self.appended_bytes = Some(0);
         change.entries =
-            order.log().slice(committed, order.log().tip().position, usize::MAX).cloned().collect();
-        Write { snapshot: Some(Arc::new(ledger.snapshot())), change }
+            raft.log().slice(committed, raft.log().last_id().position, usize::MAX).cloned().collect();
+        Write { snapshot: Some(Arc::new(applied.snapshot())), change }
     }
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Wish {
-    /// See [`Change::whole`].
-    pub(crate) whole: bool,
-    /// The process is about to exit.
-    pub(crate) at_once: bool,
-    /// The attesters know of the durable watermark.
-    pub(crate) is_witnessed: bool,
+pub(crate) struct WriteConditions {
+    /// See [`Change::intact`].
+    pub(crate) is_intact: bool,
+    /// The process is about to exit, so nothing may wait.
+    pub(crate) is_leaving: bool,
+    /// The attesters have confirmed the durable watermark, or need not.
+    pub(crate) is_watermark_confirmed: bool,
 }

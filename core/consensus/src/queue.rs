@@ -1,7 +1,8 @@
-//! The proposals that wait at a voter for their place in the order.
+//! The proposals that wait at a voter for their place in the log.
 //!
-//! Nodes are trusted and gateways are not. Whatever a gateway sends, it takes no room from the nodes, which
-//! carry the operator's commands, and no more than an equal share from the other gateways.
+//! Nodes are trusted and gateways are not. However much a gateway sends, it cannot displace the nodes'
+//! proposals, which carry the operator's commands, and it gets no more than an equal share beside the other
+//! gateways.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,13 +10,14 @@ use std::time::Duration;
 use paddock_membership::{Event, Proposal, ProposalId};
 use paddock_types::{GatewayId, RateLimit, RateLimiter, Time};
 
-use crate::proposer::WINDOW;
+use paddock_learner::proposer::MAX_IN_FLIGHT;
 
 /// How many proposals of the nodes may wait. The gateways divide as many again among themselves.
-const MOST_WAITING: usize = 16_384;
+const MAX_WAITING: usize = 16_384;
 
-/// Each hello and goodbye of a gateway visits every disk that its host has, in every process.
-const RESTARTS: RateLimit = RateLimit { burst: 64, gap: Duration::from_millis(100) };
+/// Each hello and goodbye of a gateway makes every process visit every disk of that gateway's host, so these
+/// have a stricter limit.
+const RESTART_LIMIT: RateLimit = RateLimit { burst: 64, gap: Duration::from_millis(100) };
 
 /// Whose quota a proposal counts against. A voter that forwards a proposal keeps its origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,10 +36,11 @@ pub(crate) struct ProposalQueue {
     limit: RateLimit,
     waiting: Vec<Waiting>,
     counts: BTreeMap<Origin, usize>,
-    /// Those that wait or are in the entry in flight. Ids are easy to guess, so without the origin a gateway
-    /// could have another's proposal dropped as a repeat of its own.
+    /// The proposals that wait or are in the entry in flight. The origin is part of the key because ids are
+    /// easy to guess: a gateway could otherwise have another's proposal dropped as a repeat of its own.
     known: BTreeSet<(ProposalId, Origin)>,
-    /// Every process stores and applies every entry, so a gateway must not make them as fast as the voters can.
+    /// Every process stores and applies every entry, so a gateway must not make entries as fast as the voters
+    /// could commit them.
     limiter: RateLimiter,
     restarts: RateLimiter,
 }
@@ -48,9 +51,10 @@ impl ProposalQueue {
         Self { limit, waiting, counts, known, limiter, restarts }
     }
 
-    /// Drops a repeat, and whatever exceeds its origin's quota. A proposer sends again what is not ordered.
+    /// Drops a repeat, and whatever exceeds its origin's quota. A proposer sends again whatever it does not
+    /// see committed.
     pub(crate) fn submit(&mut self, now: Time, origin: Origin, proposal: Proposal) {
-        if self.known.contains(&(proposal.id, origin)) || !self.has_room_for(origin) {
+        if self.known.contains(&(proposal.id, origin)) || !self.is_under_quota(origin) {
             return;
         }
         if let Origin::Gateway(gateway) = origin
@@ -61,10 +65,12 @@ impl ProposalQueue {
         self.push(now, origin, proposal);
     }
 
-    /// Adds one of the leader's own proposals, for which there is always room. A new plan of the balancer takes the
-    /// place of one that still waits, since it has all that is left of that. Otherwise, whenever plans come
-    /// faster than epochs, each would wait behind ever more old ones.
-    pub(crate) fn initiate(&mut self, now: Time, proposal: Proposal) {
+    /// Adds one of the leader's own proposals, to which no quota applies.
+    ///
+    /// A new plan of the balancer replaces one that still waits, because the new plan includes whatever is
+    /// left of the old. Otherwise, whenever plans come faster than epochs, each would wait behind ever more
+    /// old plans.
+    pub(crate) fn submit_own(&mut self, now: Time, proposal: Proposal) {
         let is_plan = |proposal: &Proposal| matches!(proposal.event, Event::Rebalance(_));
         if is_plan(&proposal)
             && let Some(old) = self.waiting.iter_mut().find(|waiting| is_plan(&waiting.proposal))
@@ -85,8 +91,8 @@ impl ProposalQueue {
         self.waiting.is_empty()
     }
 
-    /// Takes those that `wanted` accepts. It is offered all of the nodes' proposals, then the oldest of each
-    /// gateway, then the second of each, and so on.
+    /// Takes the proposals that `wanted` accepts. They are offered round-robin: all of the nodes' proposals,
+    /// then the oldest of each gateway, then the second oldest of each, and so on.
     pub(crate) fn take(&mut self, mut wanted: impl FnMut(&Waiting) -> bool) -> Vec<Waiting> {
         let mut seen = BTreeMap::<Origin, usize>::new();
         self.waiting.sort_by_cached_key(|waiting| match waiting.origin {
@@ -111,14 +117,22 @@ impl ProposalQueue {
         }
     }
 
+    /// The proposal has been applied, so a later repeat is a new proposal.
     pub(crate) fn ordered(&mut self, id: ProposalId) {
         let of_any_origin = (id, Origin::Nodes)..=(id, Origin::Gateway(GatewayId(u64::MAX)));
-        self.known.extract_if(of_any_origin, |_| true).for_each(drop);
+        while let Some(&key) = self.known.range(of_any_origin.clone()).next() {
+            self.known.remove(&key);
+        }
     }
 
-    /// What was taken may now be lost, so a repeat of it must be accepted.
+    /// The proposals that were taken may have been lost, as in a change of leader, so repeats of them must be
+    /// accepted.
     pub(crate) fn forget_taken(&mut self) {
         self.known = self.waiting.iter().map(|waiting| (waiting.proposal.id, waiting.origin)).collect();
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(self.counts.values().sum::<usize>(), self.waiting.len(), "the quotas have miscounted");
     }
 
     fn push(&mut self, since: Time, origin: Origin, proposal: Proposal) {
@@ -129,17 +143,17 @@ impl ProposalQueue {
 
     fn charge(&mut self, now: Time, gateway: GatewayId, event: &Event) -> bool {
         if let Event::GatewayHello { .. } | Event::GatewayGone { .. } = event {
-            self.restarts.try_take(now, RESTARTS, gateway, 1)
+            self.restarts.try_take(now, RESTART_LIMIT, gateway, 1)
         } else {
             self.limiter.try_take(now, self.limit, gateway, 1)
         }
     }
 
-    fn has_room_for(&self, origin: Origin) -> bool {
+    fn is_under_quota(&self, origin: Origin) -> bool {
         let quota = match origin {
-            Origin::Nodes => MOST_WAITING,
-            // A gateway that keeps the rules never has more than its window open.
-            Origin::Gateway(_) => (MOST_WAITING / self.counts.len().max(1)).clamp(1, WINDOW),
+            Origin::Nodes => MAX_WAITING,
+            // An honest gateway never has more than `MAX_IN_FLIGHT` proposals open.
+            Origin::Gateway(_) => (MAX_WAITING / self.counts.len().max(1)).clamp(1, MAX_IN_FLIGHT),
         };
         self.counts.get(&origin).is_none_or(|&count| count < quota)
     }

@@ -1,4 +1,4 @@
-//! Serves committed entries to whoever asks, and pushes new entries to its followers.
+//! Log shipping: sends committed entries to any learner that asks, and pushes new entries to subscribers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,70 +7,73 @@ use std::time::Duration;
 use paddock_membership::Entry;
 use paddock_types::{Peer, Position, Time};
 
-use crate::message::Statement;
-use crate::order::Log;
-use crate::output::Outbox;
+use paddock_learner::Outbox;
+use paddock_learner::log::Log;
+use paddock_learner::message::Statement;
 
-/// A follower is forgotten unless it asks again within this time, and an unused snapshot likewise.
-pub(crate) const FOLLOW_FOR: Duration = Duration::from_secs(5);
-/// After a push, entries that make no epoch wait this long for each follower. Otherwise creating disks
-/// one by one would wake every process in the cluster for each.
-const REST_PER_FOLLOWER: Duration = Duration::from_micros(300);
-/// The most that is sent to one who only asks what is new. It covers the epoch of a zone that stops.
-const BRIEF_BYTES: usize = 8 << 10;
-const EAGER_FOR: Duration = Duration::from_secs(1);
+/// A subscriber is forgotten unless it subscribes again within this time.
+pub(crate) const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a push, entries that make no epoch wait this long for each subscriber. Otherwise creating disks one
+/// by one would wake every process in the cluster for each disk.
+const PUSH_DELAY_PER_SUBSCRIBER: Duration = Duration::from_micros(300);
+/// The most that is sent to a learner that only asks what is new. It is enough for the epoch in which a zone
+/// stops.
+const MAX_BRIEF_BYTES: usize = 8 << 10;
+/// For this long after it has proposed something, a subscriber gets each entry at once.
+const EAGER_PERIOD: Duration = Duration::from_secs(1);
 
-pub(crate) struct Feed {
+pub(crate) struct LogShipper {
     batch_bytes: usize,
-    followers: BTreeMap<Peer, Following>,
-    rest_until: Time,
-    /// Some follower lacks installed entries.
-    owes: bool,
+    subscribers: BTreeMap<Peer, Subscriber>,
+    next_push_at: Time,
+    /// Some subscriber has not been sent all installed entries.
+    has_backlog: bool,
 }
 
-struct Following {
+struct Subscriber {
     sent: Position,
     until: Time,
-    /// It waits for a proposal, so it is sent each entry at once.
+    /// Until then the subscriber is probably waiting for a proposal's outcome.
     eager_until: Time,
 }
 
-/// The committed part of the log.
+/// The log, and how far it is committed and installed.
 #[derive(Clone, Copy)]
-pub(crate) struct Shelf<'a> {
+pub(crate) struct CommittedLog<'a> {
     pub(crate) log: &'a Log,
     pub(crate) head: Position,
 }
 
 /// How many bytes to send at most.
 #[derive(Clone, Copy)]
-enum Portion {
+enum SizeLimit {
+    /// Sends no entry at all if the first is larger.
     Brief(usize),
-    /// And at least one entry.
+    /// Sends the first entry even if it is larger.
     Batch(usize),
 }
 
-impl Shelf<'_> {
-    /// Returns how far the receiver will have come.
-    fn send(self, to: Peer, after: Position, portion: Portion, outbox: &mut Outbox) -> Position {
+impl CommittedLog<'_> {
+    /// Returns the position up to which the receiver need not be sent anything more unasked.
+    fn send(self, to: Peer, after: Position, limit: SizeLimit, outbox: &mut Outbox) -> Position {
         let Self { log, head } = self;
         if after < log.base() {
             outbox.send(to, Statement::Compacted { head });
             return head;
         }
-        let (Portion::Brief(bytes) | Portion::Batch(bytes)) = portion;
-        // A slice has its first entry however large that is.
-        let fits = |entry: &&Arc<Entry>| matches!(portion, Portion::Batch(_)) || entry.bytes() <= bytes;
+        let (SizeLimit::Brief(bytes) | SizeLimit::Batch(bytes)) = limit;
+        // `Log::slice` yields its first entry however large that is.
+        let fits = |entry: &&Arc<Entry>| matches!(limit, SizeLimit::Batch(_)) || entry.bytes() <= bytes;
         let entries = log.slice(after.min(head), head, bytes).take_while(fits).cloned().collect();
         outbox.send(to, Statement::Entries { entries, head });
-        // If that was not all, the receiver sees it and asks for the rest at its own pace.
+        // If not everything fitted, the receiver sees that from `head`, and pulls the rest at its own pace.
         head.max(after)
     }
 }
 
-impl Feed {
+impl LogShipper {
     pub(crate) fn new(batch_bytes: usize) -> Self {
-        Self { batch_bytes, followers: BTreeMap::new(), rest_until: Time::ZERO, owes: false }
+        Self { batch_bytes, subscribers: BTreeMap::new(), next_push_at: Time::ZERO, has_backlog: false }
     }
 
     pub(crate) fn fetch(
@@ -78,54 +81,55 @@ impl Feed {
         now: Time,
         from: Peer,
         after: Position,
-        follow: bool,
-        shelf: Shelf,
+        subscribe: bool,
+        log: CommittedLog,
         outbox: &mut Outbox,
     ) {
-        let sent = shelf.send(from, after, Portion::Brief(BRIEF_BYTES.min(self.batch_bytes)), outbox);
-        if follow {
-            let eager_until = self.followers.get(&from).map_or(Time::ZERO, |known| known.eager_until);
-            self.followers.insert(from, Following { sent, until: now + FOLLOW_FOR, eager_until });
+        let sent = log.send(from, after, SizeLimit::Brief(MAX_BRIEF_BYTES.min(self.batch_bytes)), outbox);
+        if subscribe {
+            let eager_until = self.subscribers.get(&from).map_or(Time::ZERO, |known| known.eager_until);
+            self.subscribers
+                .insert(from, Subscriber { sent, until: now + SUBSCRIPTION_TIMEOUT, eager_until });
         }
     }
 
-    pub(crate) fn pull(&self, from: Peer, after: Position, shelf: Shelf, outbox: &mut Outbox) {
-        shelf.send(from, after, Portion::Batch(self.batch_bytes), outbox);
+    pub(crate) fn pull(&self, from: Peer, after: Position, log: CommittedLog, outbox: &mut Outbox) {
+        log.send(from, after, SizeLimit::Batch(self.batch_bytes), outbox);
     }
 
     pub(crate) fn proposed(&mut self, now: Time, proposer: Peer) {
-        if let Some(following) = self.followers.get_mut(&proposer) {
-            following.eager_until = now + EAGER_FOR;
+        if let Some(subscriber) = self.subscribers.get_mut(&proposer) {
+            subscriber.eager_until = now + EAGER_PERIOD;
         }
     }
 
     /// I/O stalls while some nodes have an epoch and others do not, so an `urgent` push never waits.
-    pub(crate) fn push(&mut self, now: Time, shelf: Shelf, urgent: bool, outbox: &mut Outbox) {
-        self.followers.retain(|_, following| now < following.until);
-        let to_all = urgent || now >= self.rest_until;
-        self.owes = false;
-        for (&peer, following) in
-            self.followers.iter_mut().filter(|(_, following)| following.sent < shelf.head)
+    pub(crate) fn push(&mut self, now: Time, log: CommittedLog, urgent: bool, outbox: &mut Outbox) {
+        self.subscribers.retain(|_, subscriber| now < subscriber.until);
+        let to_all = urgent || now >= self.next_push_at;
+        self.has_backlog = false;
+        for (&peer, subscriber) in
+            self.subscribers.iter_mut().filter(|(_, subscriber)| subscriber.sent < log.head)
         {
-            if to_all || now < following.eager_until {
-                following.sent = shelf.send(peer, following.sent, Portion::Batch(self.batch_bytes), outbox);
+            if to_all || now < subscriber.eager_until {
+                subscriber.sent = log.send(peer, subscriber.sent, SizeLimit::Batch(self.batch_bytes), outbox);
             } else {
-                self.owes = true;
+                self.has_backlog = true;
             }
         }
         if to_all {
-            self.rest_until =
-                now + REST_PER_FOLLOWER * u32::try_from(self.followers.len()).unwrap_or(u32::MAX);
+            self.next_push_at =
+                now + PUSH_DELAY_PER_SUBSCRIBER * u32::try_from(self.subscribers.len()).unwrap_or(u32::MAX);
         }
     }
 
-    pub(crate) fn poll(&mut self, now: Time, shelf: Shelf, outbox: &mut Outbox) {
-        if self.owes && now >= self.rest_until {
-            self.push(now, shelf, false, outbox);
+    pub(crate) fn poll(&mut self, now: Time, log: CommittedLog, outbox: &mut Outbox) {
+        if self.has_backlog && now >= self.next_push_at {
+            self.push(now, log, false, outbox);
         }
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        if self.owes { self.rest_until } else { Time::NEVER }
+        if self.has_backlog { self.next_push_at } else { Time::NEVER }
     }
 }

@@ -1,30 +1,21 @@
-//! Who should have the voters: up to seven nodes, an odd number, spread as evenly over the zones as
-//! the running nodes allow. With three zones or more, none holds a majority.
+//! Chooses the voters: an odd number of up to seven nodes, spread as evenly over the zones as the running
+//! nodes allow. With three zones or more, no zone has a majority.
 //!
-//! An absent node keeps its voter unless another can take it. So stopping nodes one after another
-//! never shrinks the voters, and the cluster cannot come to depend on the disk that stopped last.
-//! Nor are they ever two, when the loss of either would be the end: one becomes three in a single entry, and
-//! three stay three even if a removed node has to keep its voter for that.
+//! An absent node stays a voter unless another node can replace it. Otherwise stopping the nodes one after
+//! another would shrink the voters, and the cluster would come to depend on the drive of the node that
+//! stopped last.
+//!
+//! There are never just two voters, since the loss of either would end the quorum. The founder adds two
+//! voters in a single entry, and three stay three even if a removed node has to remain a voter for that.
 
 use std::collections::BTreeMap;
 
+use paddock_learner::liveness::Fitness;
+use paddock_learner::majority;
 use paddock_membership::{Event, Intent, Member, MemberState, State};
 use paddock_types::NodeId;
 
-const MOST_VOTERS: usize = 7;
-
-pub(crate) fn majority(voters: usize) -> usize {
-    voters / 2 + 1
-}
-
-/// What heartbeats add to the state's account of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fitness {
-    /// Heard lately, and able to vote at once.
-    Ready,
-    Unknown,
-    Leaving,
-}
+const MAX_VOTERS: usize = 7;
 
 /// The voters as they should be.
 #[derive(Debug)]
@@ -37,19 +28,36 @@ pub(crate) struct VoterPlan {
 struct Candidate {
     node: NodeId,
     zone: usize,
-    seated: bool,
+    is_voter: bool,
     prospect: Prospect,
 }
 
+/// How likely a node is to go on running, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Prospect {
     Staying,
-    /// Running, but reserved for maintenance or being drained.
+    /// The node runs, but has a maintenance reservation or is being drained.
     Stopping,
+    /// The node is away, or is saying goodbye.
     Absent,
-    /// Out: its voter is kept only so that there are three.
+    /// The node is out. It stays a voter only so that there are three.
     Lost,
     Removed,
+}
+
+/// The least candidate is chosen first. Earlier fields weigh more.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Preference {
+    prospect: Prospect,
+    chosen_in_zone: usize,
+    needs_change: bool,
+}
+
+/// Of the voters that are not wanted, the least useful is removed first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Usefulness {
+    takes_part: bool,
+    is_present: bool,
 }
 
 impl VoterPlan {
@@ -57,33 +65,40 @@ impl VoterPlan {
         let is_ready = |node, member| {
             fitness(node) == Fitness::Ready && prospect(member, Fitness::Ready) == Prospect::Staying
         };
-        // Two nodes of three can hold data, so the log must not stay on one disk while the third is away.
+        // Two nodes of three can already store data, so the log must not stay on one drive while the third
+        // node is away. The founder then makes even the absent node a voter.
         let takes_absent = state.voters().len() == 1
             && state.members().any(|(node, member)| !state.is_voter(node) && is_ready(node, member));
         let mut zones = BTreeMap::new();
         let mut candidates = Vec::new();
         for (node, member) in state.members() {
-            let (seated, prospect) = (state.is_voter(node), prospect(member, fitness(node)));
-            if seated || is_ready(node, member) || (takes_absent && member.state == MemberState::Away) {
+            let (is_voter, prospect) = (state.is_voter(node), prospect(member, fitness(node)));
+            if is_voter || is_ready(node, member) || (takes_absent && member.state == MemberState::Away) {
                 let next = zones.len();
                 candidates.push(Candidate {
                     node,
                     zone: *zones.entry(&member.zone).or_insert(next),
-                    seated,
+                    is_voter,
                     prospect,
                 });
             }
         }
-        let hopeful: Vec<_> =
+        let viable: Vec<_> =
             candidates.iter().copied().filter(|each| each.prospect < Prospect::Lost).collect();
-        let wanted = (3..=MOST_VOTERS).rev().step_by(2).find_map(|voters| choose(&hopeful, voters));
-        let as_it_is = || candidates.iter().copied().filter(|each| each.seated).collect();
-        // The limit on zones may pass over the node that runs, and two absent ones would be a majority.
+        let wanted = (3..=MAX_VOTERS).rev().step_by(2).find_map(|voters| choose(&viable, voters));
+        let present_voters = || candidates.iter().copied().filter(|each| each.is_voter).collect();
+        // The limit for each zone may pass over the one node that runs. Two absent voters would then be a
+        // majority, and nothing could be committed.
         let has_quorum = |wanted: &Vec<Candidate>| {
-            let mut first_two = wanted.iter().filter(|each| !each.seated).take(2);
+            let mut first_two = wanted.iter().filter(|each| !each.is_voter).take(2);
             !takes_absent || first_two.any(|each| each.prospect == Prospect::Staying)
         };
-        Self { wanted: wanted.or_else(|| choose(&candidates, 3)).filter(has_quorum).unwrap_or_else(as_it_is) }
+        Self {
+            wanted: wanted
+                .or_else(|| choose(&candidates, 3))
+                .filter(has_quorum)
+                .unwrap_or_else(present_voters),
+        }
     }
 
     pub(crate) fn wants(&self, node: NodeId) -> bool {
@@ -91,15 +106,19 @@ impl VoterPlan {
     }
 
     pub(crate) fn is_reached(&self, state: &State) -> bool {
-        self.wanted.iter().all(|each| each.seated) && state.voters().all(|voter| self.wants(voter))
+        self.wanted.iter().all(|each| each.is_voter) && state.voters().all(|voter| self.wants(voter))
     }
 
-    /// Whether the node is a good one to lead.
+    /// Whether the node is a voter that is wanted and expected to go on running, and so would be a good
+    /// leader.
     pub(crate) fn is_staying(&self, node: NodeId) -> bool {
-        self.wanted.iter().any(|each| each.node == node && each.seated && each.prospect == Prospect::Staying)
+        self.wanted
+            .iter()
+            .any(|each| each.node == node && each.is_voter && each.prospect == Prospect::Staying)
     }
 
-    /// One change towards the plan after which a majority of voters still `takes_part`. It never unseats `leader`.
+    /// The events for one change towards the plan, after which a majority of the voters still `takes_part`.
+    /// It never removes `leader`.
     pub(crate) fn next_step(
         &self,
         state: &State,
@@ -108,27 +127,32 @@ impl VoterPlan {
     ) -> Vec<Event> {
         let voters = state.voters().len();
         if voters == 1 {
-            // The two could outvote the one, but that never acts alone once it has written this entry.
-            let incoming_replicas = self.wanted.iter().filter(|each| !each.seated).take(2);
-            return incoming_replicas.map(|each| Event::AddVoter(each.node)).collect();
+            // Adding two at once is safe only here. The two new voters are a majority without the founder,
+            // but the founder never acts alone once it has written this entry (see `file::replay_committed`).
+            let added = self.wanted.iter().filter(|each| !each.is_voter).take(2);
+            return added.map(|each| Event::AddVoter(each.node)).collect();
         }
         let active = state.voters().filter(|&voter| takes_part(voter)).count();
-        let incoming_replica =
-            self.wanted.iter().find(|each| !each.seated).filter(|_| active + 1 >= majority(voters + 1));
-        let outgoing_replica = state
+        let added =
+            self.wanted.iter().find(|each| !each.is_voter).filter(|_| active + 1 >= majority(voters + 1));
+        let removed = state
             .voters()
             .filter(|&voter| voter != leader && !self.wants(voter))
             .filter(|&voter| active - usize::from(takes_part(voter)) >= majority(voters - 1))
-            .min_by_key(|&voter| (takes_part(voter), state.is_present(voter)));
-        // A voter that is of use stays until its successor has one, so that no zone has half of them meanwhile.
+            .min_by_key(|&voter| Usefulness {
+                takes_part: takes_part(voter),
+                is_present: state.is_present(voter),
+            });
+        // A working voter stays until its successor has been added, so that no zone has half of the voters
+        // meanwhile.
         let of_use = |voter| takes_part(voter) && state.is_present(voter);
         let leaves_first = |voter| {
             voters > 3 && (voters > self.wanted.len() || (voters == self.wanted.len() && !of_use(voter)))
         };
-        match (outgoing_replica.filter(|&voter| leaves_first(voter)), incoming_replica) {
-            (Some(outgoing_replica), _) => vec![Event::RemoveVoter(outgoing_replica)],
-            (None, Some(incoming_replica)) if voters <= self.wanted.len() => {
-                vec![Event::AddVoter(incoming_replica.node)]
+        match (removed.filter(|&voter| leaves_first(voter)), added) {
+            (Some(removed), _) => vec![Event::RemoveVoter(removed)],
+            (None, Some(added)) if voters <= self.wanted.len() => {
+                vec![Event::AddVoter(added.node)]
             }
             (None, _) => Vec::new(),
         }
@@ -146,17 +170,21 @@ fn prospect(member: &Member, fitness: Fitness) -> Prospect {
     }
 }
 
-/// Fills the voters one by one, each from the zone that has the fewest. `None` if they cannot all be filled.
+/// Picks `voters` candidates one by one. `None` if the limit for each zone leaves too few.
 fn choose(candidates: &[Candidate], voters: usize) -> Option<Vec<Candidate>> {
-    let mut held: BTreeMap<usize, usize> = candidates.iter().map(|each| (each.zone, 0)).collect();
-    let most_in_a_zone = if held.len() >= 3 && voters > 1 { majority(voters) - 1 } else { voters };
+    let mut chosen_by_zone: BTreeMap<usize, usize> = candidates.iter().map(|each| (each.zone, 0)).collect();
+    let max_per_zone = if chosen_by_zone.len() >= 3 && voters > 1 { majority(voters) - 1 } else { voters };
     let mut rest = candidates.to_vec();
     let mut chosen = Vec::new();
     while chosen.len() < voters {
-        let open = rest.iter().enumerate().filter(|(_, each)| held[&each.zone] < most_in_a_zone);
-        let (best, _) = open.min_by_key(|(_, each)| (each.prospect, held[&each.zone], !each.seated))?;
+        let open = rest.iter().enumerate().filter(|(_, each)| chosen_by_zone[&each.zone] < max_per_zone);
+        let (best, _) = open.min_by_key(|(_, each)| Preference {
+            prospect: each.prospect,
+            chosen_in_zone: chosen_by_zone[&each.zone],
+            needs_change: !each.is_voter,
+        })?;
         let candidate = rest.remove(best);
-        *held.entry(candidate.zone).or_default() += 1;
+        *chosen_by_zone.entry(candidate.zone).or_default() += 1;
         chosen.push(candidate);
     }
     Some(chosen)

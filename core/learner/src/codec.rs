@@ -1,4 +1,5 @@
-//! The encoding of messages: a version, then postcard.
+//! The encoding of messages: a version byte, then postcard. Also the helpers that keep messages within their
+//! size.
 
 use paddock_membership::Event;
 use serde::Serialize;
@@ -30,18 +31,21 @@ pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FormatError
     }
 }
 
-pub(crate) fn size_of(value: &impl Serialize) -> usize {
+/// The length of the value's encoding.
+pub fn size_of(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("counting cannot fail")
 }
 
-/// The voters drop a larger event, since an entry that no message can carry would stop the cluster.
+/// Whether the voters accept an event of this size. They drop a larger one, because an entry that no message
+/// can carry would stop the cluster.
 pub fn fits_an_entry(event: &Event) -> bool {
     size_of(event) < MAX_MESSAGE_BYTES * 3 / 4
 }
 
-/// A filter for `take_while` that lets through as many bytes as fit, and always the first item.
-pub(crate) fn budget(bytes: usize) -> impl FnMut(usize) -> bool {
+/// A predicate for `take_while` that is given each item's size, and accepts items until they add up to more
+/// than `bytes`. It always accepts the first item, so that an oversized item cannot block a queue.
+pub fn budget(bytes: usize) -> impl FnMut(usize) -> bool {
     let mut used = 0;
     move |size| {
         let first = used == 0;

@@ -1,4 +1,4 @@
-//! Who a process is, and the bounds that it keeps to.
+//! The identity of a process, and the bounds that its control machine keeps to.
 
 use std::time::Duration;
 
@@ -9,9 +9,10 @@ use paddock_types::{GatewayId, NodeId, Peer, RateLimit};
 pub struct Config {
     pub name: String,
     pub role: Role,
-    /// Drawn at random at each start. It seeds all of this layer's randomness.
+    /// Identifies this start of the process. The driver draws it at random, and it seeds all randomness in
+    /// the control machine.
     pub session: Session,
-    /// Addresses of nodes to ask when no known one answers. They may include this node's own.
+    /// Addresses to ask when no known node answers. They may include this node's own address.
     pub contacts: Vec<String>,
     pub tuning: Tuning,
 }
@@ -24,7 +25,8 @@ impl Config {
         }
     }
 
-    pub(crate) fn node(&self) -> Option<NodeId> {
+    /// `None` on a gateway.
+    pub fn node(&self) -> Option<NodeId> {
         matches!(self.role, Role::Node { .. }).then(|| NodeId::of(&self.name))
     }
 }
@@ -36,31 +38,35 @@ pub enum Role {
         weight: u32,
         address: String,
     },
-    /// A gateway that runs alone. It keeps no file.
+    /// A gateway in a process of its own. It is only ever a learner, and keeps no file.
     Gateway,
 }
 
 /// Bounds that a simulation may shrink.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// How many installed entries a node keeps for others. Whoever is further behind gets a snapshot.
+    /// How many installed entries a process keeps. A learner that is further behind a node gets a snapshot
+    /// from it.
     pub log_entries: usize,
-    /// The same bound in bytes. The file is compacted once it has grown by about this much.
+    /// The same bound in bytes. A node compacts its file once the file has grown by one to two times this
+    /// much.
     pub log_bytes: usize,
     /// How much a message carries of entries, proposals or a snapshot, unless one item alone is larger.
     pub batch_bytes: usize,
-    /// How many slots applying an entry may visit, unless one event alone visits more.
+    /// How many slots the application of one entry may visit, unless one event alone visits more. Every
+    /// process applies every entry, and installs nothing else meanwhile.
     pub entry_work: usize,
-    /// How fast one gateway may have events ordered.
+    /// How fast one gateway may add events to the log.
     pub gateway_events: RateLimit,
-    /// How many epochs a node's record lists.
+    /// How many epochs a process keeps a record of.
     pub history_epochs: usize,
-    /// The least time between two epochs, since each restarts the I/O in flight.
+    /// The least time between two epochs, because each epoch restarts the I/O in flight.
     pub epoch_gap: Duration,
-    /// The same before an epoch in which nodes only join, so that a join storm is a few epochs.
+    /// The least time before an epoch in which nodes only join, so that many joins make few epochs.
     pub join_gap: Duration,
-    /// How soon a voter must see another stop to vouch for it (voter-recovery rule), and so how long ordering waits for a voter
-    /// that has fallen silent. It must be the same on every node.
+    /// How long a voter's attestation lease lasts (voter-recovery rule). An attester must see the voter stop
+    /// within this time, and commits may wait this long for a voter that has fallen silent. It must be the
+    /// same on every node.
     pub attestation_lease: Duration,
     pub balancer: paddock_membership::Tuning,
 }

@@ -1,27 +1,38 @@
-//! What happens if two histories meet after all: if an operator vouched for an old disk, or within the voter-recovery rule's limits.
+//! Detects a fork: two processes that have installed different entries at the same position.
 //!
-//! Every message says where its sender's history ends. Nothing is taken from a process of another history, and whichever
-//! has the shorter one stops, so that one stray node cannot stop a cluster. A voter that is cleared on trust leaps to a
-//! term of its own, so two histories do not share their terms.
+//! Raft never forks. But a voter with an old log can start a second history if an operator forces a quorum
+//! with it, or if the assumptions of attestation fail (voter-recovery rule). So every message carries the id
+//! of its sender's last installed entry, and the receiver compares that id with its own log. Different
+//! histories have different terms, because a voter that resumes voting without proof first skips a random
+//! number of terms.
+//!
+//! A process accepts nothing from another history, and the process with the shorter history stops. If both
+//! stopped, one stray node could stop a whole cluster.
 
 use paddock_types::Peer;
 
-use super::Control;
-use crate::ledger::Snapshot;
+use crate::applied::Snapshot;
+use crate::log::{Log, LogId};
 use crate::message::{Body, Statement};
-use crate::order::Tip;
-use crate::{Exit, Output};
+use crate::{Exit, Learner, Message, Output};
 
-impl Control {
-    /// Returns whether the message may be heeded.
-    pub(super) fn compare_histories(&mut self, from: Peer, theirs: Tip, body: &Body) -> bool {
-        let was_told = matches!(body, Body::Statement(Statement::Forked));
-        if !was_told && !self.contradicts(theirs) {
+impl Learner {
+    /// Whether to act on a message: false if it is this process's own, or comes from another history. `log`
+    /// is this process's log.
+    pub fn accepts(&mut self, from: Peer, message: &Message, log: &Log) -> bool {
+        // A node's contacts may include its own address.
+        if from == self.config().peer() {
+            return false;
+        }
+        let Some(theirs) = message.installed else { return true };
+        let own = self.applied.last_id();
+        let was_told = matches!(message.body, Body::Statement(Statement::Forked));
+        if !was_told && !are_forked(own, theirs, log) {
             return true;
         }
-        let own = self.ledger.tip();
         let is_shorter = (own.position, own.term) < (theirs.position, theirs.term);
-        if matches!(from, Peer::Node(_)) && (is_shorter || self.me.is_none()) {
+        // A gateway may lie, so it can stop nobody. Against a node, a gateway is always the one that stops.
+        if matches!(from, Peer::Node(_)) && (is_shorter || self.config().node().is_none()) {
             self.outbox.push(Output::Exit(Exit::Forked));
         } else if !was_told {
             self.outbox.send(from, Statement::Forked);
@@ -29,19 +40,26 @@ impl Control {
         false
     }
 
-    /// Whether no single history can hold both that entry and those that are installed here.
-    fn contradicts(&self, theirs: Tip) -> bool {
-        let own = self.ledger.tip();
-        match self.order.log().term_at(theirs.position) {
-            _ if theirs.position > own.position => theirs.term < own.term,
-            Some(term) => theirs.term != term,
-            None => theirs.term > own.term,
+    /// Whether a snapshot that is ahead of this process comes from another history. The sender's log no
+    /// longer reaches back to this process's last entry, so the digests of this process's last epoch are
+    /// compared instead.
+    pub(crate) fn is_forked_from(&self, snapshot: &Snapshot) -> bool {
+        if snapshot.state.position() <= self.position() || self.applied.is_blank() {
+            return false;
         }
-    }
-
-    /// For when the other's log no longer reaches back to this one's.
-    pub(super) fn is_contradicted_by(&self, snapshot: &Snapshot) -> bool {
-        let own = self.ledger.state().epoch_record();
+        let own = self.state().epoch_record();
         snapshot.history.iter().any(|theirs| theirs.epoch == own.epoch && theirs.digest != own.digest)
+    }
+}
+
+/// Whether no single log can hold both entries. Where the log cannot tell, it is enough that terms never
+/// decrease along a log.
+fn are_forked(own: LogId, theirs: LogId, log: &Log) -> bool {
+    if theirs.position > own.position {
+        return theirs.term < own.term;
+    }
+    match log.term_at(theirs.position) {
+        Some(term) => theirs.term != term,
+        None => theirs.term > own.term,
     }
 }

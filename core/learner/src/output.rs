@@ -1,4 +1,4 @@
-//! What control asks of its driver.
+//! What a learner asks of its driver.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,39 +6,35 @@ use std::sync::Arc;
 use paddock_membership::{Outcome, ProposalId, Refusal, View};
 use paddock_types::{Epoch, NodeId, Peer, Position, SlotId};
 
-use crate::order::Tip;
-use crate::{ControlUpdate, Message, QuorumStatus, Unencoded, Write};
+use crate::log::LogId;
+use crate::{ControlUpdate, Message, QuorumStatus};
 
 #[derive(Clone, Debug)]
 pub enum Output {
-    /// Put this on the wire before acting on a later `Install` or `Exit`.
+    /// Put the message on the wire before acting on a later `Install` or `Exit`.
     Send { to: Peer, message: Message },
-    /// Send to whichever node listens at one of [`Config::contacts`](crate::Config::contacts).
+    /// Send the message to whichever node listens at one of [`Config::contacts`](crate::Config::contacts).
     Contact { address: String, message: Message },
-    /// Carry this out on another thread, then call [`Control::persisted`](crate::Control::persisted).
-    /// Only one is ever outstanding.
-    Persist(Write),
-    /// Encode this on another thread, then call [`Control::encoded`](crate::Control::encoded). Only one is ever outstanding.
-    Encode(Unencoded),
-    /// Hand this to the replica and the gateways. The first one comes from the file, if there was one.
+    /// Hand the view to the process's replica and gateways.
     Install(Arc<View>),
-    /// A proposal has its place in the order. Follows the `Install` that contains it.
+    /// One of this process's proposals is in the log. Follows the `Install` that contains it.
     Ordered { id: ProposalId, position: Position, outcome: Outcome },
-    /// Answers [`Control::request_rejoin`](crate::Control::request_rejoin). Follows the `Install` that
+    /// Answers a node's [`request_rejoin`](crate::Learner::request_rejoin). Follows the `Install` that
     /// contains the epoch.
     Rejoined {
         epoch: Epoch,
-        /// The slots that its store must empty first (rejoin rule).
+        /// The slots that the node's store must empty first (rejoin rule).
         forfeited: Vec<SlotId>,
     },
-    /// Answers [`Control::request_quorum_status`](crate::Control::request_quorum_status).
+    /// Answers [`request_quorum_status`](crate::GatewayControl::request_quorum_status).
     QuorumStatus(Arc<QuorumStatus>),
-    /// Pass this to [`Liveness::control_update`](crate::Liveness::control_update).
+    /// Pass the update to [`Liveness::control_update`](crate::Liveness::control_update).
     Liveness(ControlUpdate),
-    /// The process should exit.
+    /// The process must exit.
     Exit(Exit),
 }
 
+/// Why a process must exit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Exit {
     #[error("said goodbye")]
@@ -48,7 +44,7 @@ pub enum Exit {
     Refused(Refusal),
     #[error(
         "this process has followed another history of the cluster than its peers, so it stops\n  \
-         cause: a node was restored from a backup, or the disks were vouched for although one was old\n  \
+         cause: a node was restored from a backup, or a quorum was forced although a voter's drive was old\n  \
          next:  keep a copy of its data folder, and see \"Two histories\" in the operating guide"
     )]
     Forked,
@@ -60,28 +56,30 @@ pub enum Exit {
     Reverted,
 }
 
+/// The outputs that the driver has not yet taken, oldest first.
 #[derive(Debug, Default)]
-pub(crate) struct Outbox(VecDeque<Output>);
+pub struct Outbox(VecDeque<Output>);
 
 impl Outbox {
-    pub(crate) fn push(&mut self, output: Output) {
+    pub fn push(&mut self, output: Output) {
         self.0.push_back(output);
     }
 
-    pub(crate) fn send(&mut self, to: Peer, message: impl Into<Message>) {
+    pub fn send(&mut self, to: Peer, message: impl Into<Message>) {
         self.push(Output::Send { to, message: message.into() });
     }
 
-    pub(crate) fn tell(&mut self, to: NodeId, message: impl Into<Message>) {
+    pub fn send_to_node(&mut self, to: NodeId, message: impl Into<Message>) {
         self.send(Peer::Node(to), message);
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// A message leaves with where its sender's history ends.
-    pub(crate) fn pop(&mut self, installed: Tip) -> Option<Output> {
+    /// Takes the oldest output. A message leaves with the id of the sender's last installed entry, so that
+    /// the receiver can detect a fork.
+    pub(crate) fn pop(&mut self, installed: LogId) -> Option<Output> {
         let mut output = self.0.pop_front()?;
         if let Output::Send { message, .. } | Output::Contact { message, .. } = &mut output {
             message.installed = Some(installed);

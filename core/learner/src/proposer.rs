@@ -1,4 +1,7 @@
-//! A process's own proposals, sent again and again until it sees them ordered.
+//! Sends a process's own proposals again and again, until the process sees them in the log.
+//!
+//! No voter acknowledges a proposal. So a proposal can be committed twice, and every event must be harmless
+//! the second time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,33 +12,43 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::codec::{budget, size_of};
 
-/// So many are sent ahead of their outcomes. The state remembers the outcomes of more commands than this.
-pub(crate) const WINDOW: usize = 1024;
-const FIRST_RETRY: Duration = Duration::from_millis(150);
-const LONGEST_RETRY: Duration = Duration::from_millis(600);
+/// How many proposals a process sends ahead of their outcomes. The state remembers the outcomes of more
+/// commands than this, so a repeated command is recognised.
+pub const MAX_IN_FLIGHT: usize = 1024;
+const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(150);
+const MAX_RETRY_TIMEOUT: Duration = Duration::from_millis(600);
 
 pub(crate) struct Proposer {
     batch_bytes: usize,
     unsent: VecDeque<Proposal>,
+    /// Each with the time when it was last sent.
     sent: BTreeMap<ProposalId, (Time, Event)>,
-    /// The checksums of the events in those two.
+    /// The checksums of the events in `unsent` and `sent`.
     open: BTreeSet<u128>,
-    patience: Duration,
+    retry_timeout: Duration,
     retry_at: Time,
     retries: usize,
 }
 
 /// Proposals for one voter.
-pub(crate) struct Batch {
-    pub(crate) proposals: Vec<Proposal>,
-    /// Zero at first. Each retry should try another voter.
-    pub(crate) attempt: usize,
+pub struct Batch {
+    pub proposals: Vec<Proposal>,
+    /// Zero for new proposals. Each retry should go to another voter.
+    pub attempt: usize,
 }
 
 impl Proposer {
     pub(crate) fn new(batch_bytes: usize) -> Self {
         let (unsent, sent, open) = Default::default();
-        Self { batch_bytes, unsent, sent, open, patience: FIRST_RETRY, retry_at: Time::NEVER, retries: 0 }
+        Self {
+            batch_bytes,
+            unsent,
+            sent,
+            open,
+            retry_timeout: MIN_RETRY_TIMEOUT,
+            retry_at: Time::NEVER,
+            retries: 0,
+        }
     }
 
     pub(crate) fn propose(&mut self, proposal: Proposal) {
@@ -47,13 +60,14 @@ impl Proposer {
         self.open.contains(&checksum(event))
     }
 
-    /// Returns whether the proposal was one of this process's. Its id alone could be a gateway's forgery.
+    /// A proposal has been applied. Returns whether it was one of this process's. The event is compared too,
+    /// because a gateway can guess an id and propose something else under it.
     pub(crate) fn ordered(&mut self, Proposal { id, event }: &Proposal) -> bool {
         let was_open = self.sent.get(id).is_some_and(|(_, sent)| sent == event);
         if was_open {
             self.sent.remove(id);
             self.open.remove(&checksum(event));
-            self.patience = FIRST_RETRY;
+            self.retry_timeout = MIN_RETRY_TIMEOUT;
         }
         if self.sent.is_empty() {
             (self.retry_at, self.retries) = (Time::NEVER, 0);
@@ -61,21 +75,24 @@ impl Proposer {
         was_open
     }
 
-    /// Gives up the commands whose outcomes a snapshot remembers. Sent again, they would push the log on, and
-    /// enough of them would call for the next snapshot, for ever.
+    /// Takes out the commands whose outcomes a snapshot's state remembers, and returns those outcomes. If the
+    /// commands were sent again they would move the log on, and enough of them would make this process need
+    /// the next snapshot, for ever.
     pub(crate) fn settle(&mut self, state: &State) -> Vec<(ProposalId, Outcome)> {
-        self.hurry();
+        self.resend_all();
         let mut settled = Vec::new();
         self.unsent.retain(|&Proposal { id, ref event }| {
-            let outcome = state.outcome_of(id).filter(|_| matches!(event, Event::Command(_)));
-            settled.extend(outcome.map(|outcome| (id, outcome.clone())));
-            outcome.is_none()
+            if let (Event::Command(_), Some(outcome)) = (event, state.outcome_of(id)) {
+                settled.push((id, outcome.clone()));
+                return false;
+            }
+            true
         });
         settled
     }
 
-    /// Gives up the late proposals that no voter would accept any more. They would be sent again for ever, and
-    /// enough of them would fill the window.
+    /// Drops the overdue proposals that no voter would accept any more. Otherwise they would be sent for
+    /// ever, and enough of them would leave no space in flight for new ones.
     pub(crate) fn abandon(&mut self, now: Time, is_void: impl Fn(&Event) -> bool) {
         if now >= self.retry_at {
             for (_, (_, event)) in self.sent.extract_if(.., |_, (_, event)| is_void(event)) {
@@ -84,38 +101,50 @@ impl Proposer {
         }
     }
 
-    /// Whatever was sent is probably lost, since the voter that it went to is.
-    pub(crate) fn hurry(&mut self) {
+    /// Makes every open proposal due at once.
+    pub(crate) fn resend_all(&mut self) {
         for (id, (_, event)) in std::mem::take(&mut self.sent).into_iter().rev() {
             self.unsent.push_front(Proposal { id, event });
         }
         self.retry_at = Time::NEVER;
     }
 
+    /// Returns the overdue proposals, and then as many new ones as may be in flight.
     pub(crate) fn poll(&mut self, now: Time) -> Vec<Batch> {
         let mut late = Vec::new();
         if now >= self.retry_at {
-            for (&id, (at, event)) in self.sent.iter_mut().filter(|(_, (at, _))| now - *at >= self.patience) {
+            for (&id, (at, event)) in
+                self.sent.iter_mut().filter(|(_, (at, _))| now - *at >= self.retry_timeout)
+            {
                 *at = now;
                 late.push(Proposal { id, event: event.clone() });
             }
             if !late.is_empty() {
-                (self.patience, self.retries) = (LONGEST_RETRY.min(self.patience * 2), self.retries + 1);
+                (self.retry_timeout, self.retries) =
+                    (MAX_RETRY_TIMEOUT.min(self.retry_timeout * 2), self.retries + 1);
             }
             self.retry_at =
-                self.sent.values().map(|(at, _)| *at + self.patience).min().unwrap_or(Time::NEVER);
+                self.sent.values().map(|(at, _)| *at + self.retry_timeout).min().unwrap_or(Time::NEVER);
         }
-        let room = WINDOW.saturating_sub(self.sent.len()).min(self.unsent.len());
-        let new: Vec<_> = self.unsent.drain(..room).collect();
+        let free = MAX_IN_FLIGHT.saturating_sub(self.sent.len()).min(self.unsent.len());
+        let new: Vec<_> = self.unsent.drain(..free).collect();
         for Proposal { id, event } in &new {
             self.sent.insert(*id, (now, event.clone()));
-            self.retry_at = self.retry_at.min(now + self.patience);
+            self.retry_at = self.retry_at.min(now + self.retry_timeout);
         }
         self.batches(late, self.retries).chain(self.batches(new, 0)).collect()
     }
 
     pub(crate) fn deadline(&self) -> Time {
         self.retry_at
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        assert!(self.sent.len() <= MAX_IN_FLIGHT, "too many proposals are in flight");
+        assert!(
+            self.sent.is_empty() || self.retry_at != Time::NEVER,
+            "a lost proposal would never be sent again"
+        );
     }
 
     fn batches(&self, mut rest: Vec<Proposal>, attempt: usize) -> impl Iterator<Item = Batch> {
@@ -132,22 +161,23 @@ fn checksum(event: &Event) -> u128 {
 }
 
 /// Draws ids that no other process, and no earlier start of this one, has used.
-pub(crate) struct Ids {
+pub struct ProposalIds {
     session: Session,
     drawn: u64,
 }
 
-impl Ids {
+impl ProposalIds {
     pub(crate) fn new(session: Session) -> Self {
         Self { session, drawn: 0 }
     }
 
-    pub(crate) fn draw(&mut self) -> ProposalId {
+    pub fn draw(&mut self) -> ProposalId {
         self.drawn += 1;
         ProposalId(u128::from(self.session.0) << 64 | u128::from(self.drawn))
     }
 
-    pub(crate) fn drew(&self, id: ProposalId) -> bool {
+    /// Whether this very process drew the id, and not an earlier start of it.
+    pub fn is_own(&self, id: ProposalId) -> bool {
         id.0 >> 64 == u128::from(self.session.0)
     }
 }

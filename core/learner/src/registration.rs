@@ -1,200 +1,302 @@
-//! A process's own comings and goings: a node's join or return (rejoin rule), a gateway's hello, and goodbye.
+//! Keeps this process registered with the cluster: a node's join or rejoin (rejoin rule), a gateway's hello,
+//! and the goodbye of either. It also decides when the process exits.
+//!
+//! Three things change independently, and each has an enum: how near the process is to its exit ([`Phase`]),
+//! what it still has to announce ([`PendingArrival`]), and what became of its last proposal
+//! ([`LastProposal`]).
 
 use std::time::Duration;
 
-use paddock_membership::{Arrival, Departure, Event, Intent, Outcome, ProposalId, Refusal, State};
-use paddock_types::{Epoch, Losses, NodeId, Peer, Time, Watermark};
+use paddock_membership::{Arrival, Departure, Event, Intent, Member, Outcome, ProposalId, Refusal, State};
+use paddock_types::{Epoch, Losses, Peer, Time, Watermark};
 
-use crate::liveness::{Grant, Stay};
-use crate::output::Outbox;
-use crate::{Config, Exit, Output, Role};
+use crate::liveness::{Grant, Incarnation};
+use crate::{Config, Exit, Outbox, Output, Role};
 
-/// The rest of the cluster may be stopping too, so that no goodbye can be ordered.
-const GOODBYE_WITHIN: Duration = Duration::from_millis(700);
-/// What is then left for the last write.
-const EXIT_WITHIN: Duration = Duration::from_secs(1);
+/// How long a process waits for its goodbye to be committed. The rest of the cluster may be stopping too, and
+/// then nothing can be committed.
+const GOODBYE_TIMEOUT: Duration = Duration::from_millis(700);
+/// How long the whole shutdown may take. The time after [`GOODBYE_TIMEOUT`] is for the last write of the log
+/// file.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) struct Presence {
+pub(crate) struct Registration {
     config: Config,
-    returning: Option<Rejoining>,
-    /// A gateway says hello at each start, even if its predecessor is not yet reported gone.
-    said_hello: bool,
-    /// The one proposal that is on its way.
-    open: Option<ProposalId>,
-    goodbye: Option<Goodbye>,
-    refusal: Option<Refusal>,
-    /// Whether the node had a voter when it last asked to return.
-    asked_as_voter: bool,
-    exited: bool,
+    phase: Phase,
+    arrival: PendingArrival,
+    proposal: LastProposal,
+    /// The node has been a voter at some time since it last proposed to rejoin. See
+    /// [`Self::reconsider_removal`].
+    was_voter_since_proposing: bool,
 }
 
-struct Rejoining {
+#[derive(Clone, Copy)]
+enum Phase {
+    Running,
+    /// Waits until the goodbye is committed, the voter's duties are handed over and the log file is written.
+    Leaving(Goodbye),
+    /// [`GOODBYE_TIMEOUT`] has passed. Waits only for the log file.
+    Flushing(Goodbye),
+    /// The driver has been told to exit, after a goodbye.
+    Left(Goodbye),
+    /// The driver has been told to exit, because the cluster refused this process.
+    Expelled,
+}
+
+#[derive(Clone, Copy)]
+struct Goodbye {
+    began: Time,
+    /// The last watermark of a node's store.
+    watermark: Option<Watermark>,
+}
+
+enum PendingArrival {
+    None,
+    /// A gateway says hello at each start, even if the cluster still counts its previous process as running.
+    Hello,
+    /// The node's replica has asked to join or rejoin.
+    Rejoin(Rejoin),
+}
+
+struct Rejoin {
+    /// The watermark that the store found on its drive.
     found: Watermark,
     lost: Losses,
-    /// This process's latest return epoch when the return was asked for.
+    /// This process's latest rejoin when the replica asked. Only a later epoch answers the request.
     after: Option<Epoch>,
 }
 
-struct Goodbye {
-    began: Time,
-    watermark: Option<Watermark>,
-    /// Only the disk is still waited for.
-    given_up: bool,
+/// At most one proposal is open at a time, so that a goodbye cannot overtake the arrival before it.
+enum LastProposal {
+    /// None was made, or it succeeded, or it was stale and may be made again.
+    Settled,
+    Open(ProposalId),
+    Refused(Refusal),
 }
 
-impl Presence {
+impl Registration {
     pub(crate) fn new(config: Config) -> Self {
+        let arrival = if config.node().is_some() { PendingArrival::None } else { PendingArrival::Hello };
         Self {
             config,
-            returning: None,
-            said_hello: false,
-            open: None,
-            goodbye: None,
-            refusal: None,
-            asked_as_voter: false,
-            exited: false,
+            phase: Phase::Running,
+            arrival,
+            proposal: LastProposal::Settled,
+            was_voter_since_proposing: false,
         }
     }
 
     pub(crate) fn request_rejoin(&mut self, state: &State, found: Watermark, lost: Losses) {
-        self.returning = Some(Rejoining { found, lost, after: self.rejoin_epoch(state) });
+        self.arrival = PendingArrival::Rejoin(Rejoin { found, lost, after: self.own_rejoin_epoch(state) });
     }
 
-    /// Whether the store has been put back to before its watermark in the log. The file has probably gone with it.
-    pub(crate) fn is_rolled_back(&self, state: &State) -> bool {
-        let member = self.config.node().and_then(|me| state.member(me));
-        self.returning.as_ref().zip(member).is_some_and(|(Rejoining { found, .. }, member)| {
-            member.session != self.config.session
-                && found.store == member.watermark.store
-                && !found.covers(member.watermark)
-        })
+    /// Whether the store was found behind the watermark that the log records for an earlier process of this
+    /// node. The log file is usually on the same drive, so it has probably been rolled back as well.
+    pub(crate) fn is_store_rolled_back(&self, state: &State) -> bool {
+        let (PendingArrival::Rejoin(Rejoin { found, .. }), Some(member)) =
+            (&self.arrival, self.member(state))
+        else {
+            return false;
+        };
+        member.session != self.config.session
+            && found.store == member.watermark.store
+            && !found.covers(member.watermark)
     }
 
     pub(crate) fn goodbye(&mut self, now: Time, watermark: Option<Watermark>) {
-        self.goodbye.get_or_insert(Goodbye { began: now, watermark, given_up: false });
+        if let Phase::Running = self.phase {
+            self.phase = Phase::Leaving(Goodbye { began: now, watermark });
+        }
     }
 
     pub(crate) fn is_leaving(&self) -> bool {
-        self.goodbye.is_some()
+        self.phase.goodbye().is_some()
     }
 
-    /// What to propose next, if anything. Tell [`Self::proposed`] its id.
-    pub(crate) fn wish(&mut self, now: Time, state: &State, grant: Grant) -> Option<Event> {
-        // A removed node stays while it has a voter, since its vote may be needed to take that away. Then it asks
-        // once more: the voters that order the answer know for good that they no longer need it.
-        let seated = self.config.node().is_some_and(|me| state.is_voter(me));
-        self.asked_as_voter |= seated;
-        // The operator may also have thought better of it meanwhile.
-        let member = self.config.node().and_then(|me| state.member(me));
-        let is_wanted = member.is_some_and(|member| member.intent != Intent::Remove);
-        let asks_again = is_wanted || (self.asked_as_voter && !seated);
-        self.refusal.take_if(|refusal| matches!(refusal, Refusal::Removed { .. }) && asks_again);
-        if self.open.is_some() || self.refusal.is_some() {
+    /// The event to propose next, if any. The caller proposes it, and passes its id to [`Self::proposed`].
+    pub(crate) fn next_event(&mut self, now: Time, state: &State, grant: Grant) -> Option<Event> {
+        self.reconsider_removal(state);
+        if !matches!(self.proposal, LastProposal::Settled) {
             return None;
         }
-        if let Some(goodbye) = &self.goodbye {
-            return self.stay(state).map(|stay| stay.end(Departure::Goodbye, goodbye.watermark));
+        if let Some(goodbye) = self.phase.goodbye() {
+            return self.incarnation(state).map(|own| own.end(Departure::Goodbye, goodbye.watermark));
         }
-        // A process that the voters cannot hear would only be reported gone again.
+        // A process without a lease is one that the voters do not hear. They would only report it gone again.
         if now >= grant.until {
             return None;
         }
-        let name = || self.config.name.clone();
-        let Role::Node { zone, weight, address } = &self.config.role else {
-            let me = self.config.peer();
-            let is_due = !self.said_hello || Stay::of(me, state).is_none() || state.poses_as_node(me);
-            return is_due.then(|| Event::GatewayHello { name: name(), session: self.config.session });
-        };
-        let returning = self.returning.as_ref().filter(|_| grant.has_all_watermarks)?;
-        self.asked_as_voter = seated;
+        let Role::Node { zone, weight, address } = &self.config.role else { return self.hello(state) };
+        let PendingArrival::Rejoin(rejoin) = &self.arrival else { return None };
+        // The event compares the store's watermark with the highest that the voters heard. Proposed too
+        // early, it could lack the one reply that shows a rollback.
+        if !grant.has_all_watermarks {
+            return None;
+        }
+        self.was_voter_since_proposing = self.is_voter(state);
         Some(Event::Arrive(Box::new(Arrival {
-            name: name(),
+            name: self.config.name.clone(),
             zone: zone.clone(),
             weight: *weight,
             address: address.clone(),
             session: self.config.session,
-            previous_rejoin: member.map(|member| member.rejoin_epoch),
-            drive_watermark: returning.found,
+            previous_rejoin: self.member(state).map(|member| member.rejoin_epoch),
+            drive_watermark: rejoin.found,
             heard_watermark: grant.earlier_watermark,
-            losses: returning.lost.clone(),
+            losses: rejoin.lost.clone(),
             is_remembered: grant.is_remembered,
         })))
     }
 
     pub(crate) fn proposed(&mut self, id: ProposalId) {
-        self.open = Some(id);
+        self.proposal = LastProposal::Open(id);
     }
 
-    /// Returns whether the proposal was this machine's.
-    pub(crate) fn ordered(&mut self, id: ProposalId, outcome: &Outcome) -> bool {
-        if self.open.take_if(|open| *open == id).is_none() {
-            return false;
-        }
-        match outcome {
-            Ok(()) => self.said_hello = true,
-            Err(Refusal::Stale) => {}
-            Err(refusal) => self.refusal = Some(refusal.clone()),
-        }
-        true
+    pub(crate) fn is_waiting_for(&self, id: ProposalId) -> bool {
+        matches!(self.proposal, LastProposal::Open(open) if open == id)
     }
 
-    /// Must follow each `Install`.
+    /// The open proposal has been applied.
+    pub(crate) fn ordered(&mut self, outcome: &Outcome) {
+        self.proposal = match outcome {
+            Ok(()) | Err(Refusal::Stale) => LastProposal::Settled,
+            Err(refusal) => LastProposal::Refused(refusal.clone()),
+        };
+        if outcome.is_ok() && matches!(self.arrival, PendingArrival::Hello) {
+            self.arrival = PendingArrival::None;
+        }
+    }
+
+    /// Tells the replica of its rejoin. Call this after each `Install`. It looks at the state and not at the
+    /// outcome of the proposal, because the rejoin may be among the entries that a snapshot stands for.
     pub(crate) fn installed(&mut self, state: &State, outbox: &mut Outbox) {
-        if let Some(epoch) = self.rejoin_epoch(state)
-            && let Some(Rejoining { found, .. }) = self.returning.take_if(|it| it.after < Some(epoch))
+        if let PendingArrival::Rejoin(rejoin) = &self.arrival
+            && let Some(epoch) = self.own_rejoin_epoch(state)
+            && rejoin.after < Some(epoch)
         {
-            let me = self.config.node().expect("only nodes return");
-            let forfeited = state.replaceable_slots(me, found.boot).collect();
+            let me = self.config.node().expect("only nodes rejoin");
+            let forfeited = state.replaceable_slots(me, rejoin.found.boot).collect();
             outbox.push(Output::Rejoined { epoch, forfeited });
+            self.arrival = PendingArrival::None;
         }
     }
 
-    /// `has_duties` is whether the voters still need this node; `is_written`, whether its file is up to date.
+    /// Returns, once, the reason to exit. `has_voter_duties` is whether the other voters still need this
+    /// node, and `is_written` is whether its log file is up to date.
     pub(crate) fn exit(
         &mut self,
         now: Time,
         state: &State,
-        has_duties: impl FnOnce() -> bool,
+        has_voter_duties: impl FnOnce() -> bool,
         is_written: bool,
     ) -> Option<Exit> {
-        let is_gone = self.open.is_none() && self.stay(state).is_none();
-        let exit = match (&mut self.goodbye, &self.refusal) {
-            _ if self.exited => return None,
-            (Some(goodbye), _) => {
-                goodbye.given_up |= now >= goodbye.began + GOODBYE_WITHIN;
-                let is_done = is_written && (goodbye.given_up || (is_gone && !has_duties()));
-                (is_done || now >= goodbye.began + EXIT_WITHIN).then_some(Exit::Goodbye)
+        if let Phase::Leaving(goodbye) = self.phase
+            && now >= goodbye.began + GOODBYE_TIMEOUT
+        {
+            self.phase = Phase::Flushing(goodbye);
+        }
+        let (goodbye, is_done) = match self.phase {
+            Phase::Running => return self.exit_if_refused(state),
+            Phase::Leaving(goodbye) => {
+                let is_unregistered =
+                    !matches!(self.proposal, LastProposal::Open(_)) && self.incarnation(state).is_none();
+                (goodbye, is_written && is_unregistered && !has_voter_duties())
             }
-            (None, Some(Refusal::Removed { .. }))
-                if self.asked_as_voter || state.is_voter(NodeId::of(&self.config.name)) =>
-            {
-                None
-            }
-            (None, refusal) => refusal.clone().map(Exit::Refused),
+            Phase::Flushing(goodbye) => (goodbye, is_written || now >= goodbye.began + EXIT_TIMEOUT),
+            Phase::Left(_) | Phase::Expelled => return None,
         };
-        self.exited = exit.is_some();
-        exit
+        if !is_done {
+            return None;
+        }
+        self.phase = Phase::Left(goodbye);
+        Some(Exit::Goodbye)
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        let goodbye = self.goodbye.as_ref().filter(|_| !self.exited);
-        goodbye.map_or(Time::NEVER, |goodbye| {
-            goodbye.began + if goodbye.given_up { EXIT_WITHIN } else { GOODBYE_WITHIN }
-        })
+        match self.phase {
+            Phase::Leaving(goodbye) => goodbye.began + GOODBYE_TIMEOUT,
+            Phase::Flushing(goodbye) => goodbye.began + EXIT_TIMEOUT,
+            Phase::Running | Phase::Left(_) | Phase::Expelled => Time::NEVER,
+        }
     }
 
-    /// The latest that this very process made.
-    fn rejoin_epoch(&self, state: &State) -> Option<Epoch> {
-        let member = state.member(self.config.node()?)?;
+    pub(crate) fn check_invariants(&self) {
+        let is_node = self.config.node().is_some();
+        match self.arrival {
+            PendingArrival::None => {}
+            PendingArrival::Hello => assert!(!is_node, "a node wants to say a gateway's hello"),
+            PendingArrival::Rejoin(_) => assert!(is_node, "a gateway wants to rejoin"),
+        }
+        assert!(is_node || !self.was_voter_since_proposing, "a gateway has been a voter");
+    }
+
+    /// Lets a node that was refused as removed ask again, in two cases.
+    ///
+    /// - The operator has cancelled the removal.
+    /// - The node was a voter, and no longer is. A removed voter keeps running, because its vote may be
+    ///   needed to commit its own replacement. When it then asks once more, the voters that commit the
+    ///   refusal have certainly committed that replacement, and can do without the node for good.
+    fn reconsider_removal(&mut self, state: &State) {
+        let is_voter = self.is_voter(state);
+        self.was_voter_since_proposing |= is_voter;
+        let is_wanted = self.member(state).is_some_and(|member| member.intent != Intent::Remove);
+        let was_replaced = self.was_voter_since_proposing && !is_voter;
+        if matches!(self.proposal, LastProposal::Refused(Refusal::Removed { .. }))
+            && (is_wanted || was_replaced)
+        {
+            self.proposal = LastProposal::Settled;
+        }
+    }
+
+    fn exit_if_refused(&mut self, state: &State) -> Option<Exit> {
+        let LastProposal::Refused(refusal) = &self.proposal else { return None };
+        let may_be_needed = self.was_voter_since_proposing || self.is_voter(state);
+        if matches!(refusal, Refusal::Removed { .. }) && may_be_needed {
+            return None;
+        }
+        self.phase = Phase::Expelled;
+        Some(Exit::Refused(refusal.clone()))
+    }
+
+    /// A gateway also says hello when it has been reported gone, and when a node has taken its name. In the
+    /// last case the refusal of the hello tells the gateway why it must stop.
+    fn hello(&self, state: &State) -> Option<Event> {
+        let me = self.config.peer();
+        let is_due = matches!(self.arrival, PendingArrival::Hello)
+            || Incarnation::of(me, state).is_none()
+            || state.poses_as_node(me);
+        is_due.then(|| Event::GatewayHello { name: self.config.name.clone(), session: self.config.session })
+    }
+
+    fn is_voter(&self, state: &State) -> bool {
+        self.config.node().is_some_and(|me| state.is_voter(me))
+    }
+
+    fn member<'a>(&self, state: &'a State) -> Option<&'a Member> {
+        state.member(self.config.node()?)
+    }
+
+    /// The epoch of the node's latest rejoin, if this process made it and not an earlier one.
+    fn own_rejoin_epoch(&self, state: &State) -> Option<Epoch> {
+        let member = self.member(state)?;
         (member.session == self.config.session).then_some(member.rejoin_epoch)
     }
 
-    /// `None` unless the cluster counts this very process as running.
-    fn stay(&self, state: &State) -> Option<Stay> {
+    /// `None` unless the cluster counts this process as running, and not an earlier one of the same name.
+    fn incarnation(&self, state: &State) -> Option<Incarnation> {
         let session = match self.config.peer() {
             Peer::Node(node) => state.member(node)?.session,
             Peer::Gateway(gateway) => state.gateway(gateway)?.session,
         };
-        Stay::of(self.config.peer(), state).filter(|_| session == self.config.session)
+        Incarnation::of(self.config.peer(), state).filter(|_| session == self.config.session)
+    }
+}
+
+impl Phase {
+    fn goodbye(self) -> Option<Goodbye> {
+        match self {
+            Self::Leaving(goodbye) | Self::Flushing(goodbye) | Self::Left(goodbye) => Some(goodbye),
+            Self::Running | Self::Expelled => None,
+        }
     }
 }

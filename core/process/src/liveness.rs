@@ -99,7 +99,7 @@ impl LivenessTask {
             return Some(LivenessEffect::Probe(node));
         }
         Some(match self.machine.poll(now)? {
-            LivenessOutput::Send { to, beat } => LivenessEffect::Send { to, message: beat },
+            LivenessOutput::Send { to, message } => LivenessEffect::Send { to, message },
             LivenessOutput::Lease(until) => LivenessEffect::Lease(until),
             LivenessOutput::Control(news) => LivenessEffect::ToControl(ToControl::FromLiveness(news)),
         })

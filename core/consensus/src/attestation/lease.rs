@@ -1,22 +1,22 @@
-//! What a voter owes one attester.
+//! The attestation lease that this voter has granted to one attester.
 
 use std::time::Duration;
 
+use paddock_learner::log::LogWatermark;
+use paddock_learner::message::{Announcement, Echo};
 use paddock_types::Time;
 
-use super::note::{Echo, Note};
-use crate::order::LogWatermark;
-
-pub(super) struct Pledge {
+pub(super) struct AttestationLease {
+    /// By this voter's clock.
     until: Time,
     renewed_at: Time,
-    /// Of the attester's latest note.
+    /// What this voter echoes of the attester's latest announcement.
     echo: Option<Echo>,
-    /// This voter's watermark, as the attester has heard it.
+    /// This voter's watermark, as the attester last echoed it.
     confirmed: Option<LogWatermark>,
 }
 
-impl Pledge {
+impl AttestationLease {
     pub(super) fn new(until: Time) -> Self {
         Self { until, renewed_at: Time::ZERO, echo: None, confirmed: None }
     }
@@ -29,36 +29,47 @@ impl Pledge {
         self.echo
     }
 
-    pub(super) fn binds(&self, now: Time) -> bool {
+    pub(super) fn is_running(&self, now: Time) -> bool {
         now < self.until
     }
 
-    /// Whether the attester must hear of the watermark before this voter acts on it.
-    pub(super) fn awaits(&self, now: Time, watermark: Option<LogWatermark>) -> bool {
-        self.binds(now) && watermark.is_some() && self.confirmed != watermark
+    /// Whether the attester must echo `watermark` before this voter acts on it.
+    pub(super) fn awaits_confirmation(&self, now: Time, watermark: Option<LogWatermark>) -> bool {
+        self.is_running(now) && watermark.is_some() && self.confirmed != watermark
     }
 
-    /// `echo` is the note's, if it is of this process. Returns false if the note was overtaken.
-    pub(super) fn hear(&mut self, note: &Note, echo: Option<Echo>) -> bool {
-        let last = self.echo.filter(|last| last.session == note.session);
-        if last.is_some_and(|last| last.sent > note.sent) {
+    /// `echo` is the announcement's echo, if that is of this process. Returns false if a later announcement
+    /// has overtaken this one.
+    pub(super) fn receive(&mut self, announcement: &Announcement, echo: Option<Echo>) -> bool {
+        let last = self.echo.filter(|last| last.session == announcement.session);
+        if last.is_some_and(|last| last.sent > announcement.sent) {
             return false;
         }
-        let pledged = last.and_then(|last| last.pledged);
-        self.echo = Some(Echo { session: note.session, sent: note.sent, watermark: note.watermark, pledged });
+        let lease_from = last.and_then(|last| last.lease_from);
+        self.echo = Some(Echo {
+            session: announcement.session,
+            sent: announcement.sent,
+            watermark: announcement.watermark,
+            lease_from,
+        });
         self.confirmed = echo.and_then(|echo| echo.watermark);
         true
     }
 
-    /// The attester counts from when it sent its note, which was earlier.
-    pub(super) fn renew(&mut self, now: Time, lasts: Duration) {
-        // Until it has heard this process vote, it may also count on the pledge with which a process begins.
+    /// The attester counts the lease from when it *sent* its announcement. That was before `now`, so the
+    /// lease ends for the attester first.
+    pub(super) fn renew(&mut self, now: Time, duration: Duration) {
+        // Until the attester has heard this process vote, it may also rely on the lease with which every
+        // process begins. That lease must not be cut short.
         let owed = if self.confirmed.is_some() { now } else { self.until };
-        (self.until, self.renewed_at) = (owed.max(now + lasts), now);
-        self.echo.iter_mut().for_each(|echo| echo.pledged = Some(echo.sent));
+        (self.until, self.renewed_at) = (owed.max(now + duration), now);
+        if let Some(echo) = &mut self.echo {
+            echo.lease_from = Some(echo.sent);
+        }
     }
 
-    /// The attester's process had ended by then, and all that it knew with it.
+    /// The attester's process had ended by `ended_by`, and all that it knew is gone with it. If the lease was
+    /// renewed later, it belongs to the attester's next process, and stays.
     pub(super) fn release(&mut self, ended_by: Time) {
         if ended_by >= self.renewed_at {
             (self.until, self.echo) = (Time::ZERO, None);

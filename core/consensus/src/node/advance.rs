@@ -1,205 +1,201 @@
-//! What follows from the inputs so far, and from the passing of time.
+//! What follows from a node's inputs so far, and from the passing of time.
 
-use std::mem;
+use paddock_learner::liveness::ProcessStatus;
+use paddock_learner::log::LogWatermark;
+use paddock_learner::message::Statement;
+use paddock_membership::{Event, State};
+use paddock_types::{Peer, Time};
 
-use paddock_membership::{Event, Outcome, Proposal};
-use paddock_types::{Peer, Position, Time};
+use super::NodeControl;
+use crate::Output;
+use crate::batcher::LeaderContext;
+use crate::log_writer::WriteConditions;
+use crate::shipper::CommittedLog;
+use crate::voter_plan::VoterPlan;
 
-use super::Control;
-use crate::chair::Table;
-use crate::feed::Shelf;
-use crate::follower::Needs;
-use crate::keeper::Wish;
-use crate::liveness::Standing;
-use crate::message::{Request, Statement};
-use crate::order::{LogWatermark, Tip};
-use crate::proposer::Batch;
-use crate::voters::VoterPlan;
-use crate::{ControlUpdate, Output};
-
-impl Control {
+impl NodeControl {
+    /// Runs every part once. Each step comes after the steps whose results it uses. A part's deadline covers
+    /// only its own timers, so work that one step left for an earlier step could wait until the next input.
     pub(super) fn advance(&mut self, now: Time) {
-        self.order.tick(now);
-        self.release(now);
-        if let Some(voter) = &mut self.voter {
-            if self.presence.is_rolled_back(self.ledger.state()) {
-                voter.restart.refute();
-            }
-            voter.restart.poll(now, self.ledger.state(), &mut self.order, &mut self.outbox);
+        // 1. Bring Raft and the applied state up to date, since all later steps read them. An attestation
+        //    lease that has just run out may free a durable write, and the write may commit entries.
+        self.raft.tick(now);
+        self.release_write(now);
+
+        // 2. Decide whether this voter may vote. That determines how it gets entries and where its proposals
+        //    go.
+        if self.learner.is_store_rolled_back() {
+            self.recovery.mark_file_stale();
         }
-        self.follow(now);
-        self.speak_up(now);
-        if let Some(voter) = &mut self.voter {
-            let mut table = Table {
-                state: self.ledger.state(),
-                roll: &self.roll,
-                order: &mut self.order,
-                ids: &mut self.ids,
-            };
-            voter.chair.poll(now, &mut table, &mut self.outbox);
-            voter.recall.poll(now, self.ledger.state(), self.order.leads(), &mut self.outbox);
-        }
+        self.recovery.poll(now, self.learner.applied.state(), &mut self.raft, &mut self.learner.outbox);
+
+        // 3. Fetch, and then propose: a new leader or source makes the open proposals due again.
+        self.fetch(now);
+        self.send_own_proposals(now);
+
+        // 4. Make an entry of the waiting proposals, or forward them. These include the node's own from step
+        //    3.
+        let mut context = LeaderContext {
+            state: self.learner.applied.state(),
+            liveness: &self.liveness,
+            raft: &mut self.raft,
+            ids: &mut self.learner.ids,
+        };
+        self.batcher.poll(now, &mut context, &mut self.learner.outbox);
+        self.prober.poll(now, self.learner.applied.state(), self.raft.leads(), &mut self.learner.outbox);
+
+        // 5. Send, and then write. Nothing after this changes the term, the vote or the entries, so one write
+        //    covers all the messages that wait for it. The leader's appends leave first, so that all voters
+        //    write in parallel.
         self.send_raft_messages();
-        let whole = self.voter.as_ref().is_some_and(|voter| voter.restart.is_whole());
-        let wish = Wish { whole, at_once: self.presence.is_leaving(), is_witnessed: self.announce(now) };
-        self.keeper.poll(now, &mut self.order, &self.ledger, wish, &mut self.outbox);
-        self.upload.poll(now);
-        self.order.trim(self.upload.position());
-        self.feed.poll(now, Shelf { log: self.order.log(), head: self.position() }, &mut self.outbox);
-        self.censuses.poll(now, self.ledger.state(), &mut self.outbox);
-        self.notify_liveness();
-        self.consider_exit(now);
+        self.write_log(now);
+
+        // 6. Trim the log once it is known whether a snapshot is still being served, and serve learners from
+        //    the rest.
+        self.snapshots.poll(now);
+        self.raft.trim(self.snapshots.position());
+        let log = CommittedLog { log: self.raft.log(), head: self.learner.position() };
+        self.shipper.poll(now, log, &mut self.learner.outbox);
+
+        // 7. Report the results. The exit comes last: it depends on whether step 5 has begun a write, and the
+        //    driver acts on no output after it.
+        self.learner.answer_status_requests(now);
+        self.update_liveness();
+        self.exit_if_due(now);
     }
 
-    /// Acts on the last write, if it is durable and the attesters know.
-    pub(super) fn release(&mut self, now: Time) {
-        if self.announce(now) {
-            self.keeper.release(&mut self.order, &mut self.outbox);
+    /// Acts on the last write, if the write is durable and the attesters know of it.
+    pub(super) fn release_write(&mut self, now: Time) {
+        if self.announce_watermark(now) {
+            self.writer.release(&mut self.raft, &mut self.learner.outbox);
         }
         self.install(now);
     }
 
-    /// Returns whether the attesters know of the durable watermark.
-    fn announce(&mut self, now: Time) -> bool {
-        // An unmet floor stands for what an earlier disk may have acknowledged.
-        let floor = LogWatermark { term: 0, tip: self.order.unmet_floor().unwrap_or_default() };
-        let watermark = self.order.votes().then(|| self.keeper.durable().join(floor));
-        self.voter.as_mut().is_none_or(|voter| {
-            voter.attester.announce(now, watermark, self.ledger.state(), &mut self.outbox)
-        })
-    }
-
-    /// Installs what is committed. Others are told first, since this process may be paused at any moment,
-    /// and I/O stalls while it alone has an epoch.
+    /// Applies and publishes the committed entries.
+    ///
+    /// The other voters and the subscribers are told before this node's own driver. The process could be
+    /// paused at any moment, and I/O stalls while one node has an epoch that the others lack.
     pub(super) fn install(&mut self, now: Time) {
         self.send_raft_messages();
-        if self.order.committed() == self.announced {
+        if self.raft.committed() == self.learner.published() {
             return;
         }
-        let before = self.ledger.state().clone();
-        let mut applied = Vec::new();
-        while self.position() < self.order.committed() {
-            let position = self.position().next();
-            let entry = self.order.log().get(position).expect("entries are kept until installed").clone();
-            applied.push((self.ledger.apply(entry.clone()), entry));
-            self.order.installed(now, self.ledger.state());
+        let before = self.learner.state().clone();
+        let mut entries = Vec::new();
+        while self.learner.position() < self.raft.committed() {
+            let position = self.learner.position().next();
+            let entry = self.raft.log().get(position).expect("entries are kept until installed").clone();
+            entries.push(self.learner.applied.apply(entry));
+            self.raft.installed(now, self.learner.state());
         }
-        let state = self.ledger.state();
+        let state = self.learner.applied.state();
         let (new_epoch, new_voters) = (state.epoch() != before.epoch(), !state.voters().eq(before.voters()));
-        self.voter.iter_mut().for_each(|voter| voter.chair.installed(now, new_epoch, new_voters));
-        self.announced = state.position();
-        let shelf = Shelf { log: self.order.log(), head: self.announced };
-        self.feed.push(now, shelf, new_epoch || new_voters, &mut self.outbox);
-        self.outbox.push(Output::Install(self.ledger.view().clone()));
-        self.presence.installed(state, &mut self.outbox);
-        for (outcomes, entry) in applied {
-            for (proposal, (_, outcome)) in entry.proposals.iter().zip(outcomes) {
-                self.ordered(now, proposal, entry.position, outcome);
+        self.batcher.installed(now, new_epoch, new_voters);
+        let log = CommittedLog { log: self.raft.log(), head: state.position() };
+        self.shipper.push(now, log, new_epoch || new_voters, &mut self.learner.outbox);
+        for proposal in entries.iter().flat_map(|applied| &applied.entry.proposals) {
+            self.batcher.ordered(proposal.id);
+            if self.learner.ids.is_own(proposal.id) {
+                self.recovery.own_proposal_installed(now, &mut self.raft);
             }
+        }
+        self.learner.publish(entries, self.recovery.barrier());
+    }
+
+    /// Tells the attesters of the durable watermark. Returns whether this voter may act on that watermark.
+    fn announce_watermark(&mut self, now: Time) -> bool {
+        // An unmet floor stands for entries that this voter may have acknowledged and lost. If the attesters
+        // were told less, they could let the voter's next process vote without a floor.
+        let floor = LogWatermark { term: 0, last: self.raft.unmet_floor().unwrap_or_default() };
+        let watermark = self.raft.votes().then(|| self.writer.durable().join(floor));
+        self.attester.announce(now, watermark, self.learner.applied.state(), &mut self.learner.outbox)
+    }
+
+    fn fetch(&mut self, now: Time) {
+        let leader = if self.raft.votes() { self.raft.leader(now) } else { None };
+        self.learner.fetch(now, leader.is_none());
+        if self.leader != leader {
+            self.leader = leader;
+            self.learner.resend_proposals();
         }
     }
 
-    fn ordered(&mut self, now: Time, proposal: &Proposal, position: Position, outcome: Outcome) {
-        let id = proposal.id;
-        let mut is_barrier = false;
-        if let Some(voter) = &mut self.voter {
-            voter.chair.ordered(id);
-            is_barrier = voter.barrier == Some(id);
-            if self.ids.drew(id) && !self.order.is_cleared() {
-                self.order.clear(now, 0, Tip::default());
-            }
+    fn send_own_proposals(&mut self, now: Time) {
+        self.learner.register(now);
+        if self.recovery.needs_barrier(&self.raft) {
+            let id = self.learner.propose(Event::Barrier);
+            self.recovery.barrier_proposed(id);
         }
-        if self.proposer.ordered(proposal) && !self.presence.ordered(id, &outcome) && !is_barrier {
-            self.outbox.push(Output::Ordered { id, position, outcome });
+        for batch in self.learner.due_proposals(now) {
+            // A node that votes gives every second attempt to its own batcher, which forwards it to the
+            // leader. The attempts in between go round the other voters, in case this node is cut off from
+            // the leader.
+            let voter = match (self.raft.leads(), self.raft.votes()) {
+                (true, _) => None,
+                (false, true) if batch.attempt.is_multiple_of(2) => None,
+                (false, true) => self.learner.other_voter(batch.attempt / 2),
+                (false, false) => self.learner.other_voter(batch.attempt),
+            };
+            match voter {
+                Some(voter) => self.learner.send_proposals(now, voter, batch),
+                None => self.receive_proposals(now, Peer::Node(self.me), batch.proposals),
+            }
         }
     }
 
     fn send_raft_messages(&mut self) {
-        for (to, message) in self.order.take_outgoing() {
-            if message.awaits_disk() {
-                self.keeper.hold(to, Statement::Raft(message));
+        for (to, message) in self.raft.take_outgoing() {
+            if message.needs_durable_log() {
+                self.writer.hold(to, Statement::Raft(message));
             } else {
-                self.outbox.tell(to, Statement::Raft(message));
+                self.learner.outbox.send_to_node(to, Statement::Raft(message));
             }
         }
     }
 
-    fn follow(&mut self, now: Time) {
-        let leader = self.order.leader(now).filter(|_| self.order.votes());
-        let needs = Needs { feed: leader.is_none(), lease_until: self.grant.until };
-        let new_source = self.follower.poll(now, self.ledger.state(), needs, &mut self.outbox);
-        if mem::replace(&mut self.leader, leader) != leader || new_source {
-            self.proposer.hurry();
+    fn write_log(&mut self, now: Time) {
+        let conditions = WriteConditions {
+            is_intact: self.recovery.is_file_intact(),
+            is_leaving: self.learner.is_leaving(),
+            is_watermark_confirmed: self.announce_watermark(now),
+        };
+        let write = self.writer.poll(
+            now,
+            &mut self.raft,
+            &self.learner.applied,
+            conditions,
+            &mut self.learner.outbox,
+        );
+        if let Some(write) = write {
+            self.push_output(Output::Persist(write));
         }
     }
 
-    /// Sends this process's own proposals.
-    fn speak_up(&mut self, now: Time) {
-        if self.ledger.is_blank() {
-            return;
-        }
-        if let Some(event) = self.presence.wish(now, self.ledger.state(), self.grant) {
-            let id = self.propose(now, event);
-            self.presence.proposed(id);
-        }
-        if self.order.is_voter()
-            && !self.order.is_cleared()
-            && self.voter.as_ref().is_some_and(|voter| voter.barrier.is_none())
-        {
-            let id = self.propose(now, Event::Barrier);
-            self.voter.iter_mut().for_each(|voter| voter.barrier = Some(id));
-        }
-        // Proposals sent now would not be seen ordered. They would only push the log on, and call for another snapshot.
-        if self.follower.is_downloading() {
-            return;
-        }
-        self.proposer.abandon(now, |event| event.speaks_for_another(self.config.peer(), self.ledger.state()));
-        for Batch { proposals, attempt } in self.proposer.poll(now) {
-            let through_own_voter = self.order.leads() || (self.order.votes() && attempt.is_multiple_of(2));
-            // A voting voter takes every other turn itself, and must still get round all the others.
-            let nth = if self.order.votes() { attempt / 2 } else { attempt };
-            match self.follower.voter(self.ledger.state(), nth).filter(|_| !through_own_voter) {
-                Some(voter) => {
-                    self.outbox.send(Peer::Node(voter), Request::Propose(proposals));
-                    if attempt > 0 {
-                        self.follower.doubt_source(now);
-                    }
-                }
-                None => self.take_proposals(now, self.config.peer(), proposals),
+    fn update_liveness(&mut self) {
+        self.learner.update_liveness(ProcessStatus {
+            // The leader picks new voters among the nodes that say this. If new voters lost power before
+            // their files were marked intact, they would look wiped at their next start, and could not help
+            // each other to recover.
+            recovered: self.raft.is_recovered() && (self.raft.is_voter() || self.writer.is_intact()),
+            leaving: self.learner.is_leaving(),
+            watermark: self.raft.is_voter().then(|| self.writer.durable()),
+        });
+    }
+
+    /// A voter that says goodbye stays, within the goodbye's timeout, until it has been replaced (if the plan
+    /// replaces it), another voter leads (if one can), and the goodbyes of other processes are committed.
+    fn exit_if_due(&mut self, now: Time) {
+        let (me, raft, liveness) = (self.me, &self.raft, &self.liveness);
+        let has_voter_duties = |state: &State| {
+            if !raft.votes() {
+                return false;
             }
-        }
-    }
-
-    fn notify_liveness(&mut self) {
-        let standing = Standing {
-            // If new voters lost power before their files said so, they would look wiped.
-            cleared: self.order.is_cleared() && (self.order.is_voter() || self.keeper.is_whole()),
-            leaving: self.presence.is_leaving(),
-            watermark: self.order.is_voter().then(|| self.keeper.durable()),
+            let plan = VoterPlan::plan(state, |node| liveness.fitness(node));
+            let has_successor = state.voters().any(|voter| plan.is_staying(voter) && raft.hears(now, voter));
+            let awaits_new_leader = raft.leader(now).is_none_or(|leader| leader == me && has_successor);
+            !plan.wants(me) || awaits_new_leader || liveness.has_pending_goodbyes(state)
         };
-        let current = (self.position(), standing);
-        if !self.ledger.is_blank() && self.noticed.replace(current) != Some(current) {
-            self.outbox.push(Output::Liveness(ControlUpdate {
-                view: self.ledger.view().clone(),
-                installed: self.ledger.tip(),
-                standing,
-            }));
-        }
-    }
-
-    fn consider_exit(&mut self, now: Time) {
-        let (state, order, roll) = (self.ledger.state(), &self.order, &self.roll);
-        // A voter stays until it is replaced, if it can be, and until others who are leaving have left.
-        let has_duties = || {
-            let Some(me) = self.me.filter(|_| order.votes()) else { return false };
-            let voter_plan = VoterPlan::plan(state, |node| roll.fitness(node));
-            let has_successor =
-                state.voters().any(|voter| voter_plan.is_staying(voter) && order.hears(now, voter));
-            let lead_is_open = order.leader(now).is_none_or(|leader| leader == me && has_successor);
-            !voter_plan.wants(me) || lead_is_open || roll.has_outgoing_replicas(state)
-        };
-        if let Some(exit) = self.presence.exit(now, state, has_duties, self.keeper.is_idle()) {
-            self.outbox.push(Output::Exit(exit));
-        }
+        self.learner.exit_if_due(now, has_voter_duties, self.writer.is_idle());
     }
 }

@@ -1,80 +1,72 @@
-//! What peers can say.
+//! What a node does with the messages of its peers.
 
 use std::sync::Arc;
 
+use paddock_learner::applied::Snapshot;
+use paddock_learner::codec::{fits_an_entry, size_of};
+use paddock_learner::message::{Body, RecoveryRequest, Request, Statement};
+use paddock_learner::proposer::MAX_IN_FLIGHT;
 use paddock_membership::{Entry, Event, Proposal};
 use paddock_types::{NodeId, Peer, Time};
 
-use super::Control;
-use crate::attester::sightings::LastWords;
-use crate::codec::{fits_an_entry, size_of};
-use crate::feed::Shelf;
-use crate::ledger::{Ledger, Snapshot};
-use crate::message::{Body, Inquiry, Request, Statement, Testimony};
-use crate::proposer::WINDOW;
+use super::NodeControl;
 use crate::queue::Origin;
-use crate::quorum_status::Count;
-use crate::restart::Account;
-use crate::{Exit, Message, Output};
+use crate::shipper::CommittedLog;
+use crate::{Message, Output, quorum_report};
 
-/// More than any event of an honest gateway takes. Quotas count events, so their size needs a bound too.
-const GATEWAY_EVENT_BYTES: usize = 1024;
+/// More than any event of an honest gateway takes. A gateway's quota counts events, so their size needs a
+/// bound too.
+const MAX_GATEWAY_EVENT_BYTES: usize = 1024;
 
-impl Control {
-    /// `from` is whom the link has authenticated.
-    pub fn receive(&mut self, now: Time, from: Peer, message: Message) {
-        // A contact may be this node itself.
-        if from != self.config.peer()
-            && message.installed.is_none_or(|theirs| self.compare_histories(from, theirs, &message.body))
-        {
-            self.heed(now, from, message);
+impl NodeControl {
+    pub(crate) fn receive(&mut self, now: Time, from: Peer, message: Message) {
+        if self.learner.accepts(from, &message, self.raft.log()) {
+            self.dispatch(now, from, message.body);
         }
     }
 
-    pub(super) fn tell_voters(&mut self, now: Time, message: &Message) {
-        for voter in self.ledger.view().clone().voters() {
-            if Some(voter) == self.me {
-                self.heed(now, Peer::Node(voter), message.clone());
+    /// Sends the message to every voter, including this node if it is one.
+    pub(super) fn send_to_voters(&mut self, now: Time, message: &Message) {
+        for voter in self.learner.applied.view().clone().voters() {
+            if voter == self.me {
+                self.dispatch(now, Peer::Node(voter), message.body.clone());
             } else {
-                self.outbox.tell(voter, message.clone());
+                self.learner.outbox.send_to_node(voter, message.clone());
             }
         }
     }
 
-    fn heed(&mut self, now: Time, from: Peer, Message { body, .. }: Message) {
-        match (body, from, self.me) {
-            (Body::Request(request), _, Some(me)) => self.serve(now, me, from, request),
-            (Body::Statement(statement), Peer::Node(node), _) => self.believe(now, node, statement),
-            _ => {}
+    fn dispatch(&mut self, now: Time, from: Peer, body: Body) {
+        match (body, from) {
+            (Body::Request(request), _) => self.receive_request(now, from, request),
+            (Body::Statement(statement), Peer::Node(node)) => self.receive_statement(now, node, statement),
+            (Body::Statement(_), Peer::Gateway(_)) => {}
         }
     }
 
-    fn serve(&mut self, now: Time, me: NodeId, from: Peer, request: Request) {
+    fn receive_request(&mut self, now: Time, from: Peer, request: Request) {
+        let log = CommittedLog { log: self.raft.log(), head: self.learner.position() };
+        let outbox = &mut self.learner.outbox;
         match request {
-            Request::Fetch { after, follow } => {
-                let shelf = Shelf { log: self.order.log(), head: self.position() };
-                self.feed.fetch(now, from, after, follow, shelf, &mut self.outbox);
-                // So news spreads both ways, which finds a wiped node whose contacts are all gone.
+            Request::Fetch { after, subscribe } => {
+                self.shipper.fetch(now, from, after, subscribe, log, outbox);
+                // If the asker is ahead, this node fetches from the asker. That is how a wiped node whose
+                // contacts are all gone gets the log, when the leader probes it.
                 if let Peer::Node(node) = from {
-                    self.behind(now, after, Some(node));
+                    self.learner.behind(now, after, Some(node));
                 }
             }
-            Request::Pull { after } => {
-                let shelf = Shelf { log: self.order.log(), head: self.position() };
-                self.feed.pull(from, after, shelf, &mut self.outbox);
+            Request::Pull { after } => self.shipper.pull(from, after, log, outbox),
+            Request::SnapshotChunk { position, offset } => {
+                let applied = &self.learner.applied;
+                if let Some(snapshot) =
+                    self.snapshots.serve(now, from, (position, offset), applied, log.log, outbox)
+                {
+                    self.push_output(Output::Encode(snapshot));
+                }
             }
-            Request::Piece { position, offset } => {
-                self.upload.serve(
-                    now,
-                    from,
-                    (position, offset),
-                    &self.ledger,
-                    self.order.log(),
-                    &mut self.outbox,
-                );
-            }
-            Request::Propose(proposals) => self.take_proposals(now, from, proposals),
-            // A gateway could otherwise propose in another's name.
+            Request::Propose(proposals) => self.receive_proposals(now, from, proposals),
+            // A gateway could otherwise propose in another gateway's name.
             Request::Forward(_) if matches!(from, Peer::Gateway(_)) => {}
             Request::Forward(proposals) => {
                 for (gateway, proposal) in proposals {
@@ -82,130 +74,120 @@ impl Control {
                 }
             }
             Request::QuorumStatus { asked } => {
-                let count = Count::take(now, me, self.ledger.state(), &self.order, &self.roll);
-                if from == Peer::Node(me) {
-                    self.censuses.add(me, asked, &count);
+                let report =
+                    quorum_report::compile(now, self.me, self.learner.state(), &self.raft, &self.liveness);
+                if from == Peer::Node(self.me) {
+                    self.learner.quorum_report_received(now, self.me, asked, &report);
                 } else {
-                    self.outbox.send(from, Statement::QuorumStatus { asked, count });
+                    self.learner.outbox.send(from, Statement::QuorumStatus { asked, report });
                 }
             }
         }
     }
 
-    pub(super) fn take_proposals(&mut self, now: Time, from: Peer, proposals: Vec<Proposal>) {
-        if self.order.is_voter() {
-            self.feed.proposed(now, from);
+    pub(super) fn receive_proposals(&mut self, now: Time, from: Peer, proposals: Vec<Proposal>) {
+        if self.raft.is_voter() {
+            self.shipper.proposed(now, from);
         }
-        let most = if let Peer::Gateway(_) = from { WINDOW } else { usize::MAX };
-        for proposal in proposals.into_iter().take(most) {
+        let limit = if let Peer::Gateway(_) = from { MAX_IN_FLIGHT } else { usize::MAX };
+        for proposal in proposals.into_iter().take(limit) {
             self.admit(now, from, proposal);
         }
     }
 
+    /// Queues a proposal, or silently drops one that `from` has no right to make or that the cluster could
+    /// not apply.
     fn admit(&mut self, now: Time, from: Peer, proposal: Proposal) {
-        let Some(voter) = self.voter.as_mut().filter(|_| self.order.is_voter()) else { return };
-        let (state, event) = (self.ledger.state(), &proposal.event);
+        if !self.raft.is_voter() {
+            return;
+        }
+        let (state, event) = (self.learner.state(), &proposal.event);
         let (origin, fits) = match from {
             Peer::Node(_) => (Origin::Nodes, fits_an_entry(event)),
-            Peer::Gateway(gateway) => (Origin::Gateway(gateway), size_of(event) <= GATEWAY_EVENT_BYTES),
+            Peer::Gateway(gateway) => (Origin::Gateway(gateway), size_of(event) <= MAX_GATEWAY_EVENT_BYTES),
         };
-        // The refusal of its hello tells an honest gateway why it must stop.
-        let is_void = state.poses_as_node(from) && !matches!(event, Event::GatewayHello { .. });
+        // A gateway that has a node's name may only say hello. The refusal tells an honest gateway why it
+        // must stop.
+        let is_impostor = state.poses_as_node(from) && !matches!(event, Event::GatewayHello { .. });
         if fits
-            && !is_void
+            && !is_impostor
             && event.is_allowed_from(from)
             && !event.speaks_for_another(from, state)
             && state.admits(event).is_ok()
         {
-            voter.chair.submit(now, origin, proposal);
+            self.batcher.submit(now, origin, proposal);
         }
     }
 
-    fn believe(&mut self, now: Time, from: NodeId, statement: Statement) {
+    fn receive_statement(&mut self, now: Time, from: NodeId, statement: Statement) {
         match statement {
             Statement::Entries { entries, head } => {
                 self.learn(now, &entries);
-                self.follower.answered(now, from, head, (!entries.is_empty(), self.position()));
+                self.learner.entries_received(now, from, head, !entries.is_empty());
             }
-            Statement::Compacted { head } => self.follower.compacted(now, from, head, self.position()),
-            Statement::Piece(piece) => {
-                if let Some(snapshot) = self.follower.piece(now, from, &piece) {
-                    self.skip_to(now, snapshot);
+            Statement::Compacted { head } => self.learner.compacted_received(now, from, head),
+            Statement::SnapshotChunk(chunk) => {
+                if let Some(snapshot) = self.learner.chunk_received(now, from, &chunk) {
+                    self.install_snapshot(now, snapshot);
                 }
             }
             Statement::Raft(message) => {
-                self.order.step(now, from, &message);
+                self.raft.step(now, from, &message);
                 self.install(now);
-                self.behind(now, message.committed(), Some(from));
+                // A voter in recovery ignores Raft's messages, and so has to fetch like any learner.
+                self.learner.behind(now, message.committed(), Some(from));
             }
-            Statement::Note(note) => {
-                if let Some(voter) = &mut self.voter {
-                    voter.attester.hear(now, from, &note, self.ledger.state(), &mut self.outbox);
-                }
+            Statement::Announcement(announcement) => {
+                let state = self.learner.applied.state();
+                self.attester.receive(now, from, &announcement, state, &mut self.learner.outbox);
             }
-            Statement::Inquiry(inquiry) => self.testify(now, from, inquiry),
-            Statement::Testimony { testimony, coming_voters, last_words } => {
-                self.hear(now, from, testimony, coming_voters, last_words);
+            Statement::RecoveryRequest(request) => self.answer_recovery_request(now, from, request),
+            Statement::RecoveryReply(reply) => {
+                self.learner.behind(now, reply.committed, Some(from));
+                self.recovery.reply_received(now, from, reply);
             }
+            // `Learner::accepts` has dealt with it.
             Statement::Forked => {}
-            Statement::ForceQuorum => self.voter.iter_mut().for_each(|voter| voter.restart.force_quorum(now)),
-            Statement::QuorumStatus { asked, count } => {
-                self.censuses.add(from, asked, &count);
-                self.behind(now, count.position, Some(from));
+            Statement::ForceQuorum => self.recovery.force_quorum(now),
+            Statement::QuorumStatus { asked, report } => {
+                self.learner.quorum_report_received(now, from, asked, &report);
             }
         }
     }
 
-    fn testify(&mut self, now: Time, asker: NodeId, inquiry: Inquiry) {
-        if let Some(voter) = &mut self.voter {
-            let (sighting, last_words) = voter.attester.testify(now, asker);
-            let testimony = voter.restart.testify(now, inquiry, &mut self.order, sighting);
-            let coming_voters = self.order.coming_voters();
-            let statement = Statement::Testimony { testimony, coming_voters, last_words };
-            self.keeper.hold(asker, statement);
-        }
-        self.behind(now, inquiry.position, Some(asker));
+    fn answer_recovery_request(&mut self, now: Time, asker: NodeId, request: RecoveryRequest) {
+        let (attestation, final_watermarks) = self.attester.attest(now, asker);
+        let reply = self.recovery.answer(now, request, &mut self.raft, attestation, final_watermarks);
+        // The asker relies on the term in the reply, so this voter must not be able to forget that term.
+        self.writer.hold(asker, Statement::RecoveryReply(reply));
+        self.learner.behind(now, request.committed, Some(asker));
     }
 
-    fn hear(
-        &mut self,
-        now: Time,
-        from: NodeId,
-        testimony: Testimony,
-        coming_voters: Option<Vec<NodeId>>,
-        last_words: LastWords,
-    ) {
-        if let Some(voter) = &mut self.voter {
-            voter.restart.hear(from, Account { at: now, testimony, coming_voters, last_words });
-        }
-        self.behind(now, testimony.position, Some(from));
-    }
-
+    /// Installs those of the committed `entries` that continue the log.
     pub(super) fn learn(&mut self, now: Time, entries: &[Arc<Entry>]) {
-        // The first entry of all is in no log: the settings come with it, so it needs a snapshot.
-        if !self.ledger.is_blank() {
-            entries.iter().for_each(|entry| self.order.learn(entry));
-            self.install(now);
+        // The cluster's settings are in no entry, so a process has to begin with a snapshot.
+        if self.learner.applied.is_blank() {
+            return;
         }
-    }
-
-    fn skip_to(&mut self, now: Time, snapshot: Snapshot) {
-        if snapshot.state.position() > self.position()
-            && !self.ledger.is_blank()
-            && self.is_contradicted_by(&snapshot)
-        {
-            return self.outbox.push(Output::Exit(Exit::Forked));
-        }
-        let mut settled = Vec::new();
-        if snapshot.state.position() > self.position() && self.order.skip_to(snapshot.tip(), &snapshot.state)
-        {
-            self.ledger = Ledger::new(snapshot, self.config.tuning.history_epochs);
-            self.keeper.start_over();
-            settled = self.proposer.settle(self.ledger.state());
+        for entry in entries {
+            self.raft.learn(entry);
         }
         self.install(now);
-        for (id, outcome) in settled {
-            self.outbox.push(Output::Ordered { id, position: self.position(), outcome });
+    }
+
+    fn install_snapshot(&mut self, now: Time, snapshot: Snapshot) {
+        let mut outcomes = Vec::new();
+        let is_ahead = snapshot.state.position() > self.learner.position();
+        if is_ahead && self.raft.has_entry(snapshot.last_id()) {
+            // The entries are applied one by one instead. Replacing the log would discard any entries after
+            // the snapshot, and this voter may have acknowledged those.
+            self.raft.commit_to(snapshot.state.position());
+        } else if is_ahead {
+            self.raft.skip_to(&snapshot);
+            self.writer.replace_file();
+            outcomes = self.learner.skip_to(snapshot);
         }
+        self.install(now);
+        self.learner.publish_outcomes(outcomes);
     }
 }

@@ -1,16 +1,17 @@
-//! When a voter stands for election. The library would draw this from an unseeded source.
+//! Raft's randomised election timeout, drawn from a seeded source so that a simulation can be replayed.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use paddock_types::Time;
 
-/// In milliseconds: how long a leader or an election is given.
-const PATIENCE: Range<u64> = 700..1200;
-/// In milliseconds: how long to wait when nobody leads. Asking for pre-votes disturbs no one.
-const HASTE: Range<u64> = 10..200;
-/// Each election in a row is given longer, in case it is slow disks that make them fail.
-const MOST_DOUBLINGS: u32 = 2;
+/// How long a voter waits for a silent leader, or for the result of an election in which it has voted.
+const ELECTION_TIMEOUT_MS: Range<u64> = 700..1200;
+/// How long a voter waits when it knows that nobody leads. This can be short, because a request for pre-votes
+/// disturbs no leader.
+const LEADERLESS_TIMEOUT_MS: Range<u64> = 10..200;
+/// Each election in a row is given twice as long, in case slow drives are what makes elections fail.
+const MAX_DOUBLINGS: u32 = 2;
 
 #[derive(Debug)]
 pub(super) struct ElectionTimer {
@@ -30,16 +31,16 @@ impl ElectionTimer {
 
     pub(super) fn leader_heard(&mut self, now: Time) {
         self.votes_in_a_row = 0;
-        self.set(now, PATIENCE, 0);
+        self.set(now, ELECTION_TIMEOUT_MS, 0);
     }
 
     pub(super) fn voted(&mut self, now: Time) {
-        self.set(now, PATIENCE, self.votes_in_a_row.min(MOST_DOUBLINGS));
+        self.set(now, ELECTION_TIMEOUT_MS, self.votes_in_a_row.min(MAX_DOUBLINGS));
         self.votes_in_a_row += 1;
     }
 
-    pub(super) fn hurry(&mut self, now: Time) {
-        self.set(now, HASTE, 0);
+    pub(super) fn expire_soon(&mut self, now: Time) {
+        self.set(now, LEADERLESS_TIMEOUT_MS, 0);
     }
 
     fn set(&mut self, now: Time, range: Range<u64>, doublings: u32) {

@@ -1,124 +1,103 @@
-//! The total order: the Raft library, and all that is needed to drive it.
+//! A node's part in Raft (Ongaro and Ousterhout, 2014). This file has the log's side, and `voting` has the
+//! elections.
 //!
-//! Every process has an [`Order`], and keeps its log there. On most it only ever learns committed
-//! entries from others. So taking a voter needs no learner phase and no transfer: the log is there already.
-//! The voters are whatever the installed state says that the voters are, and change one at a time, but for the first two that join the founder.
+//! Every node has a [`RaftNode`] and keeps its log there, although most nodes are not voters and only ever
+//! learn committed entries from others. So a new voter needs no phase of catching up.
+//!
+//! The voters are those that the installed state names. They change one at a time, so that any old majority
+//! meets any new one. The exception is the founder, which adds two voters at once (see `voter_plan`).
 
-mod election;
-mod log;
-mod message;
+mod election_timer;
+mod library;
 mod voting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
+use paddock_learner::applied::{AppliedState, Snapshot};
+use paddock_learner::log::{Log, LogId, LogWatermark};
+use paddock_learner::message::RaftMessage;
 use paddock_membership::{Entry, Event, Proposal, State};
 use paddock_types::{NodeId, Position, Time};
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, HardState};
-use raft::{INVALID_ID, Raft, RaftState, StateRole};
-use serde::{Deserialize, Serialize};
 
-use self::election::ElectionTimer;
-pub(crate) use self::log::{Log, Tip};
-use self::log::{RaftStore, outline};
-pub(crate) use self::message::RaftMessage;
+use self::election_timer::ElectionTimer;
+pub(crate) use self::library::TermAndVote;
+use self::library::{Library, RaftRole, VoterChange};
+use self::voting::Participation;
 use crate::{Config, Tuning};
 
-/// A leader heartbeats once a tick.
-const TICK: Duration = Duration::from_millis(100);
-/// For this long a voter stands by a silent leader, and a leader by a silent majority.
-const LOYAL_TICKS: usize = 6;
+/// While a learner downloads a snapshot from this node, the log may grow to this many times its usual bounds.
+const DOWNLOAD_ALLOWANCE: usize = 16;
 
-/// How many times its usual bounds the log may reach while a snapshot is being fetched.
-const FETCH_ALLOWANCE: usize = 16;
-
-pub(crate) struct Order {
-    raft: Raft<RaftStore>,
+pub(crate) struct RaftNode {
+    me: NodeId,
+    library: Library,
     tuning: Tuning,
+    /// The voters that the library has been told of.
     voters: Vec<NodeId>,
-    /// `None` until the voter-recovery rule lets this process vote; then the oldest log that it may vote for.
-    floor: Option<Tip>,
-    election: ElectionTimer,
+    participation: Participation,
+    election_timer: ElectionTimer,
     tick_at: Time,
-    /// When each voter last spoke as leader or answered this one as leader.
+    /// When each voter last sent a message as the leader, or replied to this node as its leader.
     heard: BTreeMap<NodeId, Time>,
-    outgoing: Vec<(NodeId, RaftMessage)>,
 }
 
-/// Raft's term, and the vote given in it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ballot {
-    pub(crate) term: u64,
-    pub(crate) vote: u64,
-}
-
-impl Ballot {
-    pub(crate) fn at_least(self, term: u64) -> Self {
-        if term > self.term { Self { term, vote: INVALID_ID } } else { self }
-    }
-}
-
-/// How far a voter's disk has come. Comparing watermarks reveals a disk that was rolled back (voter-recovery rule).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LogWatermark {
-    pub(crate) term: u64,
-    pub(crate) tip: Tip,
-}
-
-impl LogWatermark {
-    pub(crate) fn covers(self, earlier: Self) -> bool {
-        self.term >= earlier.term && self.tip >= earlier.tip
-    }
-
-    /// The least watermark that covers both.
-    pub(crate) fn join(self, other: Self) -> Self {
-        Self { term: self.term.max(other.term), tip: self.tip.max(other.tip) }
-    }
-}
-
-impl Order {
+impl RaftNode {
     /// `state` is what the committed part of the log implies.
-    pub(crate) fn new(config: &Config, log: Log, ballot: Ballot, state: &State) -> Self {
-        // A gateway's id is none that a node can have, so it is never a voter.
-        let id = config.node().map_or(u64::MAX, raft_id);
+    pub(crate) fn new(
+        me: NodeId,
+        config: &Config,
+        log: Log,
+        term_and_vote: TermAndVote,
+        state: &State,
+    ) -> Self {
         Self {
-            raft: start_raft(id, log, ballot, state, &config.tuning),
+            me,
+            library: Library::new(me, log, term_and_vote, state, config.tuning.batch_bytes),
             tuning: config.tuning,
             voters: state.voters().collect(),
-            floor: None,
-            election: ElectionTimer::new(config.session.0),
+            participation: Participation::Recovering,
+            election_timer: ElectionTimer::new(config.session.0),
             tick_at: Time::ZERO,
             heard: BTreeMap::new(),
-            outgoing: Vec::new(),
         }
     }
 
     pub(crate) fn log(&self) -> &Log {
-        &self.raft.store().log
+        self.library.log()
     }
 
-    pub(crate) fn log_mut(&mut self) -> &mut Log {
-        &mut self.raft.mut_store().log
+    /// The entries that are not yet in the file.
+    pub(crate) fn take_unwritten(&mut self) -> Vec<Arc<Entry>> {
+        self.library.log_mut().take_unwritten()
     }
 
-    pub(crate) fn ballot(&self) -> Ballot {
-        Ballot { term: self.raft.term, vote: self.raft.vote }
+    pub(crate) fn term_and_vote(&self) -> TermAndVote {
+        self.library.term_and_vote()
     }
 
+    pub(crate) fn term(&self) -> u64 {
+        self.term_and_vote().term
+    }
+
+    /// The watermark in memory, which may not be durable yet.
     pub(crate) fn watermark(&self) -> LogWatermark {
-        LogWatermark { term: self.raft.term, tip: self.log().tip() }
+        LogWatermark { term: self.term(), last: self.log().last_id() }
     }
 
     pub(crate) fn committed(&self) -> Position {
-        Position(self.raft.raft_log.committed)
+        self.library.committed()
     }
 
-    /// The voters as they would be if the whole log were committed, unless they are the present ones.
-    pub(crate) fn coming_voters(&self) -> Option<Vec<NodeId>> {
+    pub(crate) fn has_entry(&self, id: LogId) -> bool {
+        self.library.has_entry(id)
+    }
+
+    /// The voters as they would be if the whole log were committed. `None` if those are the present voters.
+    pub(crate) fn pending_voters(&self) -> Option<Vec<NodeId>> {
         let mut voters = self.voters.clone();
-        let open = self.log().slice(self.committed(), self.log().tip().position, usize::MAX);
-        for proposal in open.flat_map(|entry| &entry.proposals) {
+        let uncommitted = self.log().slice(self.committed(), self.log().last_id().position, usize::MAX);
+        for proposal in uncommitted.flat_map(|entry| &entry.proposals) {
             match proposal.event {
                 Event::AddVoter(node) if !voters.contains(&node) => voters.push(node),
                 Event::RemoveVoter(node) => voters.retain(|&voter| voter != node),
@@ -130,154 +109,96 @@ impl Order {
 
     /// Takes in an entry that another node knows to be committed, if it is the next one.
     pub(crate) fn learn(&mut self, entry: &Arc<Entry>) {
-        let previous = self.raft.raft_log.committed;
-        if entry.position.0 != previous + 1 {
+        if entry.position != self.committed().next() {
             return;
         }
-        let is_new = !self.raft.raft_log.match_term(entry.position.0, entry.term);
-        // Neither a leader's log nor a candidate's may change under it.
-        if entry.term > self.raft.term || (is_new && self.raft.state != StateRole::Follower) {
-            self.raft.become_follower(entry.term.max(self.raft.term), INVALID_ID);
+        // Raft assumes that the log of a leader or candidate changes only by that server's own appends.
+        let changes_log = !self.has_entry(LogId::of(entry));
+        if entry.term > self.term() || (changes_log && self.library.role() != RaftRole::Follower) {
+            self.library.step_down(entry.term);
         }
-        let log = &mut self.raft.raft_log;
-        let previous_term = log.term(previous).expect("the log reaches back to its last committed entry");
-        log.maybe_append(previous, previous_term, entry.position.0, &[outline(entry)]);
-        self.absorb(std::slice::from_ref(entry));
+        self.library.append_committed(entry);
     }
 
-    /// Takes in a committed snapshot that ends at `tip`. Returns false if the log has those entries
-    /// already: they are then committed one by one, and what follows them, which may have been
-    /// acknowledged, is kept.
-    pub(crate) fn skip_to(&mut self, tip: Tip, state: &State) -> bool {
-        if self.raft.raft_log.match_term(tip.position.0, tip.term) {
-            self.raft.raft_log.commit_to(tip.position.0);
-            return false;
-        }
-        let ballot = self.ballot().at_least(tip.term);
-        self.raft = start_raft(self.raft.id, Log::new(tip), ballot, state, &self.tuning);
-        self.voters = state.voters().collect();
-        true
+    /// Another node has shown that this log's entries up to `position` are committed.
+    pub(crate) fn commit_to(&mut self, position: Position) {
+        self.library.commit_to(position);
     }
 
-    /// Must follow each entry's installation, before anything else is done.
+    /// Discards the log, and continues it after the snapshot.
+    pub(crate) fn skip_to(&mut self, snapshot: &Snapshot) {
+        self.library.skip_to(snapshot.last_id(), &snapshot.state);
+        self.voters = snapshot.state.voters().collect();
+    }
+
+    /// Carries out any change of voters. Call this after applying each entry, before any other call.
     pub(crate) fn installed(&mut self, now: Time, state: &State) {
         if state.voters().eq(self.voters.iter().copied()) {
             return;
         }
         let was_voter = self.is_voter();
         let before = std::mem::replace(&mut self.voters, state.voters().collect());
-        let added = state
-            .voters()
-            .filter(|voter| !before.contains(voter))
-            .map(|voter| (voter, ConfChangeType::AddNode));
-        let removed = before
-            .iter()
-            .filter(|&&voter| !state.is_voter(voter))
-            .map(|&voter| (voter, ConfChangeType::RemoveNode));
-        for (voter, change_type) in added.chain(removed) {
-            let change = ConfChangeSingle { change_type, node_id: raft_id(voter), ..Default::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-            self.raft.apply_conf_change(&change).expect("one voter always stays");
+        for voter in state.voters().filter(|voter| !before.contains(voter)) {
+            self.library.change_voter(VoterChange::Add, voter);
         }
-        // Votes gathered among the former voters must not be counted among these.
-        let campaigns = matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate);
-        if campaigns || !self.is_voter() {
-            self.raft.become_follower(self.raft.term, INVALID_ID);
+        for &voter in before.iter().filter(|&&voter| !state.is_voter(voter)) {
+            self.library.change_voter(VoterChange::Remove, voter);
+        }
+        // A candidate gives up, because votes from the former voters must not count towards a majority of the
+        // new ones.
+        if self.library.role() == RaftRole::Candidate || !self.is_voter() {
+            self.library.step_down(self.term());
         } else if !was_voter {
-            self.election.leader_heard(now);
+            self.election_timer.leader_heard(now);
         }
         self.heard.retain(|voter, _| state.is_voter(*voter));
-        self.absorb(&[]);
     }
 
-    /// The log is durable up to `tip`.
-    pub(crate) fn persisted(&mut self, tip: Tip) {
-        self.raft.on_persist_entries(tip.position.0, tip.term);
-        self.absorb(&[]);
+    /// The log is durable up to `last`, and the attesters know it.
+    pub(crate) fn persisted(&mut self, last: LogId) {
+        self.library.persisted(last);
     }
 
-    /// Forgets old entries. Everything committed must have been installed.
+    /// Forgets old entries. Every committed entry must have been installed.
     ///
-    /// Those after a snapshot that is being `fetched` stay for much longer. Otherwise a slow fetch would
-    /// end with the log out of reach again, every time.
-    pub(crate) fn trim(&mut self, fetched: Option<Position>) {
-        let done = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
-        self.raft.commit_apply(done);
+    /// The entries after a snapshot that is being `downloaded` stay for much longer. Otherwise a slow learner
+    /// would find them trimmed when its download ends, and need another snapshot, for ever.
+    pub(crate) fn trim(&mut self, downloaded: Option<Position>) {
+        let done = self.committed().min(self.library.durable());
+        self.library.applied(done);
         let Tuning { log_entries, log_bytes, .. } = self.tuning;
-        let done = Position(done);
-        self.log_mut().trim(fetched.map_or(done, |fetched| fetched.min(done)), log_entries, log_bytes);
-        self.log_mut().trim(done, log_entries * FETCH_ALLOWANCE, log_bytes * FETCH_ALLOWANCE);
+        let log = self.library.log_mut();
+        log.trim(downloaded.map_or(done, |downloaded| downloaded.min(done)), log_entries, log_bytes);
+        log.trim(done, log_entries * DOWNLOAD_ALLOWANCE, log_bytes * DOWNLOAD_ALLOWANCE);
     }
 
-    /// Whether this voter leads and has nothing in flight. One entry at a time makes batches grow with
-    /// the load, and is also what makes a change of voters safe.
+    /// Whether this node leads, and all of its entries are committed. With one entry in flight at a time,
+    /// batches grow with the load, and two changes of voters can never overlap.
     pub(crate) fn can_append(&self) -> bool {
-        self.leads() && self.raft.lead_transferee.is_none() && self.committed() == self.log().tip().position
+        self.leads()
+            && !self.library.is_transferring_leadership()
+            && self.committed() == self.log().last_id().position
     }
 
     pub(crate) fn append(&mut self, proposals: Vec<Proposal>) {
         assert!(self.can_append(), "only a leader with nothing in flight appends");
-        let entry = Entry { position: self.committed().next(), term: self.raft.term, proposals };
-        assert!(self.raft.append_entry(&mut [outline(&entry)]), "no limit is set on uncommitted entries");
-        self.absorb(&[Arc::new(entry)]);
-        self.raft.bcast_append();
-        self.absorb(&[]);
+        self.library.append(Entry { position: self.committed().next(), term: self.term(), proposals });
     }
 
     pub(crate) fn take_outgoing(&mut self) -> Vec<(NodeId, RaftMessage)> {
-        std::mem::take(&mut self.outgoing)
+        self.library.take_outgoing()
     }
 
-    /// Moves the library's new entries into the log, with their contents, and collects its messages.
-    fn absorb(&mut self, contents: &[Arc<Entry>]) {
-        let new: Vec<_> =
-            self.raft.raft_log.unstable_entries().iter().map(|new| (new.index, new.term)).collect();
-        for &(index, term) in &new {
-            let entry = match contents.binary_search_by_key(&index, |entry| entry.position.0) {
-                Ok(found) => contents[found].clone(),
-                // The empty entry with which a leader begins its term.
-                Err(_) => Arc::new(Entry { position: Position(index), term, proposals: Vec::new() }),
-            };
-            self.log_mut().put(entry);
-        }
-        if let Some(&(index, term)) = new.last() {
-            self.raft.raft_log.stable_entries(index, term);
-        }
-        for message in std::mem::take(&mut self.raft.msgs) {
-            self.outgoing.push((node_of(message.to), RaftMessage::from_library(&message, self.log())));
+    pub(crate) fn check_invariants(&self, applied: &AppliedState) {
+        self.library.check_invariants();
+        self.log().check_invariants(applied.last_id());
+        let state = applied.state();
+        assert!(state.position() <= self.committed(), "an entry was applied before it was committed");
+        assert!(self.log().last_id().term <= self.term(), "the log has an entry of a future term");
+        assert!(state.voters().eq(self.voters.iter().copied()), "Raft and the state have different voters");
+        assert_eq!(self.is_voter(), state.is_voter(self.me), "Raft and the state disagree about this node");
+        if self.library.role() != RaftRole::Follower {
+            assert!(self.votes(), "a node that may not vote is a candidate or leads");
         }
     }
-}
-
-fn start_raft(id: u64, log: Log, ballot: Ballot, state: &State, tuning: &Tuning) -> Raft<RaftStore> {
-    let commit = state.position().0;
-    let initial = RaftState {
-        hard_state: HardState { term: ballot.term, vote: ballot.vote, commit, ..Default::default() },
-        conf_state: ConfState::from((state.voters().map(raft_id), [])),
-    };
-    let config = raft::Config {
-        id,
-        applied: commit,
-        pre_vote: true,
-        check_quorum: true,
-        heartbeat_tick: 1,
-        election_tick: LOYAL_TICKS,
-        // The library's own election timer never fires; see `ElectionTimer`.
-        min_election_tick: usize::MAX - 1,
-        max_election_tick: usize::MAX,
-        max_size_per_msg: raft::NO_LIMIT,
-        max_inflight_msgs: 8,
-        ..Default::default()
-    };
-    let store = RaftStore { log, initial, batch_bytes: tuning.batch_bytes };
-    Raft::new(&config, store, &slog::Logger::root(slog::Discard, slog::o!())).expect("the settings are valid")
-}
-
-/// The library reserves zero.
-fn raft_id(node: NodeId) -> u64 {
-    u64::from(node.0) + 1
-}
-
-fn node_of(raft_id: u64) -> NodeId {
-    NodeId((raft_id - 1).try_into().expect("only nodes speak Raft"))
 }

@@ -1,70 +1,85 @@
-//! A voter's part in the order: elections and replication, within what the voter-recovery rule allows.
+//! Elections and replication, within what the voter-recovery rule allows.
 
 use std::time::Duration;
 
+use paddock_learner::log::LogId;
+use paddock_learner::message::{RaftKind, RaftMessage};
 use paddock_types::{NodeId, Position, Time};
-use raft::eraftpb::{Message, MessageType};
-use raft::{INVALID_ID, StateRole};
 
-use super::message::Kind;
-use super::{LOYAL_TICKS, Order, RaftMessage, TICK, Tip, node_of, raft_id};
+use super::RaftNode;
+use super::library::RaftRole;
 
-/// A voter that was heard this lately is taken to be running.
-const LATELY: Duration = Duration::from_millis(450);
+/// The period of Raft's logical clock. A leader sends Raft's heartbeat once a tick.
+const TICK: Duration = Duration::from_millis(100);
+/// A voter that has not been heard for this long is not counted as running.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
 
-impl Order {
+/// How far voter recovery lets this node take part in Raft. The `recovery` module decides, and this one
+/// enforces it.
+#[derive(Clone, Copy)]
+pub(super) enum Participation {
+    /// The node ignores every Raft message, so it neither votes nor acknowledges entries.
+    Recovering,
+    /// The node takes part whenever it is a voter. It votes only for a log that ends in `floor` or later, as
+    /// though its own log still had the entries that it may have lost.
+    Recovered { floor: LogId },
+}
+
+impl RaftNode {
     pub(crate) fn is_voter(&self) -> bool {
-        self.raft.promotable()
+        self.library.is_voter()
     }
 
-    /// Whether the voter-recovery rule lets this process vote whenever it has a voter.
-    pub(crate) fn is_cleared(&self) -> bool {
-        self.floor.is_some()
+    /// Whether the voter-recovery rule lets this node vote whenever it is a voter.
+    pub(crate) fn is_recovered(&self) -> bool {
+        matches!(self.participation, Participation::Recovered { .. })
     }
 
     pub(crate) fn votes(&self) -> bool {
-        self.is_voter() && self.is_cleared()
+        self.is_voter() && self.is_recovered()
     }
 
     pub(crate) fn leads(&self) -> bool {
-        self.raft.state == StateRole::Leader
+        self.library.role() == RaftRole::Leader
     }
 
-    /// The leader, if it is this voter or was heard lately.
+    /// The leader, if it is this node or was heard lately.
     pub(crate) fn leader(&self, now: Time) -> Option<NodeId> {
-        let leader = (self.raft.leader_id != INVALID_ID).then(|| node_of(self.raft.leader_id));
-        leader.filter(|&leader| self.hears(now, leader))
+        self.library.leader().filter(|&leader| self.hears(now, leader))
     }
 
-    /// On the leader: whether the voter takes part.
+    /// Whether the voter is this node or was heard lately. Only the leader hears all the voters that take
+    /// part.
     pub(crate) fn hears(&self, now: Time, voter: NodeId) -> bool {
-        raft_id(voter) == self.raft.id || self.heard.get(&voter).is_some_and(|&at| now - at < LATELY)
+        voter == self.me || self.heard.get(&voter).is_some_and(|&at| now - at < SILENCE_TIMEOUT)
     }
 
-    /// The oldest log that this voter votes for, if that is newer than its own.
-    pub(crate) fn unmet_floor(&self) -> Option<Tip> {
-        self.floor.filter(|&floor| floor > self.log().tip())
-    }
-
-    pub(crate) fn set_floor(&mut self, floor: Tip) {
-        assert!(self.is_cleared(), "only a cleared voter has a floor");
-        self.floor = Some(floor);
-    }
-
-    /// Lets this process vote: in terms above `term` and its own, and for logs as new as `floor`.
-    pub(crate) fn clear(&mut self, now: Time, term: u64, floor: Tip) {
-        self.raise_term(term);
-        if self.raft.vote == INVALID_ID {
-            // It may have voted in this term and forgotten. A vote for itself is one that nobody counts.
-            self.raft.vote = self.raft.id;
+    /// The floor, for as long as this node's own log is behind it.
+    pub(crate) fn unmet_floor(&self) -> Option<LogId> {
+        match self.participation {
+            Participation::Recovered { floor } if floor > self.log().last_id() => Some(floor),
+            _ => None,
         }
-        self.floor = Some(floor);
-        self.election.hurry(now);
+    }
+
+    pub(crate) fn set_floor(&mut self, floor: LogId) {
+        assert!(self.is_recovered(), "only a recovered voter has a floor");
+        self.participation = Participation::Recovered { floor };
+    }
+
+    /// Lets this node vote: in terms above both `term` and its own, and for logs that end in `floor` or
+    /// later.
+    pub(crate) fn allow_voting(&mut self, now: Time, term: u64, floor: LogId) {
+        self.raise_term(term);
+        // An earlier process may have voted in this very term.
+        self.library.spend_vote();
+        self.participation = Participation::Recovered { floor };
+        self.election_timer.expire_soon(now);
     }
 
     pub(crate) fn raise_term(&mut self, term: u64) {
-        if term > self.raft.term {
-            self.raft.become_follower(term, INVALID_ID);
+        if term > self.term() {
+            self.library.step_down(term);
         }
     }
 
@@ -73,73 +88,76 @@ impl Order {
             return;
         }
         self.prepare_for(from, message);
-        let ballot = self.ballot();
-        self.raft.step(message.to_library(raft_id(from), self.raft.id)).expect("only proposals can fail");
-        if message.term == self.raft.term {
+        let before = self.term_and_vote();
+        self.library.step(from, message);
+        if message.term == self.term() {
             match message.kind {
-                Kind::Append | Kind::Heartbeat => {
-                    self.election.leader_heard(now);
+                RaftKind::Append | RaftKind::Heartbeat => {
+                    self.election_timer.leader_heard(now);
                     self.heard.insert(from, now);
                 }
-                Kind::AppendReply | Kind::HeartbeatReply => drop(self.heard.insert(from, now)),
+                RaftKind::AppendReply | RaftKind::HeartbeatReply => {
+                    self.heard.insert(from, now);
+                }
                 _ => {}
             }
         }
-        if self.ballot() != ballot && self.raft.vote != INVALID_ID {
-            self.election.voted(now);
+        if self.term_and_vote() != before && self.term_and_vote().has_voted() {
+            self.election_timer.voted(now);
         }
-        self.absorb(&message.entries);
     }
 
+    /// A message that is not admitted is dropped, which Raft cannot tell from a loss in the network.
     fn admits(&self, message: &RaftMessage) -> bool {
-        let Some(floor) = self.floor.filter(|_| message.is_valid()) else { return false };
-        match message.kind {
-            Kind::PreVote | Kind::Vote => {
-                Tip { term: message.log_term, position: Position(message.index) } >= floor
+        let Participation::Recovered { floor } = self.participation else { return false };
+        message.is_valid()
+            && match message.kind {
+                RaftKind::PreVote | RaftKind::Vote => {
+                    LogId { term: message.log_term, position: Position(message.index) } >= floor
+                }
+                RaftKind::TimeoutNow => self.may_campaign(),
+                _ => true,
             }
-            Kind::TakeOver => self.may_stand(),
-            _ => true,
-        }
     }
 
+    /// Paddock's three additions to the handling of a message.
     fn prepare_for(&mut self, from: NodeId, message: &RaftMessage) {
-        let loyal = self.raft.leader_id != INVALID_ID && self.raft.election_elapsed < LOYAL_TICKS;
-        let (base, tip) = (self.log().base().0, self.log().tip().position.0);
         match message.kind {
-            // So no candidate is ever more than one term ahead of a majority, which `restart` relies on.
-            Kind::PreVote if !loyal => self.raise_term(message.term - 1),
-            // The leader counts on entries that this disk has lost. Only a new term makes it forget that.
-            Kind::Heartbeat if message.commit > tip => self.raise_term(message.term + 1),
-            // The voter needed compacted entries, and may have fetched a snapshot by now.
-            Kind::HeartbeatReply if self.leads() => {
-                let progress = self.raft.mut_prs().get_mut(raft_id(from));
-                if let Some(progress) = progress.filter(|progress| progress.next_idx <= base) {
-                    progress.become_probe();
-                    progress.next_idx = base + 1;
-                }
+            // A pre-vote names the term after the candidate's. Whoever might grant it first adopts the
+            // candidate's term, so no election is ever more than one term ahead of a majority. The recovery
+            // term depends on that.
+            RaftKind::PreVote if !self.library.has_recent_leader() => self.raise_term(message.term - 1),
+            // The leader believes that this voter has entries which its file has lost, and the library would
+            // panic. A leader never lowers what it believes of a follower within a term, so this voter ends
+            // the term.
+            RaftKind::Heartbeat if message.committed() > self.log().last_id().position => {
+                self.raise_term(message.term + 1);
             }
+            RaftKind::HeartbeatReply if self.leads() => self.library.resume_after_snapshot(from),
             _ => {}
         }
     }
 
-    /// The library requires a new leader's log to be durable.
-    fn may_stand(&self) -> bool {
+    /// A candidate votes for itself, so its own log must reach its floor. And the library requires that a new
+    /// leader's whole log is durable.
+    fn may_campaign(&self) -> bool {
         self.votes()
             && self.unmet_floor().is_none()
-            && self.raft.raft_log.persisted == self.log().tip().position.0
+            && self.library.durable() == self.log().last_id().position
     }
 
-    /// The leader's process has probably ended, so there is no reason to wait for it.
+    /// If the link was the leader's, that process has probably ended, so the election need not wait for a
+    /// timeout.
     pub(crate) fn disconnected(&mut self, now: Time, node: NodeId) {
         self.heard.remove(&node);
-        if self.raft.leader_id == raft_id(node) && !self.leads() {
-            self.raft.become_follower(self.raft.term, INVALID_ID);
-            self.election.hurry(now);
+        if self.library.leader() == Some(node) && !self.leads() {
+            self.library.step_down(self.term());
+            self.election_timer.expire_soon(now);
         }
     }
 
-    pub(crate) fn hand_over(&mut self, successor: NodeId) {
-        self.command(MessageType::MsgTransferLeader, raft_id(successor));
+    pub(crate) fn transfer_leadership(&mut self, successor: NodeId) {
+        self.library.transfer_leadership(successor);
     }
 
     pub(crate) fn tick(&mut self, now: Time) {
@@ -147,18 +165,18 @@ impl Order {
             return;
         }
         if self.leads() {
-            // Otherwise a leader that hands over would at once stand against its successor.
-            self.election.leader_heard(now);
+            // Otherwise the timer would expire during the term, and a leader that transfers its leadership
+            // would at once campaign against its successor.
+            self.election_timer.leader_heard(now);
         }
         if now >= self.tick_at {
             self.tick_at = now + TICK;
-            self.raft.tick();
-            self.absorb(&[]);
+            self.library.tick();
         }
-        if !self.leads() && now >= self.election.due() {
-            self.election.hurry(now);
-            if self.may_stand() {
-                self.command(MessageType::MsgHup, self.raft.id);
+        if !self.leads() && now >= self.election_timer.due() {
+            self.election_timer.expire_soon(now);
+            if self.may_campaign() {
+                self.library.campaign();
             }
         }
     }
@@ -167,12 +185,7 @@ impl Order {
         match (self.votes(), self.leads()) {
             (false, _) => Time::NEVER,
             (true, true) => self.tick_at,
-            (true, false) => self.tick_at.min(self.election.due()),
+            (true, false) => self.tick_at.min(self.election_timer.due()),
         }
-    }
-
-    fn command(&mut self, msg_type: MessageType, from: u64) {
-        self.raft.step(Message { msg_type, from, ..Default::default() }).expect("only proposals can fail");
-        self.absorb(&[]);
     }
 }

@@ -1,84 +1,121 @@
-//! The voter-recovery rule: a process that has just started may have an old disk, and so may have forgotten a vote or an
-//! acknowledgement. It takes no part in Raft until one of these has **cleared** it:
+//! Voter recovery: decides when a node that has just started may vote (voter-recovery rule).
 //!
-//! 1. It has installed a proposal of its own. A majority ordered that without it and after it started,
-//!    so it has everything that was ever committed with its help, and no candidate that it voted for can win.
-//! 2. Nobody leads, and it has heard enough other voters to have met every majority. It asks twice. The
-//!    first answers show the highest term that it can have voted in, the **fence**: one above theirs.
-//!    The second come from voters that have moved up to the fence, so that no leader who remembers a
-//!    forgotten acknowledgement can add to their logs. It then votes only above the fence, and only for
-//!    a log as new as their newest, the **floor**. A change of voters at the end of any of these logs
-//!    may have been committed, so it must also have met every majority of the voters that would follow.
-//!    A voter that has stopped counts as heard if a attester has its **last words**, and this disk seems sound.
-//! 3. A attester saw it stop, and its disk covers the watermark that it had then (see `attester`).
-//! 4. An operator vouches for it. Or it is the only voter, its file is sound, and all its contacts have answered:
-//!    a founder's old file does not know that there are other voters by now, but they do.
+//! Raft assumes that a voter never forgets a vote or an acknowledged entry. But a drive can be wiped, damaged
+//! or put back from a backup, and an old log file looks exactly like a current one. For example, voters A and
+//! B commit an entry that C lacks. B is restored from yesterday's backup and A is down. B and C would now
+//! elect a leader without the entry.
 //!
-//! The last two can be wrong about the disk, so the newest log that it has heard of gets a **head start**.
+//! So every node starts as if it might have forgotten something. It follows the log as a learner, and takes
+//! no part in Raft until it has recovered in one of the following ways. The first two are proofs that need no
+//! clocks, and are related to the recovery protocol of Viewstamped Replication (Liskov and Cowling, 2012).
+//!
+//! 1. **A barrier.** The node installs a proposal that this process made. A majority committed that entry
+//!    after the start and without this node. So the node now has every entry that was ever committed with its
+//!    help, and no candidate for which it once voted can still win. This is the usual way, but it needs a
+//!    leader.
+//!
+//! 2. **A survey.** Nobody leads, and the node hears enough other voters to meet every majority. At least one
+//!    of them then knows of any term or committed entry that the node has forgotten. `survey` explains the
+//!    two rounds. They yield a *recovery term*, above which the node may vote, and a *floor*: the oldest log
+//!    for which it may vote.
+//!
+//! 3. **An attestation.** Another voter saw the node's last process stop, is sure of its final watermark, and
+//!    the file covers that watermark (see `attestation`). With two of three voters down, this lets either one
+//!    restore the quorum. It assumes that clocks run at about the same rate.
+//!
+//! 4. **Being the only voter.** The file is undamaged, and every contact has replied without knowing of a
+//!    later entry. A founder's old file does not show that other voters were added, but those voters would
+//!    say so.
+//!
+//! 5. **`paddock force-quorum`.** The operator accepts the risk.
+//!
+//! The last three can be wrong, so there are two precautions. For [`HEAD_START`] the node votes only for the
+//! newest log that it has heard of, which lets a voter that does have the lost entries win. And it skips a
+//! random number of terms, so that a second history, if it does start one, is detected as a fork.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod survey;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use paddock_membership::{Intent, Session, State};
+use paddock_learner::Outbox;
+use paddock_learner::log::{LogId, LogWatermark};
+use paddock_learner::message::{Attestation, FinalWatermarks, RecoveryReply, RecoveryRequest};
+use paddock_membership::{Intent, ProposalId, Session, State};
 use paddock_types::{NodeId, Time};
 
-use crate::attester::sightings::{LastWords, Sighting};
-use crate::message::{Inquiry, Statement, Testimony};
-use crate::order::{LogWatermark, Order, Tip};
-use crate::output::Outbox;
-use crate::voters::majority;
-use crate::{Config, Output, Role};
+use self::survey::Survey;
+use crate::raft_node::RaftNode;
+use crate::{Config, Role};
 
-const ASK_EVERY: Duration = Duration::from_millis(100);
-/// A testimony stays true, but the voter that gave it may be gone, and its log with it.
-const FRESH_FOR: Duration = Duration::from_secs(2);
-/// The weaker ways wait this long, so that whoever knows better can speak first.
-const OBJECTIONS: Duration = Duration::from_millis(300);
-/// Enough for several elections. It must end, since the voter with the newest log may never stand.
+/// Ways 3 and 4 wait this long after the start, so that a voter that knows the file to be old can reply
+/// first.
+const OBJECTION_PERIOD: Duration = Duration::from_millis(300);
+/// How long a `force-quorum` stays in effect if it cannot be acted on at once. It must not apply to a later
+/// incident.
+const FORCE_QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// Long enough for several elections. It has to end, because the voter with the newest log may never
+/// campaign.
 const HEAD_START: Duration = Duration::from_secs(3);
-/// A voter that is cleared on trust skips up to so many terms. If it begins a second history, they give that away.
-const LONGEST_LEAP: u64 = 1 << 16;
+/// A voter that recovers without proof skips fewer than this many terms.
+const MAX_SKIPPED_TERMS: u64 = 1 << 16;
 
-pub(crate) struct Restart {
+pub(crate) struct VoterRecovery {
     me: NodeId,
     session: Session,
-    /// Those of other nodes.
-    contacts: BTreeSet<String>,
-    /// The watermark on the disk at the start.
+    stage: Stage,
+    file: FileCondition,
+    /// The watermark that the file had when this process started.
     found: LogWatermark,
-    whole: bool,
-    /// Until then the weaker ways wait.
+    /// The proposal that was made only to be seen committed (way 1).
+    barrier: Option<ProposalId>,
+    /// Runs while this node is a voter that may not vote, or whose log is behind its floor.
+    survey: Option<Survey>,
+    /// The addresses of other nodes, from the configuration, that must reply before a sole voter acts alone
+    /// (way 4).
+    contacts: BTreeSet<String>,
     objections_until: Time,
-    ask_at: Time,
-    /// The voters that the testimonies and the fence are about.
-    voters: Vec<NodeId>,
-    /// Those, and any that may have been seated since.
-    asked: BTreeSet<NodeId>,
-    testimonies: BTreeMap<NodeId, Account>,
-    fence: Option<u64>,
-    /// A voter has heard, or the log holds, a later watermark than the disk has.
-    refuted: bool,
-    vouched_until: Time,
-    /// The operator vouched for it while it waited for a floor. Lost disks pass a floor on, so no log may reach it.
-    is_overruled: bool,
-    /// When a floor that is only a head start is dropped.
-    head_start_until: Option<Time>,
+    /// Until then, a `force-quorum` has been received and not yet acted on.
+    forced_until: Time,
 }
 
-/// A testimony as it was heard, with what came along.
-pub(crate) struct Account {
-    pub(crate) at: Time,
-    pub(crate) testimony: Testimony,
-    pub(crate) coming_voters: Option<Vec<NodeId>>,
-    pub(crate) last_words: LastWords,
+/// A node leaves `Waiting` once: for `Recovered` by ways 1 and 2, and for `Unproven` by ways 3 to 5. It goes
+/// on from `Unproven` to `Recovered` when the head start ends or a survey completes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// The node takes no part in Raft.
+    Waiting,
+    /// The node votes. If it has a floor, a survey set that floor, and it stays until the node's log reaches
+    /// it.
+    Recovered,
+    /// The node votes without proof. Its floor is only a head start, and is dropped at the given time.
+    Unproven { head_start_until: Time },
+    /// As `Unproven`, but the node was already voting when the operator forced a quorum, and so was stuck
+    /// below its floor. That happens when the only log that reached the floor has been destroyed. Voters with
+    /// lost files report their floors in place of their logs, so a survey would only bring the same floor
+    /// back, and is ignored.
+    FloorOverridden { head_start_until: Time },
 }
 
-impl Restart {
+/// What is known about the file with which this process started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum FileCondition {
+    /// Nothing speaks against the file, although it could still be an old copy.
+    Intact,
+    /// The file is well formed, but an attester or the store's watermark shows that it is old. No attestation
+    /// counts.
+    Stale,
+    /// The file was missing or corrupt, at this start or at an earlier one after which the node never caught
+    /// up.
+    Damaged,
+}
+
+impl VoterRecovery {
     pub(crate) fn new(
         me: NodeId,
         config: &Config,
         found: LogWatermark,
-        whole: bool,
+        is_intact: bool,
         state: &State,
         now: Time,
     ) -> Self {
@@ -86,203 +123,211 @@ impl Restart {
             |contact: &String| matches!(&config.role, Role::Node { address, .. } if address == contact);
         let contacts: BTreeSet<_> =
             config.contacts.iter().filter(|contact| !is_own(contact)).cloned().collect();
-        let alone = contacts.is_empty() && state.members().nth(1).is_none();
+        let is_alone = contacts.is_empty() && state.members().nth(1).is_none();
         Self {
             me,
             session: config.session,
-            contacts,
+            stage: Stage::Waiting,
+            file: if is_intact { FileCondition::Intact } else { FileCondition::Damaged },
             found,
-            whole,
-            objections_until: if alone { now } else { now + OBJECTIONS },
-            ask_at: now,
-            voters: Vec::new(),
-            asked: BTreeSet::new(),
-            testimonies: BTreeMap::new(),
-            fence: None,
-            refuted: false,
-            vouched_until: Time::ZERO,
-            is_overruled: false,
-            head_start_until: None,
+            barrier: None,
+            survey: None,
+            contacts,
+            objections_until: if is_alone { now } else { now + OBJECTION_PERIOD },
+            forced_until: Time::ZERO,
         }
     }
 
-    /// False from when the disk is known to have lost something until it has caught up.
-    pub(crate) fn is_whole(&self) -> bool {
-        self.whole
+    /// False from when the file is found damaged until the node has caught up. The file records this, so that
+    /// a second restart cannot make a damaged log look like a short but sound one.
+    pub(crate) fn is_file_intact(&self) -> bool {
+        self.file != FileCondition::Damaged
     }
 
-    pub(crate) fn testify(
-        &self,
-        now: Time,
-        inquiry: Inquiry,
-        order: &mut Order,
-        sighting: Option<Sighting>,
-    ) -> Testimony {
-        let has_leader = order.leader(now).is_some();
-        if let Some(fence) = inquiry.fence.filter(|_| !has_leader) {
-            order.raise_term(fence);
+    /// There is evidence that the file is old, whatever an attester may say.
+    pub(crate) fn mark_file_stale(&mut self) {
+        if self.file == FileCondition::Intact {
+            self.file = FileCondition::Stale;
         }
-        let watermark = match order.unmet_floor() {
-            _ if self.whole => Some(order.watermark()),
-            // The floor is as new as anything that the lost disk had acknowledged.
-            floor => floor.map(|tip| LogWatermark { tip, ..order.watermark() }),
-        };
-        Testimony { session: inquiry.session, position: order.committed(), watermark, has_leader, sighting }
-    }
-
-    pub(crate) fn hear(&mut self, from: NodeId, heard: Account) {
-        let Testimony { session, sighting, .. } = heard.testimony;
-        if session == self.session && (self.asked.contains(&from) || self.is_sole()) {
-            self.refuted |= sighting.is_some_and(|sighting| !self.found.covers(sighting.watermark));
-            self.testimonies.insert(from, heard);
-        }
-    }
-
-    /// The disk is old, whatever a attester says.
-    pub(crate) fn refute(&mut self) {
-        self.refuted = true;
     }
 
     pub(crate) fn force_quorum(&mut self, now: Time) {
-        self.vouched_until = now + FRESH_FOR;
+        self.forced_until = now + FORCE_QUORUM_TIMEOUT;
     }
 
-    pub(crate) fn poll(&mut self, now: Time, state: &State, order: &mut Order, outbox: &mut Outbox) {
-        if self.head_start_until.take_if(|until| now >= *until).is_some() {
-            order.set_floor(Tip::default());
+    /// Any proposal of this process would do for way 1, but a voter cannot count on having another to make.
+    pub(crate) fn needs_barrier(&self, raft: &RaftNode) -> bool {
+        raft.is_voter() && self.stage == Stage::Waiting && self.barrier.is_none()
+    }
+
+    pub(crate) fn barrier_proposed(&mut self, id: ProposalId) {
+        self.barrier = Some(id);
+    }
+
+    pub(crate) fn barrier(&self) -> Option<ProposalId> {
+        self.barrier
+    }
+
+    /// Way 1. The node has all that it ever acknowledged, so it needs no floor.
+    pub(crate) fn own_proposal_installed(&mut self, now: Time, raft: &mut RaftNode) {
+        if self.stage == Stage::Waiting {
+            self.stage = Stage::Recovered;
+            raft.allow_voting(now, 0, LogId::default());
         }
-        if order.is_voter() && !(order.is_cleared() && order.unmet_floor().is_none()) {
-            if !state.voters().eq(self.voters.iter().copied()) {
-                (self.voters, self.fence, self.ask_at) = (state.voters().collect(), None, now);
-                self.testimonies.clear();
-            }
+    }
+
+    /// Replies to another voter's survey. A node replies even while it is recovering itself, or no cluster
+    /// could start after a power cut.
+    pub(crate) fn answer(
+        &self,
+        now: Time,
+        request: RecoveryRequest,
+        raft: &mut RaftNode,
+        attestation: Option<Attestation>,
+        final_watermarks: FinalWatermarks,
+    ) -> RecoveryReply {
+        // A working leader is not deposed, since the asker can recover through that leader.
+        let has_leader = raft.leader(now).is_some();
+        if !has_leader && let Some(term) = request.recovery_term {
+            raft.raise_term(term);
+        }
+        let watermark = if self.is_file_intact() {
+            Some(raft.watermark())
+        } else {
+            // A damaged log proves nothing. But the floor, if there is one, covers all that the lost file had
+            // acknowledged.
+            raft.unmet_floor().map(|last| LogWatermark { term: raft.term(), last })
+        };
+        RecoveryReply {
+            session: request.session,
+            committed: raft.committed(),
+            watermark,
+            has_leader,
+            attestation,
+            pending_voters: raft.pending_voters(),
+            final_watermarks,
+        }
+    }
+
+    pub(crate) fn reply_received(&mut self, now: Time, from: NodeId, reply: RecoveryReply) {
+        let Some(survey) = &mut self.survey else { return };
+        if reply.session != self.session || !survey.expects(from) {
+            return;
+        }
+        let shows_loss = reply.attestation.is_some_and(|attested| !self.found.covers(attested.watermark));
+        survey.add(now, from, reply);
+        if shows_loss {
+            self.mark_file_stale();
+        }
+    }
+
+    pub(crate) fn poll(&mut self, now: Time, state: &State, raft: &mut RaftNode, outbox: &mut Outbox) {
+        if self.stage.head_start_until().is_some_and(|until| now >= until) {
+            self.stage = Stage::Recovered;
+            raft.set_floor(LogId::default());
+        }
+        // The survey goes on while the floor is unmet. The entry at the floor may never have been committed,
+        // and may since have been lost. Fresh replies then lower the floor.
+        if raft.is_voter() && !self.has_caught_up(raft) {
+            let mut survey = match self.survey.take() {
+                Some(survey) if survey.is_about(state) => survey,
+                _ => Survey::new(self.me, state, now),
+            };
             for (_, removed) in state.members().filter(|(_, member)| member.intent == Intent::Remove) {
                 self.contacts.remove(&removed.address);
             }
-            self.testimonies.retain(|_, heard| now - heard.at < FRESH_FOR);
-            let voter_plans = self.voter_plans(order);
-            self.asked = voter_plans.iter().flatten().copied().filter(|&voter| voter != self.me).collect();
-            self.judge(now, order, &voter_plans);
-            self.ask(now, order, outbox);
+            survey.refresh(now, raft.pending_voters());
+            self.decide(now, &mut survey, raft);
+            survey.ask(now, self.session, raft.committed(), &self.contacts, outbox);
+            self.survey = Some(survey);
         } else {
-            self.ask_at = Time::NEVER;
-            self.voters.clear();
-            self.asked.clear();
+            self.survey = None;
         }
-        self.whole |= order.is_cleared() && order.unmet_floor().is_none();
+        if self.has_caught_up(raft) {
+            self.file = FileCondition::Intact;
+        }
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        self.ask_at
+        self.survey.as_ref().map_or(Time::NEVER, Survey::deadline)
     }
 
-    fn ask(&mut self, now: Time, order: &Order, outbox: &mut Outbox) {
-        if now >= self.ask_at {
-            self.ask_at = now + ASK_EVERY;
-            let inquiry = Inquiry { session: self.session, fence: self.fence, position: order.committed() };
-            for &voter in &self.asked {
-                outbox.tell(voter, Statement::Inquiry(inquiry));
-            }
-            for address in self.contacts.iter().filter(|_| self.is_sole()) {
-                outbox.push(Output::Contact {
-                    address: address.clone(),
-                    message: Statement::Inquiry(inquiry).into(),
-                });
-            }
+    pub(crate) fn check_invariants(&self, raft: &RaftNode) {
+        assert_eq!(
+            self.stage != Stage::Waiting,
+            raft.is_recovered(),
+            "Raft's participation does not match {:?}",
+            self.stage
+        );
+        if let Some(survey) = &self.survey {
+            survey.check_invariants();
         }
     }
 
-    /// The voters as installed, and as they may have become with this one among them.
-    fn voter_plans(&self, order: &Order) -> Vec<Vec<NodeId>> {
-        let heard = self.testimonies.values().filter_map(|heard| heard.coming_voters.clone());
-        let coming = heard.chain(order.coming_voters());
-        coming
-            .filter(|voters| voters.len() > 1 && voters.contains(&self.me))
-            .chain([self.voters.clone()])
-            .collect()
+    fn has_caught_up(&self, raft: &RaftNode) -> bool {
+        self.stage != Stage::Waiting && raft.unmet_floor().is_none()
     }
 
-    /// What the attesters say for the voters that cannot speak. It rests on clocks, so it is only a second choice.
-    fn last_words(&self, order: &Order) -> LastWords {
-        let are_needed = !order.is_cleared() && self.whole && !self.refuted && !self.is_witnessed();
-        let all = self.testimonies.values().filter(|_| are_needed).flat_map(|heard| &heard.last_words);
-        all.filter(|(voter, _)| !self.testimonies.contains_key(voter))
-            .map(|(&voter, &watermark)| (voter, watermark))
-            .collect()
-    }
-
-    /// Whether the others that have reached `term`, or stopped, meet every majority of each seating.
-    fn has_met(&self, voter_plans: &[Vec<NodeId>], last_words: &LastWords, term: u64) -> bool {
-        let watermark_of = |voter| self.testimonies.get(voter).map(|heard| heard.testimony.watermark);
-        voter_plans.iter().all(|voters| {
-            let watermarks: Vec<_> = voters.iter().filter_map(watermark_of).collect();
-            let stopped = voters.iter().filter(|voter| last_words.contains_key(voter)).count();
-            let reached = watermarks.iter().flatten().filter(|watermark| watermark.term >= term).count();
-            // A node with a lost disk that does not know of its voter will never have more to say.
-            let is_all_said = *voters != self.voters
-                && watermarks.len() + 1 == voters.len()
-                && reached == watermarks.iter().flatten().count();
-            reached + stopped > voters.len() - majority(voters.len()) || is_all_said
-        })
-    }
-
-    fn judge(&mut self, now: Time, order: &mut Order, voter_plans: &[Vec<NodeId>]) {
-        // With a leader the first way is open. A voter that is ahead may know of other voters than these.
-        if self.testimonies().any(|testimony| testimony.has_leader || testimony.position > order.committed())
-        {
+    /// Tries ways 2 to 5 with the replies so far.
+    fn decide(&mut self, now: Time, survey: &mut Survey, raft: &mut RaftNode) {
+        // With a leader, way 1 will do. A voter that has committed more may know of other voters than this
+        // node does, so the node first fetches those entries.
+        if survey.replies().any(|reply| reply.has_leader || reply.committed > raft.committed()) {
             return;
         }
-        let last_words = self.last_words(order);
-        let terms = self.watermarks().chain(last_words.values().copied()).map(|watermark| watermark.term);
-        let fence = terms.fold(order.watermark().term, u64::max) + 1;
-        if self.fence.is_none() && !order.is_cleared() && self.has_met(voter_plans, &last_words, 0) {
-            (self.fence, self.ask_at) = (Some(fence), now);
+        let is_waiting = self.stage == Stage::Waiting;
+        // Attested watermarks of stopped voters depend on clocks. They stand in for those voters' replies
+        // only if nothing speaks against this node's file, and the node has no attestation of its own.
+        let stopped = if is_waiting && self.file == FileCondition::Intact && !survey.has_final_attestation() {
+            survey.stopped_voters()
+        } else {
+            FinalWatermarks::new()
+        };
+        let next_term = survey.highest_term(&stopped).max(raft.term()) + 1;
+        if is_waiting {
+            survey.try_second_round(now, next_term, &stopped);
         }
-        self.is_overruled = order.is_cleared()
-            && (now < self.vouched_until || self.is_overruled && self.head_start_until.is_some());
-        let is_met = |&fence: &u64| !self.is_overruled && self.has_met(voter_plans, &last_words, fence);
-        if let Some(fence) = self.fence.filter(is_met) {
-            let fenced =
-                self.watermarks().filter(|watermark| watermark.term >= fence).chain(last_words.into_values());
-            let floor = fenced.map(|watermark| watermark.tip).max().expect("at least one is needed");
-            self.head_start_until = None;
-            if order.is_cleared() {
-                order.set_floor(floor);
+        let is_forced = now < self.forced_until;
+        let overrides_floor =
+            (is_forced && !is_waiting) || matches!(self.stage, Stage::FloorOverridden { .. });
+
+        if !overrides_floor && let Some(proof) = survey.proof(&stopped) {
+            self.stage = Stage::Recovered;
+            if is_waiting {
+                raft.allow_voting(now, proof.recovery_term, proof.floor);
             } else {
-                order.clear(now, fence, floor);
+                raft.set_floor(proof.floor);
             }
-        } else if now < self.vouched_until || (!order.is_cleared() && self.is_vouched_for(now)) {
-            self.vouched_until = Time::ZERO;
-            self.head_start_until.get_or_insert(now + HEAD_START);
-            let leap = if order.is_cleared() { 0 } else { self.session.0 % LONGEST_LEAP };
-            order.clear(
-                now,
-                fence + leap,
-                self.watermarks().map(|watermark| watermark.tip).max().unwrap_or_default(),
-            );
+        } else if is_forced || (is_waiting && self.may_trust_file(now, survey)) {
+            self.forced_until = Time::ZERO;
+            let head_start_until = self.stage.head_start_until().unwrap_or(now + HEAD_START);
+            let skipped_terms;
+            (self.stage, skipped_terms) = if is_waiting {
+                (Stage::Unproven { head_start_until }, self.session.0 % MAX_SKIPPED_TERMS)
+            } else {
+                (Stage::FloorOverridden { head_start_until }, 0)
+            };
+            raft.allow_voting(now, next_term + skipped_terms, survey.newest_log());
         }
     }
 
-    fn is_vouched_for(&self, now: Time) -> bool {
-        let is_unopposed = self.is_sole() && self.testimonies.len() >= self.contacts.len();
-        // Rot can cut a founder's file back to when it was the only voter, so that too needs a whole disk.
-        self.whole && now >= self.objections_until && (self.is_witnessed() || is_unopposed)
+    /// Ways 3 and 4.
+    fn may_trust_file(&self, now: Time, survey: &Survey) -> bool {
+        let is_attested = self.file == FileCondition::Intact && survey.has_final_attestation();
+        let is_unopposed = survey.is_sole_voter() && survey.replies().count() >= self.contacts.len();
+        // Corruption can cut a founder's file back to when the founder was the only voter, so way 4 too needs
+        // an undamaged file.
+        self.is_file_intact() && now >= self.objections_until && (is_attested || is_unopposed)
     }
+}
 
-    fn is_witnessed(&self) -> bool {
-        let saw_stop = |testimony: &Testimony| testimony.sighting.is_some_and(|sighting| sighting.stopped);
-        !self.refuted && self.testimonies().any(saw_stop)
-    }
-
-    fn is_sole(&self) -> bool {
-        self.voters.len() == 1
-    }
-
-    fn testimonies(&self) -> impl Iterator<Item = &Testimony> {
-        self.testimonies.values().map(|heard| &heard.testimony)
-    }
-
-    fn watermarks(&self) -> impl Iterator<Item = LogWatermark> {
-        self.testimonies().filter_map(|testimony| testimony.watermark)
+impl Stage {
+    fn head_start_until(self) -> Option<Time> {
+        match self {
+            Self::Unproven { head_start_until } | Self::FloorOverridden { head_start_until } => {
+                Some(head_start_until)
+            }
+            Self::Waiting | Self::Recovered => None,
+        }
     }
 }

@@ -1,5 +1,6 @@
-//! Faults at random that are aimed at attesters: brief deafness, voters that die together, and a disk that goes back to
-//! any moment at all. No entry that was installed anywhere is ever undone. `SEEDS=100..200` picks other seeds.
+//! Faults at random that are aimed at attesters: brief deafness, voters that die together, and a disk that
+//! goes back to any moment at all. No entry that was installed anywhere is ever undone. `SEEDS=100..200`
+//! picks other seeds.
 
 use paddock_consensus::Tuning;
 use paddock_membership::Event;

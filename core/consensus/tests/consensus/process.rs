@@ -70,17 +70,19 @@ impl Process {
                 effects.extend(self.act(now, output));
             } else if let Some(output) = self.liveness.poll(now) {
                 match output {
-                    LivenessOutput::Send { to, beat } => {
+                    LivenessOutput::Send { to, message } => {
                         effects.push(Effect::Send(
                             Address::Peer(to),
                             Lane::Liveness,
-                            frame(|frame| beat.encode(frame)),
+                            frame(|frame| message.encode(frame)),
                         ));
                     }
                     LivenessOutput::Lease(until) => self.lease = until,
-                    LivenessOutput::Control(news) => self.control.liveness_update(now, news),
+                    LivenessOutput::Control(update) => self.control.liveness_update(now, update),
                 }
             } else {
+                self.control.check_invariants();
+                self.liveness.check_invariants();
                 return effects;
             }
         }
@@ -120,7 +122,7 @@ impl Process {
                 self.return_if_absent(now, &view);
             }
             Output::QuorumStatus(quorum_status) => self.quorum_status = Some(quorum_status),
-            Output::Liveness(notice) => self.liveness.control_update(now, notice),
+            Output::Liveness(update) => self.liveness.control_update(now, update),
         }
         None
     }

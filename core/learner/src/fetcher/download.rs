@@ -1,21 +1,24 @@
-//! Pulls a snapshot from one node, a piece at a time.
+//! Downloads a snapshot from one node, a chunk at a time.
 
 use std::time::Duration;
 
 use paddock_types::{NodeId, Position, Time};
 
-use crate::message::{Piece, Request};
-use crate::output::Outbox;
+use crate::Outbox;
+use crate::message::{Request, SnapshotChunk};
 
-const PATIENCE: Duration = Duration::from_millis(250);
-const ATTEMPTS: u32 = 6;
+const CHUNK_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_ATTEMPTS: u32 = 6;
 
 pub(super) struct Download {
     from: NodeId,
-    /// What this process had when it began. Any progress without the snapshot makes that needless.
+    /// What this process had installed when the download began. If it gets any further by entries, it needs
+    /// no snapshot.
     installed: Position,
+    /// The position of the snapshot. Zero until the first chunk has come.
     position: Position,
     bytes: Vec<u8>,
+    /// How often the next chunk has been asked for.
     attempts: u32,
     due: Time,
 }
@@ -29,30 +32,34 @@ impl Download {
         self.from == node
     }
 
-    /// Yields the whole snapshot with its last piece.
-    pub(super) fn add(&mut self, now: Time, from: NodeId, piece: &Piece) -> Option<Vec<u8>> {
-        if from == self.from && piece.offset == 0 && piece.position > self.position {
-            self.position = piece.position;
+    /// Returns the encoded snapshot with its last chunk. Starts again if the node has moved on to a later
+    /// snapshot.
+    pub(super) fn add(&mut self, now: Time, from: NodeId, chunk: &SnapshotChunk) -> Option<Vec<u8>> {
+        if from == self.from && chunk.offset == 0 && chunk.position > self.position {
+            self.position = chunk.position;
             self.bytes.clear();
         }
-        if (from, piece.position, piece.offset) != (self.from, self.position, self.bytes.len()) {
+        if (from, chunk.position, chunk.offset) != (self.from, self.position, self.bytes.len()) {
             return None;
         }
-        self.bytes.extend_from_slice(&piece.bytes);
+        self.bytes.extend_from_slice(&chunk.bytes);
         (self.attempts, self.due) = (0, now);
-        piece.is_last.then(|| std::mem::take(&mut self.bytes))
+        chunk.is_last.then(|| std::mem::take(&mut self.bytes))
     }
 
-    /// Returns whether it is still worth going on.
-    pub(super) fn poll(&mut self, now: Time, installed: Position, outbox: &mut Outbox) -> bool {
-        if installed > self.installed || (now >= self.due && self.attempts == ATTEMPTS) {
-            return false;
-        }
+    /// Whether the download has become needless, or has failed.
+    pub(super) fn is_over(&self, now: Time, installed: Position) -> bool {
+        installed > self.installed || (now >= self.due && self.attempts == MAX_ATTEMPTS)
+    }
+
+    pub(super) fn poll(&mut self, now: Time, outbox: &mut Outbox) {
         if now >= self.due {
-            outbox.tell(self.from, Request::Piece { position: self.position, offset: self.bytes.len() });
-            (self.attempts, self.due) = (self.attempts + 1, now + PATIENCE);
+            outbox.send_to_node(
+                self.from,
+                Request::SnapshotChunk { position: self.position, offset: self.bytes.len() },
+            );
+            (self.attempts, self.due) = (self.attempts + 1, now + CHUNK_TIMEOUT);
         }
-        true
     }
 
     pub(super) fn deadline(&self) -> Time {

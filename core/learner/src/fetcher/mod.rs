@@ -1,158 +1,191 @@
-//! Gets the committed entries that this process lacks (in-order-log rule), from whichever node has them.
+//! Gets the committed entries that this process lacks, from whichever node has them (in-order-log rule). I/O
+//! stalls while a process lacks an epoch, so nothing here waits for a node to be declared dead.
 //!
-//! Normally one voter pushes them: the **source**. Nothing waits for it to be found dead: word of a later
-//! position starts a **chase** among the other voters within milliseconds. What is too large for their brief
-//! answers is **pulled** from one of them. A process without a lease may
-//! know of no voter that still runs, so it also asks its contacts and a few other members.
+//! - `subscription`: normally one voter, the *source*, pushes new entries.
+//! - `urgent`: as soon as the process hears of a later position, it asks the other voters too, milliseconds
+//!   apart.
+//! - `backlog`: what does not fit in their short replies is pulled from one of them.
+//! - `download`: a process that is behind the start of a node's log downloads a snapshot.
+//! - [`Fetcher::search`]: a process without a lease may know of no voter that still runs, so it also asks its
+//!   contacts and a few other members.
 
-mod chase;
+mod backlog;
 mod download;
-mod pull;
-mod source;
+mod subscription;
+mod urgent;
 
 use std::time::Duration;
 
 use paddock_membership::State;
 use paddock_types::{NodeId, Position, Time};
 
-use self::chase::Chase;
+use self::backlog::BacklogPull;
 use self::download::Download;
-use self::pull::Pull;
-use self::source::Source;
-use crate::ledger::Snapshot;
-use crate::message::{Piece, Request};
-use crate::output::Outbox;
+use self::subscription::Subscription;
+use self::urgent::UrgentFetch;
+use crate::Outbox;
+use crate::applied::Snapshot;
+use crate::message::{Request, SnapshotChunk};
 use crate::{Config, Output};
 
-const FIRST_SEARCH_GAP: Duration = Duration::from_millis(50);
-const LONGEST_SEARCH_GAP: Duration = Duration::from_millis(800);
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_millis(800);
 /// How many contacts, and how many members, one round of the search asks.
 const SEARCH_WIDTH: usize = 2;
 
-pub(crate) struct Follower {
+pub(crate) struct Fetcher {
     me: Option<NodeId>,
     contacts: Vec<String>,
-    source: Source,
-    chase: Option<Chase>,
-    pull: Pull,
+    subscription: Subscription,
+    urgent: Option<UrgentFetch>,
+    backlog: BacklogPull,
     download: Option<Download>,
     search_at: Time,
-    search_gap: Duration,
+    search_interval: Duration,
+    /// Where in the lists of members and contacts the next round of the search begins.
     searches: usize,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct Needs {
-    /// False on a voter that hears its leader.
-    pub(crate) feed: bool,
+    /// False on a voter that hears its leader, and so gets its entries through Raft.
+    pub(crate) subscription: bool,
     pub(crate) lease_until: Time,
 }
 
-impl Follower {
+impl Fetcher {
     pub(crate) fn new(config: &Config, now: Time) -> Self {
+        // Each process starts at a random place, so that the load spreads over the voters.
         let spread = fastrand::Rng::with_seed(config.session.0).u16(..).into();
         Self {
             me: config.node(),
             contacts: config.contacts.clone(),
-            source: Source::new(spread),
-            chase: None,
-            pull: Pull::default(),
+            subscription: Subscription::new(spread),
+            urgent: None,
+            backlog: BacklogPull::default(),
             download: None,
             search_at: now,
-            search_gap: FIRST_SEARCH_GAP,
+            search_interval: MIN_SEARCH_INTERVAL,
             searches: spread,
         }
     }
 
-    /// The other voters, beginning with the source and going round for ever.
+    /// The other voters, beginning with the subscription and going round for ever.
     pub(crate) fn voter(&self, state: &State, nth: usize) -> Option<NodeId> {
-        self.source.voter(state, self.me, nth)
+        self.subscription.voter(state, self.me, nth)
     }
 
-    /// A proposal is late. It may have been ordered all the same, if the source has fallen silent.
-    pub(crate) fn doubt_source(&mut self, now: Time) {
-        self.source.renew(now);
+    /// Finds out soon whether the source still answers.
+    pub(crate) fn renew_subscription(&mut self, now: Time) {
+        self.subscription.renew(now);
     }
 
+    /// Some process has `wanted`, and I/O may be waiting for it.
     pub(crate) fn behind(&mut self, now: Time, installed: Position, wanted: Position, hint: Option<NodeId>) {
-        if wanted > installed && !self.chase.as_ref().is_some_and(|chase| chase.covers(now, wanted)) {
-            self.chase = Some(Chase::new(now, wanted, hint.filter(|&hint| Some(hint) != self.me)));
+        if wanted > installed && !self.urgent.as_ref().is_some_and(|urgent| urgent.covers(now, wanted)) {
+            self.urgent = Some(UrgentFetch::new(now, wanted, hint.filter(|&hint| Some(hint) != self.me)));
         }
     }
 
-    /// As [`behind`](Self::behind), when nothing waits: the source is probably about to push it.
+    /// Like [`Self::behind`], when nothing waits. The source will probably push the entries, so it is given
+    /// time to.
     pub(crate) fn lags(&mut self, now: Time, installed: Position, wanted: Position, hint: NodeId) {
-        if wanted > installed && self.chase.is_none() {
-            self.chase = Some(Chase::new(now, wanted, Some(hint)).postponed());
+        if wanted > installed && self.urgent.is_none() {
+            self.urgent = Some(UrgentFetch::new(now, wanted, Some(hint)).postponed());
         }
     }
 
-    /// A node answered or pushed, and this process has installed whatever entries came with that.
-    pub(crate) fn answered(
+    /// A node has replied or pushed, and this process has installed whatever entries came with that.
+    pub(crate) fn entries_received(
         &mut self,
         now: Time,
         from: NodeId,
         head: Position,
-        (had_entries, installed): (bool, Position),
+        had_entries: bool,
+        installed: Position,
     ) {
-        self.source.answered(now, from, head);
+        self.subscription.answered(now, from, head);
         if had_entries || head <= installed {
-            self.pull.end(from);
+            self.backlog.end(from);
         }
         if head > installed {
-            self.pull.offered(now, from);
+            self.backlog.offered(now, from);
             self.lags(now, installed, head, from);
         }
     }
 
-    pub(crate) fn compacted(&mut self, now: Time, from: NodeId, head: Position, installed: Position) {
-        self.source.answered(now, from, head);
-        self.pull.end(from);
+    pub(crate) fn compacted_received(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        head: Position,
+        installed: Position,
+    ) {
+        self.subscription.answered(now, from, head);
+        self.backlog.end(from);
         if self.download.is_none() && head > installed {
             self.download = Some(Download::new(now, from, installed));
         }
     }
 
-    pub(crate) fn piece(&mut self, now: Time, from: NodeId, piece: &Piece) -> Option<Snapshot> {
-        let bytes = self.download.as_mut()?.add(now, from, piece)?;
+    /// Returns the snapshot with its last chunk.
+    pub(crate) fn chunk_received(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        chunk: &SnapshotChunk,
+    ) -> Option<Snapshot> {
+        let bytes = self.download.as_mut()?.add(now, from, chunk)?;
         self.download = None;
-        // Only that node has kept the entries that follow.
-        self.pull.offered(now, from);
-        self.source.renew(now);
+        // Only that node is sure to have kept the entries that follow its snapshot.
+        self.backlog.offered(now, from);
+        self.subscription.renew(now);
         postcard::from_bytes(&bytes).ok()
     }
 
     pub(crate) fn disconnected(&mut self, now: Time, node: NodeId) {
-        self.source.disconnected(now, node);
-        self.pull.end(node);
-        self.download.take_if(|download| download.is_from(node));
+        self.subscription.disconnected(now, node);
+        self.backlog.end(node);
+        if self.download.as_ref().is_some_and(|download| download.is_from(node)) {
+            self.download = None;
+        }
     }
 
-    /// Returns whether the source has changed.
+    /// Returns whether the subscription has changed.
     pub(crate) fn poll(&mut self, now: Time, state: &State, needs: Needs, outbox: &mut Outbox) -> bool {
-        self.download.take_if(|download| !download.poll(now, state.position(), outbox));
-        self.chase.take_if(|chase| chase.is_over(now, state.position()));
-        if self.download.is_some() {
-            return false;
+        if self.urgent.as_ref().is_some_and(|urgent| urgent.is_over(now, state.position())) {
+            self.urgent = None;
         }
-        self.pull.poll(state.position(), outbox);
-        // In a young cluster the one or two voters that this process knows of may all be paused.
-        if state.voters().len() < 3 && self.chase.as_ref().is_some_and(|chase| chase.is_repeating(now)) {
+        if let Some(download) = &mut self.download {
+            if !download.is_over(now, state.position()) {
+                download.poll(now, outbox);
+                return false;
+            }
+            self.download = None;
+        }
+        self.backlog.poll(state.position(), outbox);
+        // In a young cluster, the one or two voters that this process knows of may all be paused. With more
+        // voters it does not search, because hundreds of slow processes would all dial at once.
+        if state.voters().len() < 3 && self.urgent.as_ref().is_some_and(|urgent| urgent.is_repeating(now)) {
             self.search(now, state, outbox);
         }
-        if let Some(chase) = &mut self.chase {
-            let late =
-                chase.poll(now, state.position(), |nth| self.source.voter(state, self.me, nth), outbox);
+        if let Some(urgent) = &mut self.urgent {
+            let late = urgent.poll(
+                now,
+                state.position(),
+                |nth| self.subscription.voter(state, self.me, nth),
+                outbox,
+            );
             if late {
-                self.source.renew(now);
+                self.subscription.renew(now);
             }
         }
         if now < needs.lease_until {
-            (self.search_at, self.search_gap) = (needs.lease_until, FIRST_SEARCH_GAP);
+            (self.search_at, self.search_interval) = (needs.lease_until, MIN_SEARCH_INTERVAL);
         } else if now >= self.search_at {
             self.search(now, state, outbox);
         }
-        self.source.poll(now, state, self.me, needs.feed, outbox)
+        self.subscription.poll(now, state, self.me, needs.subscription, outbox)
     }
 
     pub(crate) fn is_downloading(&self) -> bool {
@@ -160,18 +193,19 @@ impl Follower {
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        let chase = self.chase.as_ref().map_or(Time::NEVER, Chase::deadline);
+        let urgent = self.urgent.as_ref().map_or(Time::NEVER, UrgentFetch::deadline);
         self.download
             .as_ref()
-            .map_or(chase.min(self.search_at).min(self.source.deadline()), Download::deadline)
+            .map_or(urgent.min(self.search_at).min(self.subscription.deadline()), Download::deadline)
     }
 
-    /// Members are asked at distances 1, 2, 4, ... round the list, so that news reaches all in a few rounds
-    /// and each node needs only a few links.
+    /// Asks a few members and contacts for new entries. In a large cluster it asks only the members at
+    /// distances 1, 2, 4, ... from this node in the circular list of members. So new entries reach every node
+    /// in a logarithmic number of rounds, and each node needs only a few links.
     fn search(&mut self, now: Time, state: &State, outbox: &mut Outbox) {
-        (self.search_at, self.search_gap) =
-            (now + self.search_gap, LONGEST_SEARCH_GAP.min(self.search_gap * 2));
-        let fetch = Request::Fetch { after: state.position(), follow: false };
+        (self.search_at, self.search_interval) =
+            (now + self.search_interval, MAX_SEARCH_INTERVAL.min(self.search_interval * 2));
+        let fetch = Request::Fetch { after: state.position(), subscribe: false };
         let mut members: Vec<_> =
             state.members().map(|(node, _)| node).filter(|&node| Some(node) != self.me).collect();
         let earlier = members.partition_point(|&node| Some(node) < self.me);
@@ -179,7 +213,7 @@ impl Follower {
         let distances =
             if members.len() < 16 { (1..=members.len()).collect() } else { powers_of_two(members.len()) };
         for distance in window(&distances, self.searches) {
-            outbox.tell(members[distance - 1], fetch.clone());
+            outbox.send_to_node(members[distance - 1], fetch.clone());
         }
         for address in window(&self.contacts, self.searches) {
             outbox.push(Output::Contact { address: address.clone(), message: fetch.clone().into() });
@@ -192,6 +226,7 @@ fn powers_of_two(up_to: usize) -> Vec<usize> {
     (0..=up_to.ilog2()).map(|power| 1 << power).collect()
 }
 
+/// Up to [`SEARCH_WIDTH`] items of a circular list, from `start` on.
 fn window<T>(ring: &[T], start: usize) -> impl Iterator<Item = &T> {
     (start..start + SEARCH_WIDTH.min(ring.len())).map(|nth| &ring[nth % ring.len()])
 }

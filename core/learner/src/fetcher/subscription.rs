@@ -1,35 +1,40 @@
-//! The voter that pushes entries to this process. Processes spread evenly over the voters.
+//! Subscribes to one voter, the *source*, which then pushes new entries to this process. A source that does
+//! not confirm the subscription is replaced by the next voter.
 
 use std::time::Duration;
 
 use paddock_membership::State;
 use paddock_types::{NodeId, Position, Time};
 
+use crate::Outbox;
 use crate::message::Request;
-use crate::output::Outbox;
 
-/// Well within [`FOLLOW_FOR`](crate::feed::FOLLOW_FOR).
-const RENEW_EVERY: Duration = Duration::from_secs(2);
-const ANSWER_WITHIN: Duration = Duration::from_millis(200);
-/// After a failed link. It doubles with each voter that fails in a row.
-const MOVE_ON_AFTER: Duration = Duration::from_millis(5);
+/// Well within the five seconds after which a voter forgets a subscriber.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+const REPLY_TIMEOUT: Duration = Duration::from_millis(200);
+/// The wait before trying the next voter after a link has failed. It doubles with each voter that fails in a
+/// row.
+const RECONNECT_DELAY: Duration = Duration::from_millis(5);
 
-pub(super) struct Source {
+pub(super) struct Subscription {
+    /// Which of the other voters is the source, modulo their number.
     turn: usize,
-    current: Option<NodeId>,
-    /// When to ask again: the same voter if it has answered, and otherwise the next.
+    source: Option<NodeId>,
+    /// When to subscribe again: to the same voter if it has answered, and otherwise to the next.
     due: Time,
     answered: bool,
+    /// How many voters in a row have not answered.
     misses: u32,
-    /// What this process had when it last asked, and the time before. A voter below the latter is cut off.
+    /// What this process had installed when it last subscribed, and the time before. A voter that is still
+    /// behind the second is probably cut off from the leader, so its answer does not count.
     asked_after: [Position; 2],
 }
 
-impl Source {
+impl Subscription {
     pub(super) fn new(turn: usize) -> Self {
         Self {
             turn,
-            current: None,
+            source: None,
             due: Time::NEVER,
             answered: true,
             misses: 0,
@@ -43,22 +48,22 @@ impl Source {
     }
 
     pub(super) fn answered(&mut self, now: Time, from: NodeId, head: Position) {
-        if self.current == Some(from) && !self.answered && head >= self.asked_after[1] {
-            (self.answered, self.misses, self.due) = (true, 0, now + RENEW_EVERY);
+        if self.source == Some(from) && !self.answered && head >= self.asked_after[1] {
+            (self.answered, self.misses, self.due) = (true, 0, now + RENEWAL_INTERVAL);
         }
     }
 
     /// Finds out soon whether the source still answers.
     pub(super) fn renew(&mut self, now: Time) {
-        if self.current.is_some() && self.answered {
+        if self.source.is_some() && self.answered {
             self.due = now;
         }
     }
 
     pub(super) fn disconnected(&mut self, now: Time, node: NodeId) {
-        if self.current == Some(node) {
+        if self.source == Some(node) {
             self.answered = false;
-            self.due = self.due.min(now + MOVE_ON_AFTER * (1 << self.misses.min(6)));
+            self.due = self.due.min(now + RECONNECT_DELAY * (1 << self.misses.min(6)));
         }
     }
 
@@ -75,12 +80,12 @@ impl Source {
             (self.turn, self.misses) = (self.turn + 1, self.misses + 1);
         }
         let wanted = self.voter(state, me, 0).filter(|_| needed);
-        let changed = std::mem::replace(&mut self.current, wanted) != wanted;
+        let changed = std::mem::replace(&mut self.source, wanted) != wanted;
         match wanted {
             Some(voter) if changed || now >= self.due => {
-                outbox.tell(voter, Request::Fetch { after: state.position(), follow: true });
+                outbox.send_to_node(voter, Request::Fetch { after: state.position(), subscribe: true });
                 self.asked_after = [state.position(), self.asked_after[0]];
-                (self.answered, self.due) = (false, now + ANSWER_WITHIN * (1 + self.misses.min(12) / 4));
+                (self.answered, self.due) = (false, now + REPLY_TIMEOUT * (1 + self.misses.min(12) / 4));
             }
             Some(_) => {}
             None => (self.answered, self.due) = (true, Time::NEVER),

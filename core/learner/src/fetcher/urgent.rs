@@ -1,56 +1,62 @@
-//! Fetches a position that somebody is known to have, from one node after another, while I/O waits.
+//! Fetches a position that some process is known to have, from one node after another, while I/O waits.
 
 use std::time::Duration;
 
 use paddock_types::{NodeId, Position, Time};
 
+use crate::Outbox;
 use crate::message::Request;
-use crate::output::Outbox;
 
-const PATIENCE: Duration = Duration::from_millis(3);
-/// Longer than a source holds back entries that make no epoch, and than a pull usually takes.
+/// How long each of the first attempts is given before the next node is asked.
+const MIN_TIMEOUT: Duration = Duration::from_millis(3);
+/// Longer than a source holds back entries that make no epoch, and longer than pulling a backlog usually
+/// takes.
 const POSTPONEMENT: Duration = Duration::from_millis(100);
-const LONGEST_PATIENCE: Duration = Duration::from_millis(200);
-/// Enough to have asked the hint and every voter.
+const MAX_TIMEOUT: Duration = Duration::from_millis(200);
+/// Enough to have asked the hinted node and every voter. After these, the timeout doubles with each attempt.
 const QUICK_ATTEMPTS: usize = 8;
-/// The position may be a gateway's invention.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
-/// A chase this young is left to run its course.
-const YOUNG: Duration = Duration::from_millis(50);
+/// A fetch must end even without success, because a gateway may have made the position up.
+const MAX_DURATION: Duration = Duration::from_secs(2);
+/// A fetch that is younger is not restarted for the same position. Otherwise a stream of refused requests
+/// would keep it at its first node.
+const MIN_DURATION: Duration = Duration::from_millis(50);
 
-pub(super) struct Chase {
+pub(super) struct UrgentFetch {
     wanted: Position,
+    /// The node that is said to have the position.
     hint: Option<NodeId>,
     began: Time,
     attempts: usize,
-    patience: Duration,
+    timeout: Duration,
     due: Time,
 }
 
-impl Chase {
+impl UrgentFetch {
     pub(super) fn new(now: Time, wanted: Position, hint: Option<NodeId>) -> Self {
-        Self { wanted, hint, began: now, attempts: 0, patience: PATIENCE, due: now }
+        Self { wanted, hint, began: now, attempts: 0, timeout: MIN_TIMEOUT, due: now }
     }
 
     pub(super) fn postponed(self) -> Self {
         Self { due: self.due + POSTPONEMENT, ..self }
     }
 
+    /// Whether a new fetch of `wanted` would add nothing to this one.
     pub(super) fn covers(&self, now: Time, wanted: Position) -> bool {
         let is_under_way = self.attempts > 0 || self.due <= now;
-        wanted <= self.wanted && is_under_way && now - self.began < YOUNG
+        wanted <= self.wanted && is_under_way && now - self.began < MIN_DURATION
     }
 
     pub(super) fn is_over(&self, now: Time, installed: Position) -> bool {
-        installed >= self.wanted || now - self.began > GIVE_UP_AFTER
+        installed >= self.wanted || now - self.began > MAX_DURATION
     }
 
-    /// Whether it is about to ask again, having asked every voter in vain.
+    /// Whether this fetch is about to ask again, having asked every voter in vain.
     pub(super) fn is_repeating(&self, now: Time) -> bool {
         self.attempts >= QUICK_ATTEMPTS && now >= self.due
     }
 
-    /// Returns whether the first node that was asked has just turned out to be late.
+    /// `voter` gives the nth voter after the source. Returns whether the first node that was asked has just
+    /// timed out.
     pub(super) fn poll(
         &mut self,
         now: Time,
@@ -61,16 +67,16 @@ impl Chase {
         if now < self.due {
             return false;
         }
-        // The source comes last: if it were well, it would have pushed the entries.
+        // The source is asked last: if it were healthy, it would have pushed the entries.
         let hint = self.hint.filter(|_| self.attempts.is_multiple_of(QUICK_ATTEMPTS));
         if let Some(node) = hint.or_else(|| voter(self.attempts + 1)) {
-            outbox.tell(node, Request::Fetch { after: installed, follow: false });
+            outbox.send_to_node(node, Request::Fetch { after: installed, subscribe: false });
         }
         self.attempts += 1;
         if self.attempts >= QUICK_ATTEMPTS {
-            self.patience = LONGEST_PATIENCE.min(self.patience * 2);
+            self.timeout = MAX_TIMEOUT.min(self.timeout * 2);
         }
-        self.due = now + self.patience;
+        self.due = now + self.timeout;
         self.attempts == 2
     }
 

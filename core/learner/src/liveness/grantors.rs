@@ -1,8 +1,10 @@
-//! The seatings that may have granted a lease which still runs (lease rule).
+//! The sets of voters that may have granted a lease which still runs (lease rule).
 //!
-//! Voters that are cut off just as a change is committed never hear of it, and go on granting leases by the old majority.
-//! That does no harm after one change, since a majority of the new voters meets every majority of the old. The second
-//! change puts an end to it, since a majority has then installed the first. But the last such lease has yet to run out.
+//! Voters that are cut off just as a change of voters is committed never hear of the change, and go on
+//! granting leases by the old majority. After one change that does no harm, because a majority of the new
+//! voters meets every majority of the old ones. A second change ends those grants, because a majority has
+//! then installed the first. But the last lease that the old voters granted has yet to run out. Until it has,
+//! a majority of the present voters is not enough to report a process gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,17 +13,17 @@ use paddock_membership::State;
 use paddock_types::{NodeId, Time};
 
 use super::with_margin;
-use crate::voters::majority;
+use crate::majority;
 
 type Voters = BTreeSet<NodeId>;
 
 #[derive(Debug, Default)]
 pub(super) struct Grantors {
-    /// The present voters, and those within one change of them.
+    /// The present set of voters, and the earlier sets that are within one change of it.
     near: BTreeSet<Voters>,
-    /// With when each ceased to be near.
+    /// The sets that differ by more, each with the time since when. They are kept for one lease.
     far: BTreeMap<Voters, Time>,
-    /// Nothing is known of the voters before then.
+    /// This process does not know who the voters were before this time.
     known_since: Option<Time>,
     lease: Duration,
 }
@@ -37,12 +39,14 @@ impl Grantors {
         self.near.insert(present);
     }
 
-    /// Whether no lease is left to a process that these voters have not heard for so long.
-    pub(super) fn are_met_by(&self, now: Time, state: &State, deaf: &[NodeId]) -> bool {
+    /// Whether a process that the `accusers` have not heard for a whole lease is sure to have no lease from
+    /// any set of voters.
+    pub(super) fn are_met_by(&self, now: Time, state: &State, accusers: &[NodeId]) -> bool {
         let meets_every_majority = |voters: &Voters| {
-            deaf.iter().filter(|voter| voters.contains(voter)).count() > voters.len() - majority(voters.len())
+            accusers.iter().filter(|voter| voters.contains(voter)).count()
+                > voters.len() - majority(voters.len())
         };
-        deaf.len() >= majority(state.voters().len())
+        accusers.len() >= majority(state.voters().len())
             && self.known_since.is_some_and(|since| now - since > self.lease)
             && self.far.keys().all(meets_every_majority)
     }

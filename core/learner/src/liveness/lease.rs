@@ -1,46 +1,62 @@
-//! A process's lease (lease rule). It runs from when a heartbeat was sent, so no delay can lengthen it.
+//! A process's lease (lease rule), and the evidence about its drive that comes in the same replies (rejoin
+//! rule).
 //!
-//! An answer counts only once the process has installed all that any voter had named by then. Until it
-//! has, the lease stays as it was: a fresh epoch interrupts nothing unless it fails to arrive.
+//! The lease runs from when a heartbeat was *sent*, so no delay in the network can lengthen it. A reply
+//! counts only once the process has installed every position that any voter had named by then, so a process
+//! cannot keep its lease while it stays in an old epoch. Until the reply counts, the lease stays as it was: a
+//! new epoch interrupts nothing unless it fails to arrive.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use paddock_membership::{Session, State};
 use paddock_types::{NodeId, Peer, Position, Time, Watermark};
 
-use super::beat::{Answer, Memory};
-use super::beat_gap;
-use crate::voters::majority;
+use super::heartbeat_interval;
+use super::message::{DriveEvidence, HeartbeatReply};
+use crate::majority;
 
-const MOST_WAITING: usize = 64;
+const MAX_WAITING: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Lease {
-    /// When the latest heartbeat that each voter answered was sent.
+    /// For each voter, when the latest heartbeat was sent whose reply counts.
     answered: BTreeMap<NodeId, Time>,
-    waiting: VecDeque<(Position, NodeId, Time)>,
-    named: Position,
+    /// The replies that do not count yet, oldest first.
+    waiting: VecDeque<WaitingReply>,
+    /// The highest position that any reply has named.
+    highest_position: Position,
+    /// The highest store watermark that any voter heard from the node's earlier processes.
     earlier_watermark: Option<Watermark>,
     /// The voters that remember heartbeats of the node's last serving process.
     remembering: BTreeSet<NodeId>,
     /// The node's earlier processes that some voter heard until they ended.
     heard_until_end: BTreeSet<Session>,
-    /// Voters whose process has ended, and so has forgotten what it heard.
+    /// The voters whose process has ended. They have forgotten what they heard, so they are not worth waiting
+    /// for.
     closed: BTreeSet<NodeId>,
     first_granted: Option<Time>,
     until: Time,
     has_all_watermarks: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct WaitingReply {
+    /// The reply counts once this position is installed.
+    needs: Position,
+    voter: NodeId,
+    sent: Time,
+}
+
 /// What a majority of voters have granted.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Grant {
+pub struct Grant {
     pub(crate) until: Time,
-    /// The highest watermark in their answers (rejoin rule).
+    /// The highest store watermark that the voters heard from the node's earlier processes (rejoin rule).
     pub(crate) earlier_watermark: Option<Watermark>,
-    /// That watermark is from the last moments in which the node's previous process could serve.
+    /// That watermark is from the last moments in which the node's previous process could serve, so a drive
+    /// that covers it has lost nothing that can be detected.
     pub(crate) is_remembered: bool,
-    /// No further answer that is worth waiting for could show a higher one.
+    /// No further reply that is worth waiting for could show a higher watermark.
     pub(crate) has_all_watermarks: bool,
 }
 
@@ -57,35 +73,36 @@ impl Lease {
         self.answered.contains_key(&voter)
     }
 
-    pub(super) fn add(&mut self, voter: NodeId, answer: &Answer) {
-        self.named = self.named.max(answer.position);
-        self.earlier_watermark = self.earlier_watermark.max(answer.earlier_watermark);
-        if answer.memory != Memory::Nothing {
+    pub(super) fn add(&mut self, voter: NodeId, reply: &HeartbeatReply) {
+        self.highest_position = self.highest_position.max(reply.position);
+        self.earlier_watermark = self.earlier_watermark.max(reply.earlier_watermark);
+        if reply.evidence != DriveEvidence::Nothing {
             self.remembering.insert(voter);
         }
-        if let Memory::UntilEnd(session) = answer.memory {
+        if let DriveEvidence::UntilEnd(session) = reply.evidence {
             self.heard_until_end.insert(session);
         }
-        // A voter withholds its renewal so that no node is reported gone whose lease never ran out. Once it has run
-        // out, the node would only keep guests waiting, for half a lease if some voter is paused.
-        let had_run_out = self.until <= answer.sent;
-        if !answer.renews_lease && !had_run_out {
+        // A voter withholds its renewal so that no node is reported gone whose lease never ran out. Once the
+        // lease has run out, withholding would only keep guests waiting, for half a lease if some voter is
+        // paused.
+        let had_run_out = self.until <= reply.sent;
+        if !reply.renews_lease && !had_run_out {
             return;
         }
-        if self.waiting.len() == MOST_WAITING {
+        if self.waiting.len() == MAX_WAITING {
             self.waiting.pop_front();
         }
-        self.waiting.push_back((self.named, voter, answer.sent));
+        self.waiting.push_back(WaitingReply { needs: self.highest_position, voter, sent: reply.sent });
     }
 
     pub(super) fn closed(&mut self, voter: NodeId) {
         self.closed.insert(voter);
     }
 
-    /// Yields the grant if it has grown.
+    /// Counts the replies that have become valid. Returns the grant if it has changed.
     pub(super) fn renew(&mut self, now: Time, me: Peer, state: &State) -> Option<Grant> {
-        while let Some(&(_, voter, sent)) =
-            self.waiting.front().filter(|(needs, ..)| *needs <= state.position())
+        while let Some(&WaitingReply { needs, voter, sent }) = self.waiting.front()
+            && needs <= state.position()
         {
             self.answered.entry(voter).and_modify(|latest| *latest = sent.max(*latest)).or_insert(sent);
             self.waiting.pop_front();
@@ -99,24 +116,44 @@ impl Lease {
         let is_decided = is_remembered || !self.may_yet_be_remembered(me, state);
         let has_all_watermarks = self.has_all_watermarks
             || (self.has_heard_enough(me, state) && is_decided)
-            || waited > beat_gap(state) * 2;
-        (until > self.until || has_all_watermarks != self.has_all_watermarks).then(|| {
-            (self.until, self.has_all_watermarks) = (self.until.max(until), has_all_watermarks);
-            let Self { until, earlier_watermark, .. } = *self;
-            Grant { until, earlier_watermark, is_remembered, has_all_watermarks }
+            || waited > heartbeat_interval(state) * 2;
+        if until <= self.until && has_all_watermarks == self.has_all_watermarks {
+            return None;
+        }
+        (self.until, self.has_all_watermarks) = (self.until.max(until), has_all_watermarks);
+        Some(Grant {
+            until: self.until,
+            earlier_watermark: self.earlier_watermark,
+            is_remembered,
+            has_all_watermarks,
         })
     }
 
-    /// Whether some voter that has answered must have heard the last serving process for as long as it held a lease.
+    pub(super) fn check_invariants(&self, now: Time, state: &State) {
+        assert!(self.until <= now + state.settings().lease, "the lease runs from a time in the future");
+        assert!(self.until == Time::ZERO || self.first_granted.is_some(), "no majority granted the lease");
+        assert!(self.waiting.len() <= MAX_WAITING, "too many replies wait");
+        if let Some(newest) = self.waiting.back() {
+            assert!(
+                newest.needs <= self.highest_position,
+                "a reply waits for a position that no voter named"
+            );
+        }
+    }
+
+    /// Whether some voter that has replied must have heard the node's last serving process for as long as
+    /// that process held a lease. That is so if a voter heard it until it ended, or if the voters that
+    /// remember it meet every majority, so that one of them granted its last lease.
     ///
-    /// One voter that merely remembers the process is not enough. It may have been cut off long before a write, and
-    /// its old watermark would then pass a drive that has lost that write.
+    /// One voter that merely remembers the process is not enough. That voter may have been cut off long
+    /// before a write, and a drive that has lost the write would pass a check against its old watermark.
     fn is_remembered(&self, me: Peer, state: &State) -> bool {
         let Peer::Node(node) = me else { return false };
         state.member(node).is_some_and(|member| self.heard_until_end.contains(&member.session))
             || meets_every_majority(state, |voter| self.remembering.contains(&voter))
     }
 
+    /// Whether the voters that have yet to reply could still make [`Self::is_remembered`] true.
     fn may_yet_be_remembered(&self, me: Peer, state: &State) -> bool {
         meets_every_majority(state, |voter| {
             let is_awaited =
@@ -129,7 +166,9 @@ impl Lease {
         !self.closed.contains(&voter) && state.is_present(voter)
     }
 
-    /// A voter has forgotten its own watermark, so the others alone must meet every majority that heard it, if they can.
+    /// Whether the voters that have replied meet every majority that may have heard the node's last
+    /// watermark, or no other voter can reply. A node that is a voter does not count itself, because it has
+    /// forgotten what it heard before its restart.
     fn has_heard_enough(&self, me: Peer, state: &State) -> bool {
         let others = state.voters().filter(|&voter| Peer::Node(voter) != me);
         let unheard: Vec<_> = others.filter(|voter| !self.answered.contains_key(voter)).collect();

@@ -1,22 +1,22 @@
-//! What one process's liveness says to another's.
+//! Heartbeats and the replies to them.
 
 use paddock_membership::{Departure, Event, Report, Session, State};
 use paddock_types::{Epoch, GatewayId, NodeId, Peer, Position, Time, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, FormatError};
-use crate::order::LogWatermark;
+use crate::log::LogWatermark;
 
 /// From one [`Liveness`](crate::Liveness) to another.
 #[derive(Clone, Debug, Deserialize)]
 pub struct LivenessMessage(pub(super) Body);
 
 impl LivenessMessage {
-    /// The process that sent this heartbeat. `None` for the answer to one.
+    /// The session of the process that sent this heartbeat. `None` for a reply.
     pub fn heartbeat_of(&self) -> Option<Session> {
         match &self.0 {
             Body::Heartbeat(heartbeat) => Some(heartbeat.session),
-            Body::Answer(_) => None,
+            Body::Reply(_) => None,
         }
     }
 
@@ -24,7 +24,7 @@ impl LivenessMessage {
     pub fn heartbeat_sent(&self) -> Option<Time> {
         match &self.0 {
             Body::Heartbeat(heartbeat) => Some(heartbeat.sent),
-            Body::Answer(_) => None,
+            Body::Reply(_) => None,
         }
     }
 
@@ -32,9 +32,9 @@ impl LivenessMessage {
     pub fn heartbeat_log_end(&self) -> Option<(u64, Position)> {
         match &self.0 {
             Body::Heartbeat(heartbeat) => {
-                heartbeat.standing.watermark.map(|it| (it.tip.term, it.tip.position))
+                heartbeat.status.watermark.map(|it| (it.last.term, it.last.position))
             }
-            Body::Answer(_) => None,
+            Body::Reply(_) => None,
         }
     }
 
@@ -50,18 +50,18 @@ impl LivenessMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Heartbeat(Box<Heartbeat>),
-    Answer(Answer),
+    Reply(HeartbeatReply),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Heartbeat {
     pub(super) session: Session,
-    /// By the sender's clock, which is the only one that its lease depends on.
+    /// By the sender's clock. The lease runs from this time, so it depends on no other clock.
     pub(super) sent: Time,
-    pub(super) standing: Standing,
+    pub(super) status: ProcessStatus,
     pub(super) report: Report,
-    /// From a voter: those that it has not heard for longer than the lease.
-    pub(super) silent: Vec<Stay>,
+    /// Only from a voter: the processes that it has not heard for longer than a lease.
+    pub(super) silent: Vec<Incarnation>,
     /// Counts the times that this process has sent heartbeats.
     pub(super) number: u64,
 }
@@ -70,43 +70,43 @@ impl Heartbeat {
     /// Takes out of a gateway's heartbeat all that only a node can know.
     pub(super) fn sanitized_for_gateway(self, from: Peer, state: &State) -> Self {
         let Peer::Gateway(gateway) = from else { return self };
-        let standing = Standing { watermark: None, ..self.standing };
-        Self {
-            standing,
-            report: self.report.sanitized_for_gateway(gateway, state),
-            silent: Vec::new(),
-            ..self
-        }
+        let status = ProcessStatus { watermark: None, ..self.status };
+        Self { status, report: self.report.sanitized_for_gateway(gateway, state), silent: Vec::new(), ..self }
     }
 }
 
+/// A voter's reply. `session` and `sent` are copied from the latest heartbeat that the voter has received.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Answer {
+pub(super) struct HeartbeatReply {
     pub(super) session: Session,
     pub(super) sent: Time,
-    /// What the voter has installed.
+    /// How much of the log the voter has installed.
     pub(super) position: Position,
-    /// The highest watermark that it heard from the node's earlier processes (rejoin rule).
+    /// The highest store watermark that the voter heard from the node's earlier processes (rejoin rule).
     pub(super) earlier_watermark: Option<Watermark>,
-    pub(super) memory: Memory,
+    pub(super) evidence: DriveEvidence,
+    /// The most that the voter has heard from this very process.
     pub(super) furthest: Progress,
-    /// False while this voter's report that the process was silent may still be counted. A lease that has
-    /// run out is renewed all the same.
+    /// False while a leader may still count this voter's report that the process was silent (see
+    /// `suspicions`). A lease that has already run out is renewed all the same.
     pub(super) renews_lease: bool,
 }
 
-/// What a voter knows of the process that last served from a node's drive (rejoin rule).
+/// How much a voter knows about the process that last served from a node's drive, and so how much its
+/// `earlier_watermark` is worth as a check of that drive (rejoin rule).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Memory {
+pub(super) enum DriveEvidence {
     Nothing,
-    /// It has heard that process report a watermark no older than the one in the log, or had heard it when it
-    /// returned. But the voter may have been cut off since, while the process served on.
+    /// The voter has heard that process report a watermark no older than the one in the log, or had heard the
+    /// process when it rejoined. But the voter may have been cut off since, while the process went on
+    /// serving.
     Heartbeats,
-    /// Moreover it was still hearing that process when it ended. A voter that is behind may name an earlier one.
+    /// In addition, the voter was still hearing the process when the process ended. A voter whose log lags
+    /// may name an earlier process than the last.
     UntilEnd(Session),
 }
 
-/// How far one process has come. It only grows, unless the host is reverted together with its memory.
+/// How far one process has come. It only grows, unless the host is reverted together with its evidence.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Progress {
     pub(super) heartbeats: u64,
@@ -130,35 +130,41 @@ impl Progress {
     }
 }
 
-/// Where a process stands towards the voters.
+/// What a process's control machine tells the voters about itself, in every heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
-    /// The voter-recovery rule lets it vote.
-    pub(crate) cleared: bool,
-    pub(crate) leaving: bool,
-    /// `None` without a voter.
-    pub(crate) watermark: Option<LogWatermark>,
+pub struct ProcessStatus {
+    /// The voter-recovery rule lets the process vote, whenever it is a voter.
+    pub recovered: bool,
+    /// The process is saying goodbye.
+    pub leaving: bool,
+    /// How far a voter's log is durable. `None` if the process is no voter.
+    pub watermark: Option<LogWatermark>,
 }
 
-impl Standing {
+impl ProcessStatus {
+    pub(super) fn is_voter(self) -> bool {
+        self.watermark.is_some()
+    }
+
     pub(super) fn votes(self) -> bool {
-        self.cleared && self.watermark.is_some()
+        self.recovered && self.is_voter()
     }
 
-    /// Whether the voters should hear of the change at once.
+    /// Whether the two differ in a way that the voters should hear of at once.
     pub(super) fn differs_from(self, other: Self) -> bool {
-        (self.cleared, self.leaving, self.votes()) != (other.cleared, other.leaving, other.votes())
+        (self.recovered, self.leaving, self.votes()) != (other.recovered, other.leaving, other.votes())
     }
 }
 
-/// One unbroken spell in which the cluster counts a process as running. Silence in one never ends a later one.
+/// One unbroken period in which the cluster counts a process as running. Reports of silence name an
+/// incarnation, so that a late report about one period never ends a later period.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Stay {
+pub enum Incarnation {
     Node { node: NodeId, rejoin_epoch: Epoch },
     Gateway { gateway: GatewayId, since: Position },
 }
 
-impl Stay {
+impl Incarnation {
     pub(crate) fn of(peer: Peer, state: &State) -> Option<Self> {
         match peer {
             Peer::Node(node) => {
@@ -174,7 +180,6 @@ impl Stay {
 
     pub(super) fn all(state: &State) -> impl Iterator<Item = Self> {
         let nodes = state.members().filter(|(_, member)| member.state.is_present());
-
         let nodes = nodes.map(|(node, member)| Self::Node { node, rejoin_epoch: member.rejoin_epoch });
         nodes.chain(
             state
@@ -183,18 +188,20 @@ impl Stay {
         )
     }
 
-    pub(crate) fn peer(self) -> Peer {
+    pub fn peer(self) -> Peer {
         match self {
             Self::Node { node, .. } => Peer::Node(node),
             Self::Gateway { gateway, .. } => Peer::Gateway(gateway),
         }
     }
 
-    pub(crate) fn lasts(self, state: &State) -> bool {
+    /// Whether the cluster still counts this incarnation as running.
+    pub fn is_current(self, state: &State) -> bool {
         Self::of(self.peer(), state) == Some(self)
     }
 
-    pub(crate) fn end(self, cause: Departure, watermark: Option<Watermark>) -> Event {
+    /// The event that ends this incarnation.
+    pub fn end(self, cause: Departure, watermark: Option<Watermark>) -> Event {
         match self {
             Self::Node { node, rejoin_epoch } => Event::Leave { node, rejoin_epoch, cause, watermark },
             Self::Gateway { gateway, since } => Event::GatewayGone { gateway, since },

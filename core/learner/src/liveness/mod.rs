@@ -1,13 +1,22 @@
-//! Heartbeats and leases (lease rule). Only voters listen, and they answer without asking a leader, so an
-//! election disturbs no lease, and no process's traffic grows faster than the cluster.
+//! Heartbeats and leases (lease rule).
+//!
+//! Every process sends heartbeats to all voters. It holds a *lease*, and so may serve, for as long as a
+//! majority have replied lately (`lease`). Each voter lists in its own heartbeats the processes that it has
+//! not heard for longer than a lease, and a process that a majority list is reported gone (`detector`).
+//!
+//! Voters reply without asking a leader, so an election disturbs no lease. Only voters listen, so no
+//! process's traffic grows faster than the cluster.
+//!
+//! The replies serve the rejoin rule too: they tell a restarted node which watermark its last process had
+//! reached, so that a drive that was rolled back is noticed.
 
-mod beat;
+mod detector;
 mod grantors;
 mod lease;
-mod listener;
+mod message;
 mod recent;
-mod roll;
 mod suspicions;
+mod table;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,62 +25,68 @@ use std::time::Duration;
 use paddock_membership::{MemberState, Report, Session, State, View};
 use paddock_types::{NodeId, Peer, Position, Time};
 
-pub use self::beat::LivenessMessage;
-use self::beat::{Answer, Body, Heartbeat, Progress};
-pub(crate) use self::beat::{Standing, Stay};
-pub(crate) use self::lease::Grant;
+use self::detector::FailureDetector;
+pub use self::lease::Grant;
 use self::lease::Lease;
-use self::listener::Listener;
-pub(crate) use self::roll::Roll;
+pub use self::message::LivenessMessage;
+use self::message::{Body, Heartbeat, HeartbeatReply, Progress};
+pub use self::message::{Incarnation, ProcessStatus};
 use self::suspicions::Suspicions;
+pub use self::table::{Fitness, LivenessTable};
 use crate::Config;
-use crate::order::Tip;
+use crate::log::LogId;
 
-const BEATS_A_LEASE: u32 = 8;
-/// A voter hears everybody. For every so many running processes, those without a voter leave out one more beat
-/// after each that is answered. They leave out two at most, so that the lease never runs below a half.
-const PROCESSES_PER_SPARED_BEAT: usize = 400;
-const MOST_SPARED_BEATS: u32 = 2;
-/// A process that has just started tries again after this long, then twice as long, until it has a lease.
-const FIRST_GAP: Duration = Duration::from_millis(40);
-/// LivenessUpdate for control is gathered for this long, since each costs a copy of the roll.
-const GATHER: Duration = Duration::from_millis(10);
+const HEARTBEATS_PER_LEASE: u32 = 8;
+/// A voter hears every process, which is costly in a large cluster. For each so many running processes, a
+/// process that is no voter skips one more heartbeat after each that was answered.
+const PROCESSES_PER_SKIPPED_HEARTBEAT: usize = 400;
+/// With no more skipped than this, at least half of a lease is always left.
+const MAX_SKIPPED_HEARTBEATS: u32 = 2;
+/// A process that has just started repeats its heartbeat after this long, then after twice as long, until it
+/// has a lease.
+const FIRST_RETRY_INTERVAL: Duration = Duration::from_millis(40);
+/// Changes to the liveness table are collected for this long before control is told, because each update
+/// copies the table.
+const TABLE_DELAY: Duration = Duration::from_millis(10);
 
-pub(crate) fn beat_gap(state: &State) -> Duration {
-    state.settings().lease / BEATS_A_LEASE
+pub fn heartbeat_interval(state: &State) -> Duration {
+    state.settings().lease / HEARTBEATS_PER_LEASE
 }
 
-fn spared_beats(state: &State) -> u32 {
+fn skippable_heartbeats(state: &State) -> u32 {
     let running = state.gateways().filter(|(_, gateway)| gateway.live).count();
-    u32::try_from(running / PROCESSES_PER_SPARED_BEAT)
-        .map_or(MOST_SPARED_BEATS, |beats| beats.min(MOST_SPARED_BEATS))
+    u32::try_from(running / PROCESSES_PER_SKIPPED_HEARTBEAT)
+        .map_or(MAX_SKIPPED_HEARTBEATS, |count| count.min(MAX_SKIPPED_HEARTBEATS))
 }
 
-/// How long to wait for another process to have counted `span`, since clocks run at different rates.
-pub(crate) fn with_margin(span: Duration) -> Duration {
+/// How long to wait until another process has certainly counted `span`, given that clocks run at slightly
+/// different rates.
+pub fn with_margin(span: Duration) -> Duration {
     span + span / 16
 }
 
-/// Heartbeats the voters and yields the lease. On a voter it also listens to everybody else.
+/// Sends heartbeats to the voters and yields the lease. On a voter it also runs the failure detector.
 pub struct Liveness {
     me: Peer,
     session: Session,
     view: Option<Arc<View>>,
-    standing: Standing,
+    status: ProcessStatus,
     report: Report,
     store_stuck: bool,
-    /// What its heartbeats have shown so far.
+    /// The most that this process's heartbeats have shown so far.
     progress: Progress,
     /// A voter has heard more from this process than the process remembers. It is about to exit.
     is_reverted: bool,
     lease: Lease,
-    listener: Listener,
+    detector: FailureDetector,
     suspicions: Suspicions,
-    beat_at: Time,
-    /// When the last beat was sent to all voters, and how many may still be left out after it.
-    beaten: (Time, u32),
-    early_gap: Duration,
-    roll_at: Time,
+    heartbeat_at: Time,
+    /// When a heartbeat last went to all voters.
+    last_round: Time,
+    /// How many heartbeats may still be skipped after that one.
+    may_skip: u32,
+    next_interval: Duration,
+    table_at: Time,
     last_awake: Time,
     outputs: VecDeque<LivenessOutput>,
 }
@@ -80,33 +95,35 @@ pub struct Liveness {
 pub enum LivenessOutput {
     Send {
         to: Peer,
-        beat: LivenessMessage,
+        message: LivenessMessage,
     },
     /// The node may serve until then (lease rule).
     Lease(Time),
-    /// Pass this to [`Control::liveness_update`](crate::Control::liveness_update).
+    /// Pass the update to the control machine's `liveness_update`.
     Control(LivenessUpdate),
 }
 
-/// From [`Control`](crate::Control) to [`Liveness`].
+/// From the control machine to the [`Liveness`] of the same process.
 #[derive(Clone, Debug)]
 pub struct ControlUpdate {
     pub(crate) view: Arc<View>,
     /// The last entry of that view.
-    pub(crate) installed: Tip,
-    pub(crate) standing: Standing,
+    pub(crate) installed: LogId,
+    pub(crate) status: ProcessStatus,
 }
 
-/// From [`Liveness`] to [`Control`](crate::Control).
+/// From [`Liveness`] to the control machine of the same process.
 #[derive(Clone, Debug)]
-pub struct LivenessUpdate(pub(crate) Tidings);
-
-#[derive(Clone, Debug)]
-pub(crate) enum Tidings {
+pub enum LivenessUpdate {
+    /// The lease has grown.
     Grant(Grant),
-    Ahead { voter: NodeId, position: Position },
+    /// A voter has installed more than this process.
+    VoterAhead { voter: NodeId, position: Position },
+    /// Only on a voter: no process of the node was running at that time.
     Closed { node: NodeId, at: Time },
-    Roll(Arc<Roll>),
+    /// Only on a voter: what it has heard from every process.
+    Table(Arc<LivenessTable>),
+    /// The process was reverted together with its host's memory, and must exit.
     Reverted,
 }
 
@@ -116,89 +133,95 @@ impl Liveness {
             me: config.peer(),
             session: config.session,
             view: None,
-            standing: Standing::default(),
+            status: ProcessStatus::default(),
             report: Report::default(),
             store_stuck: false,
             progress: Progress::default(),
             is_reverted: false,
             lease: Lease::default(),
-            listener: Listener::default(),
+            detector: FailureDetector::default(),
             suspicions: Suspicions::default(),
-            beat_at: Time::NEVER,
-            beaten: (now, 0),
-            early_gap: FIRST_GAP,
-            roll_at: Time::NEVER,
+            heartbeat_at: Time::NEVER,
+            last_round: now,
+            may_skip: 0,
+            next_interval: FIRST_RETRY_INTERVAL,
+            table_at: Time::NEVER,
             last_awake: now,
             outputs: VecDeque::new(),
         }
     }
 
-    /// `from` is whom the link has authenticated.
+    /// `from` is the peer that the link has authenticated.
     pub fn receive(&mut self, now: Time, from: Peer, LivenessMessage(body): LivenessMessage) {
         let Some(view) = self.wake(now) else { return };
         match (body, from) {
             (Body::Heartbeat(heartbeat), _) => {
-                if self.listener.hear(now, from, *heartbeat, &view) {
-                    self.roll_soon(now);
+                if self.detector.hear(now, from, *heartbeat, &view) {
+                    self.publish_table_soon(now);
                 }
-                self.answer(now, from, &view);
+                self.reply(now, from, &view);
             }
-            (Body::Answer(answer), Peer::Node(voter)) => self.answered(now, voter, &answer, &view),
-            (Body::Answer(_), Peer::Gateway(_)) => {}
+            (Body::Reply(reply), Peer::Node(voter)) => self.reply_received(now, voter, &reply, &view),
+            (Body::Reply(_), Peer::Gateway(_)) => {}
         }
     }
 
     /// The peer's host closed or refused a link, as it does when a process ends. Never call this for a
-    /// timeout: it is how a voter knows when another stopped (voter-recovery rule).
+    /// timeout: an attester takes it as evidence that the peer has stopped (voter-recovery rule), and a peer
+    /// that is only cut off may go on voting.
     pub fn closed(&mut self, now: Time, peer: Peer) {
         let Some(view) = self.wake(now) else { return };
-        if self.listener.closed(now, peer) {
-            self.roll_soon(now);
+        if self.detector.closed(now, peer) {
+            self.publish_table_soon(now);
         }
         if let Peer::Node(node) = peer
-            && self.standing.watermark.is_some()
+            && self.status.is_voter()
         {
-            self.tell_control(Tidings::Closed { node, at: now });
+            self.tell_control(LivenessUpdate::Closed { node, at: now });
             self.lease.closed(node);
             self.renew_lease(now, &view);
         }
     }
 
-    pub fn control_update(&mut self, now: Time, ControlUpdate { view, installed, standing }: ControlUpdate) {
+    pub fn control_update(&mut self, now: Time, ControlUpdate { view, installed, status }: ControlUpdate) {
         let before = self.wake(now);
-        let was = std::mem::replace(&mut self.standing, standing);
+        let was = std::mem::replace(&mut self.status, status);
         self.view = Some(view.clone());
         let has_rejoined =
             matches!(self.me, Peer::Node(me) if view.member(me).is_some_and(|it| it.session == self.session));
-        self.listener.follow_log(installed, has_rejoined);
-        self.listener.follow_voters(now, &view);
+        self.detector.follow_log(installed, has_rejoined);
+        self.detector.follow_voters(now, &view);
         if let Some(before) = &before {
-            self.listener.follow_returns(before.epoch(), &view);
+            self.detector.follow_rejoins(before.epoch(), &view);
         }
-        if standing.votes() && !was.votes() {
-            self.listener.start_over(now);
-            for peer in self.listener.heard_since(|at| now - at < beat_gap(&view) * 2) {
-                self.answer(now, peer, &view);
+        // A voter that has just begun to vote replies to the heartbeats that it had to leave unanswered.
+        if status.votes() && !was.votes() {
+            self.detector.start_over(now);
+            for peer in self.detector.heard_since(|at| now - at < heartbeat_interval(&view) * 2) {
+                self.reply(now, peer, &view);
             }
         }
+        // A change of status is sent to all voters at once. Otherwise only new voters need a heartbeat out of
+        // turn.
         match before {
-            Some(before) if !standing.differs_from(was) && !self.has_caught_up(&before, &view) => {
+            Some(before) if !status.differs_from(was) && !self.has_caught_up(&before, &view) => {
                 let new_voters = view
                     .voters()
                     .filter(|&voter| !before.is_voter(voter) && !self.lease.is_answered_by(voter));
-                self.beat(now, &new_voters.collect::<Vec<_>>(), &[]);
+                self.send_heartbeats(now, &new_voters.collect::<Vec<_>>(), &[]);
             }
-            _ => (self.beat_at, self.beaten.1) = (now, 0),
+            _ => (self.heartbeat_at, self.may_skip) = (now, 0),
         }
         self.renew_lease(now, &view);
     }
 
-    /// What the next heartbeats will say.
+    /// Sets what the next heartbeats report.
     pub fn set_report(&mut self, report: Report) {
         self.report = report;
     }
 
-    /// No heartbeat leaves while the store is not completing I/O (lease rule).
+    /// No heartbeat leaves while the store is not completing I/O, so a node with a hung drive is reported
+    /// gone (lease rule).
     pub fn set_store_stuck(&mut self, stuck: bool) {
         self.store_stuck = stuck;
     }
@@ -206,20 +229,34 @@ impl Liveness {
     pub fn poll(&mut self, now: Time) -> Option<LivenessOutput> {
         if self.outputs.is_empty() && now >= self.deadline() {
             let view = self.wake(now)?;
-            if now >= self.beat_at {
+            if now >= self.heartbeat_at {
                 self.round(now, &view);
             }
-            if now >= self.roll_at {
-                self.roll_at = Time::NEVER;
-                let roll = Arc::new(self.listener.roll(now, &view));
-                self.tell_control(Tidings::Roll(roll));
+            if now >= self.table_at {
+                self.table_at = Time::NEVER;
+                let table = Arc::new(self.detector.table(now, &view));
+                self.tell_control(LivenessUpdate::Table(table));
             }
         }
         self.outputs.pop_front()
     }
 
     pub fn deadline(&self) -> Time {
-        self.beat_at.min(self.roll_at)
+        self.heartbeat_at.min(self.table_at)
+    }
+
+    /// Panics if the machine's fields contradict each other.
+    pub fn check_invariants(&self) {
+        assert_eq!(
+            self.view.is_none(),
+            self.heartbeat_at == Time::NEVER,
+            "heartbeats must run once the voters are known"
+        );
+        match &self.view {
+            Some(view) => self.lease.check_invariants(self.last_awake, view),
+            None => assert_eq!(self.lease.until(), Time::ZERO, "a process has a lease from unknown voters"),
+        }
+        assert!(matches!(self.me, Peer::Node(_)) || !self.status.is_voter(), "a gateway is a voter");
     }
 
     pub fn address_of(&self, peer: Peer) -> Option<&str> {
@@ -227,99 +264,112 @@ impl Liveness {
         self.view.as_ref()?.member(node).map(|member| member.address.as_str())
     }
 
-    /// Begins every input. This machine runs at least once a beat, so a longer gap was a pause.
+    /// Call this first for every input. The machine runs at least once per heartbeat interval, so a much
+    /// longer gap means that this process was paused, and that the silence of others during the gap proves
+    /// nothing.
     fn wake(&mut self, now: Time) -> Option<Arc<View>> {
         let gap = now - std::mem::replace(&mut self.last_awake, now);
         let view = self.view.clone()?;
-        if gap > beat_gap(&view) * 2 {
-            self.listener.start_over(now);
+        if gap > heartbeat_interval(&view) * 2 {
+            self.detector.start_over(now);
         }
         Some(view)
     }
 
+    /// The work of one heartbeat interval.
     fn round(&mut self, now: Time, state: &State) {
-        self.early_gap =
-            if self.is_leased(now) { beat_gap(state) } else { beat_gap(state).min(self.early_gap) };
-        self.beat_at = now + self.early_gap;
-        self.early_gap *= 2;
-        self.listener.follow_voters(now, state);
-        self.listener.tidy(now, state);
-        if self.spares_beat(now, state) {
+        self.next_interval = if self.is_leased(now) {
+            heartbeat_interval(state)
+        } else {
+            heartbeat_interval(state).min(self.next_interval)
+        };
+        self.heartbeat_at = now + self.next_interval;
+        self.next_interval *= 2;
+        self.detector.follow_voters(now, state);
+        self.detector.forget_departed(now, state);
+        if self.skips_heartbeat(now, state) {
             return;
         }
         let mut silent = Vec::new();
-        if self.standing.votes() {
-            silent = self.listener.silent(now, state);
+        if self.status.votes() {
+            silent = self.detector.silent(now, state);
         }
         self.suspicions.report(now, &silent, state);
-        self.beat(now, &state.voters().collect::<Vec<_>>(), &silent);
-        if self.standing.watermark.is_some() {
-            self.roll_at = now;
+        self.send_heartbeats(now, &state.voters().collect::<Vec<_>>(), &silent);
+        if self.status.is_voter() {
+            self.table_at = now;
         }
     }
 
-    fn spares_beat(&mut self, now: Time, state: &State) -> bool {
-        let (sent, spare) = self.beaten;
+    fn skips_heartbeat(&mut self, now: Time, state: &State) -> bool {
         let was_answered =
-            self.lease.until() >= sent + state.settings().lease && self.lease.has_all_watermarks();
-        let spares = spare > 0 && was_answered && self.standing.watermark.is_none();
-        self.beaten = if spares { (sent, spare - 1) } else { (now, spared_beats(state)) };
-        spares
+            self.lease.until() >= self.last_round + state.settings().lease && self.lease.has_all_watermarks();
+        let skips = self.may_skip > 0 && was_answered && !self.status.is_voter();
+        if skips {
+            self.may_skip -= 1;
+        } else {
+            (self.last_round, self.may_skip) = (now, skippable_heartbeats(state));
+        }
+        skips
     }
 
-    fn beat(&mut self, now: Time, voters: &[NodeId], silent: &[Stay]) {
+    fn send_heartbeats(&mut self, now: Time, voters: &[NodeId], silent: &[Incarnation]) {
         if self.store_stuck {
             return;
         }
-        let Self { session, standing, mut report, .. } = *self;
+        let Self { session, status, mut report, .. } = *self;
         let number = self.progress.heartbeats + 1;
         self.progress = self.progress.join(Progress::of(number, &report));
         if self.is_reverted
             && let Some(store) = &mut report.store
         {
-            // Writes since the revert may have carried the store past the watermark that it lost. No drive covers this one.
+            // Writes since the revert may have carried the store past the watermark that it lost. No drive
+            // covers this watermark, so the node's next rejoin is sure to distrust the store.
             store.watermark.commits = u64::MAX;
         }
         for &voter in voters {
-            let heartbeat =
-                Heartbeat { session, sent: now, standing, report, silent: silent.to_vec(), number };
+            let heartbeat = Heartbeat { session, sent: now, status, report, silent: silent.to_vec(), number };
             self.send(now, Peer::Node(voter), Body::Heartbeat(Box::new(heartbeat)));
         }
     }
 
-    /// A voter that may not vote may have an old disk, and must not make an old epoch look current.
-    fn answer(&mut self, now: Time, to: Peer, state: &State) {
-        if let Some(mut answer) = self.listener.answer(to, state).filter(|_| self.standing.cleared) {
-            answer.renews_lease = !self.suspicions.withholds_lease(now, to, answer.session, state);
-            self.send(now, to, Body::Answer(answer));
+    /// A voter in recovery does not reply. Its log may be old, and its reply would make an old epoch look
+    /// current.
+    fn reply(&mut self, now: Time, to: Peer, state: &State) {
+        if self.status.recovered
+            && let Some(mut reply) = self.detector.reply(to, state)
+        {
+            reply.renews_lease = !self.suspicions.withholds_lease(now, to, reply.session, state);
+            self.send(now, to, Body::Reply(reply));
         }
     }
 
-    fn answered(&mut self, now: Time, voter: NodeId, answer: &Answer, state: &State) {
-        if answer.session != self.session || self.is_reverted {
+    fn reply_received(&mut self, now: Time, voter: NodeId, reply: &HeartbeatReply, state: &State) {
+        if reply.session != self.session || self.is_reverted {
             return;
         }
-        if !self.progress.covers(answer.furthest) {
+        if !self.progress.covers(reply.furthest) {
             return self.stop_reverted(now, state);
         }
-        if answer.sent > now {
+        if reply.sent > now {
             return;
         }
-        if answer.position > state.position() {
-            self.tell_control(Tidings::Ahead { voter, position: answer.position });
+        if reply.position > state.position() {
+            self.tell_control(LivenessUpdate::VoterAhead { voter, position: reply.position });
         }
-        self.suspicions.note_answer(voter, answer.sent);
-        self.lease.add(voter, answer);
+        self.suspicions.reply_received(voter, reply.sent);
+        self.lease.add(voter, reply);
         self.renew_lease(now, state);
     }
 
-    /// The host was put back to an earlier moment together with its memory, so this process has forgotten writes,
-    /// votes and stamps without restarting. Only a restart makes the voter-recovery, quorum-write and rejoin rules allow for that.
+    /// The host was put back to an earlier moment together with its memory, so this process has forgotten
+    /// writes, votes and stamps without restarting. The voter-recovery, quorum-write and rejoin rules allow
+    /// for such a loss only at a restart, so the process gives up its lease and exits.
     fn stop_reverted(&mut self, now: Time, state: &State) {
         self.is_reverted = true;
         self.outputs.push_back(LivenessOutput::Lease(Time::ZERO));
-        self.beat(now, &state.voters().collect::<Vec<_>>(), &[]);
-        self.tell_control(Tidings::Reverted);
+        self.send_heartbeats(now, &state.voters().collect::<Vec<_>>(), &[]);
+        self.tell_control(LivenessUpdate::Reverted);
     }
 
     fn renew_lease(&mut self, now: Time, state: &State) {
@@ -328,11 +378,12 @@ impl Liveness {
         }
         if let Some(grant) = self.lease.renew(now, self.me, state) {
             self.outputs.push_back(LivenessOutput::Lease(grant.until));
-            self.tell_control(Tidings::Grant(grant));
+            self.tell_control(LivenessUpdate::Grant(grant));
         }
     }
 
-    /// If so the voters should hear its report at once: the next wave waits for that.
+    /// Whether this node has just become `Up`. The voters should then get its report at once, because the
+    /// next maintenance wave waits for that report.
     fn has_caught_up(&self, before: &State, after: &State) -> bool {
         let Peer::Node(me) = self.me else { return false };
         [before, after].map(|state| state.member(me).map(|member| member.state))
@@ -343,9 +394,9 @@ impl Liveness {
         now < self.lease.until()
     }
 
-    fn roll_soon(&mut self, now: Time) {
-        if self.standing.watermark.is_some() {
-            self.roll_at = self.roll_at.min(now + GATHER);
+    fn publish_table_soon(&mut self, now: Time) {
+        if self.status.is_voter() {
+            self.table_at = self.table_at.min(now + TABLE_DELAY);
         }
     }
 
@@ -353,11 +404,11 @@ impl Liveness {
         if to == self.me {
             self.receive(now, to, LivenessMessage(body));
         } else {
-            self.outputs.push_back(LivenessOutput::Send { to, beat: LivenessMessage(body) });
+            self.outputs.push_back(LivenessOutput::Send { to, message: LivenessMessage(body) });
         }
     }
 
-    fn tell_control(&mut self, tidings: Tidings) {
-        self.outputs.push_back(LivenessOutput::Control(LivenessUpdate(tidings)));
+    fn tell_control(&mut self, update: LivenessUpdate) {
+        self.outputs.push_back(LivenessOutput::Control(update));
     }
 }

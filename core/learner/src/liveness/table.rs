@@ -1,4 +1,5 @@
-//! What a voter's liveness has heard, as it hands that to control about once a beat.
+//! What a voter has heard from every process. The liveness machine gives control a copy about once per
+//! heartbeat interval.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,50 +7,76 @@ use std::time::Duration;
 use paddock_membership::{ReceivedReport, Report, Reports, Session, State};
 use paddock_types::{Epoch, NodeId, Peer, Time, Watermark};
 
-use super::beat::{Progress, Standing, Stay};
-use crate::voters::Fitness;
+use super::message::{Incarnation, ProcessStatus, Progress};
 
-#[derive(Debug, Default)]
-pub(crate) struct Roll {
-    pub(super) taken: Time,
-    /// For how long a heartbeat, and the roll itself, is recent.
-    pub(super) recent: Duration,
-    /// How much longer for a process without a voter, which may leave beats out.
-    pub(super) spared: Duration,
-    pub(super) records: BTreeMap<Peer, Record>,
-    /// Those that a majority of voters have not heard for longer than the lease.
-    pub(super) gone: Vec<Stay>,
+/// What heartbeats say about a node as a candidate for voter, beyond what the state says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fitness {
+    /// The node was heard lately, and could vote at once.
+    Ready,
+    Unknown,
+    /// The node is saying goodbye.
+    Leaving,
 }
 
-/// A process's latest heartbeat, and what its earlier ones left.
+#[derive(Debug, Default)]
+pub struct LivenessTable {
+    pub(super) taken: Time,
+    /// For how long a heartbeat, and this table itself, counts as recent.
+    pub(super) recent: Duration,
+    /// How much longer a heartbeat counts as recent if its sender is no voter, and so may skip heartbeats.
+    pub(super) skip_allowance: Duration,
+    pub(super) records: BTreeMap<Peer, Record>,
+    /// The incarnations that a majority of voters have not heard for longer than a lease.
+    pub(super) gone: Vec<Incarnation>,
+}
+
+/// A process's latest heartbeat, and what the voter remembers from earlier heartbeats of the same node or
+/// gateway.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Record {
+    /// When the heartbeat arrived.
     pub(super) at: Time,
     pub(super) session: Session,
     pub(super) sent: Time,
-    pub(super) standing: Standing,
+    pub(super) status: ProcessStatus,
     pub(super) report: Report,
     /// When this voter first heard the session, and how many of its heartbeats have come in order.
     pub(super) first_heard: Time,
     pub(super) heartbeats: u32,
     /// The most that any heartbeat of this session has shown.
     pub(super) furthest: Progress,
-    /// The highest from earlier sessions.
+    /// The highest store watermark from earlier sessions.
     pub(super) earlier_watermark: Option<Watermark>,
-    /// The highest from a process that had returned. Any other only repeats what it found on a drive that may be old.
+    /// The highest store watermark from a process that had rejoined. A process that has not rejoined only
+    /// repeats what it found on its drive, which may be old.
     pub(super) serving_watermark: Option<Watermark>,
-    /// The latest return that was logged after this voter had heard the process that made it.
-    pub(super) return_heard: Option<Epoch>,
+    /// The epoch of the node's latest rejoin, if this voter had heard the process before that rejoin was
+    /// installed.
+    pub(super) rejoin_heard: Option<Epoch>,
+    /// When the process's host closed or refused a link.
     pub(super) closed_at: Option<Time>,
-    /// The voter was running normally when this heartbeat came. One that was queued during a pause may be of any age.
+    /// The voter was running normally when this heartbeat came. A heartbeat that was queued while the voter
+    /// was paused may be of any age.
     pub(super) is_prompt: bool,
-    /// The last serving process, if it has a successor and this voter was hearing it until it ended.
+    /// The node's last serving process, if another has succeeded it and this voter was hearing it until it
+    /// ended.
     pub(super) heard_until_end: Option<Session>,
 }
 
 impl Record {
     pub(super) fn watermark(&self) -> Option<Watermark> {
         self.furthest.watermark
+    }
+
+    /// Whether the leader's plans may depend on what has changed since the peer's `last` heartbeat: the
+    /// process is new, its status has changed, or its replica has caught up.
+    pub(super) fn differs_from(&self, last: Option<&Self>) -> bool {
+        let Some(last) = last else { return true };
+        let is_behind = |report: Report| report.store.is_some_and(|store| store.slots_behind > 0);
+        last.session != self.session
+            || last.status.differs_from(self.status)
+            || (is_behind(last.report) && !is_behind(self.report))
     }
 
     /// Whether this heartbeat came at most `gap` before its process closed its link, or else before `now`.
@@ -65,31 +92,37 @@ impl Record {
         })
     }
 
-    /// Whether this voter had heard the node's process when its latest return was logged, and has run ever since.
+    /// Whether this voter had heard the node's process when the node's latest rejoin was installed, and has
+    /// run ever since.
     ///
-    /// A process that dies as it returns reports no watermark of the new epoch. If that passed for a blackout, its intact
-    /// drive would wait for a verifier, and the slot would be lost with that verifier's drive.
-    pub(super) fn has_heard_return(&self, peer: Peer, state: &State) -> bool {
+    /// A process that dies as it rejoins never reports a watermark of the new epoch. Without this evidence
+    /// its death would look like a blackout. Its sound drive would then wait for a verifier, and the slot
+    /// would be lost if that verifier's drive failed.
+    pub(super) fn has_heard_rejoin(&self, peer: Peer, state: &State) -> bool {
         let Peer::Node(node) = peer else { return false };
-        state.member(node).is_some_and(|member| self.return_heard == Some(member.rejoin_epoch))
+        state.member(node).is_some_and(|member| self.rejoin_heard == Some(member.rejoin_epoch))
     }
 }
 
-impl Roll {
-    pub(crate) fn reports(&self, now: Time) -> Reports {
+impl LivenessTable {
+    pub fn reports(&self, now: Time) -> Reports {
         self.records
             .iter()
             .map(|(&peer, record)| (peer, ReceivedReport { age: now - record.at, report: record.report }))
             .collect()
     }
 
-    pub(crate) fn gone(&self, now: Time) -> impl Iterator<Item = Stay> {
-        self.gone.iter().copied().filter(move |_| now - self.taken < self.recent)
+    /// The incarnations that are gone. None if the table is old, since they may have been heard again
+    /// meanwhile.
+    pub fn gone(&self, now: Time) -> impl Iterator<Item = Incarnation> {
+        let gone = if now - self.taken < self.recent { self.gone.as_slice() } else { &[] };
+        gone.iter().copied()
     }
 
-    /// The last watermark of a node that is gone. `None` unless this voter heard it about as long as the majority did,
-    /// whose report takes a little over a lease. An older watermark would pass a drive that has lost later writes.
-    pub(crate) fn watermark(&self, peer: Peer, state: &State) -> Option<Watermark> {
+    /// The last store watermark of a node that is gone. `None` unless this voter heard the node about as long
+    /// as the majority did, whose report takes a little over a lease. A drive that has lost later writes
+    /// would pass a check against an older watermark.
+    pub fn watermark(&self, peer: Peer, state: &State) -> Option<Watermark> {
         let Peer::Node(node) = peer else { return None };
         let record = self.records.get(&peer).filter(|record| record.remembers(peer, state))?;
         let serving = state.member(node)?.session;
@@ -101,28 +134,32 @@ impl Roll {
         record.watermark().max(record.earlier_watermark).max(record.serving_watermark)
     }
 
-    pub(crate) fn fitness(&self, node: NodeId) -> Fitness {
-        match self.standing(Peer::Node(node)) {
-            Some(Standing { leaving: true, .. }) => Fitness::Leaving,
-            Some(Standing { cleared: true, .. }) if self.records[&Peer::Node(node)].closed_at.is_none() => {
+    pub fn fitness(&self, node: NodeId) -> Fitness {
+        match self.status(Peer::Node(node)) {
+            Some(ProcessStatus { leaving: true, .. }) => Fitness::Leaving,
+            Some(ProcessStatus { recovered: true, .. })
+                if self.records[&Peer::Node(node)].closed_at.is_none() =>
+            {
                 Fitness::Ready
             }
             _ => Fitness::Unknown,
         }
     }
 
-    pub(crate) fn is_waiting(&self, voter: NodeId) -> bool {
-        self.standing(Peer::Node(voter)).is_some_and(|standing| !standing.cleared)
+    /// Whether the voter is running, but may not vote yet (voter-recovery rule).
+    pub fn is_recovering(&self, voter: NodeId) -> bool {
+        self.status(Peer::Node(voter)).is_some_and(|status| !status.recovered)
     }
 
-    /// Whether any process is saying a goodbye that is not ordered yet.
-    pub(crate) fn has_outgoing_replicas(&self, state: &State) -> bool {
-        Stay::all(state).any(|stay| self.standing(stay.peer()).is_some_and(|standing| standing.leaving))
+    /// Whether any process is saying a goodbye that is not yet in the log.
+    pub fn has_pending_goodbyes(&self, state: &State) -> bool {
+        Incarnation::all(state)
+            .any(|incarnation| self.status(incarnation.peer()).is_some_and(|status| status.leaving))
     }
 
-    fn standing(&self, peer: Peer) -> Option<Standing> {
-        let &Record { at, standing, .. } = self.records.get(&peer)?;
-        let spared = if standing.watermark.is_some() { Duration::ZERO } else { self.spared };
-        (self.taken - at < self.recent + spared).then_some(standing)
+    fn status(&self, peer: Peer) -> Option<ProcessStatus> {
+        let &Record { at, status, .. } = self.records.get(&peer)?;
+        let skip_allowance = if status.watermark.is_some() { Duration::ZERO } else { self.skip_allowance };
+        (self.taken - at < self.recent + skip_allowance).then_some(status)
     }
 }

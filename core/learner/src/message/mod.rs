@@ -1,24 +1,31 @@
-//! What one process's control says to another's.
+//! What one process's control machine says to another's.
+//!
+//! All processes share one encoding. So the messages that only voters exchange are defined here too, as plain
+//! data, although only `paddock-consensus` acts on them.
+
+mod attestation;
+mod raft;
+mod recovery;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use paddock_membership::{Entry, Proposal, Session};
-use paddock_types::{GatewayId, NodeId, Position, Time};
+use paddock_membership::{Entry, Proposal};
+use paddock_types::{GatewayId, Position, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::attester::note::Note;
-use crate::attester::sightings::{LastWords, Sighting};
+pub use self::attestation::{Announcement, Attestation, Echo, FinalWatermarks};
+pub use self::raft::{RaftKind, RaftMessage};
+pub use self::recovery::{RecoveryReply, RecoveryRequest};
+use crate::QuorumReport;
 use crate::codec::{self, FormatError};
-use crate::order::{LogWatermark, RaftMessage, Tip};
-use crate::quorum_status::Count;
+use crate::log::LogId;
 
-/// From one [`Control`](crate::Control) to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
-    pub(crate) body: Body,
-    /// The sender's last entry. The receiver compares it with its own log, to detect a fork.
-    pub(crate) installed: Option<Tip>,
+    pub body: Body,
+    /// The sender's last installed entry. The receiver compares it with its own log, to detect a fork.
+    pub(crate) installed: Option<LogId>,
 }
 
 impl Message {
@@ -31,97 +38,75 @@ impl Message {
     }
 }
 
+/// Messages are divided by who may send them, because nodes are trusted and gateways are not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Body {
+pub enum Body {
     Request(Request),
-    /// Heeded only from a node: nobody takes a gateway's word.
     Statement(Statement),
 }
 
 /// What any process may ask of a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Request {
-    /// Asks what is new. Only a little is sent in answer. With `follow`, later entries are pushed too, for a while.
+pub enum Request {
+    /// Asks which entries follow `after`. The reply carries only a few kilobytes of them. With `subscribe`,
+    /// the node also pushes later entries, for a few seconds.
     Fetch {
         after: Position,
-        follow: bool,
+        subscribe: bool,
     },
-    /// An offset into the snapshot at `position`; zero begins the latest one.
-    Piece {
+    /// Asks for the bytes from `offset` on of the snapshot at `position`. An offset of zero begins the latest
+    /// snapshot.
+    SnapshotChunk {
         position: Position,
         offset: usize,
     },
     Propose(Vec<Proposal>),
+    /// `asked` is by the sender's clock, and comes back with the reply.
     QuorumStatus {
         asked: Time,
     },
-    /// Asks for a whole batch of what is new.
+    /// Asks for a full batch of the entries that follow `after`.
     Pull {
         after: Position,
     },
-    /// Gateways' proposals, which a voter passes on to the leader. Only a node may send this.
+    /// Gateways' proposals, which a voter forwards to the leader. Ignored unless a node sends it.
     Forward(Vec<(GatewayId, Proposal)>),
 }
 
+/// What the receiver has to take on trust, and so accepts only from a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Statement {
-    /// Consecutive committed entries. `head` is how far the sender has come.
+pub enum Statement {
+    /// Consecutive committed entries. `head` is the last position that the sender has installed.
     Entries {
         entries: Vec<Arc<Entry>>,
         head: Position,
     },
-    /// The sender's log no longer reaches back that far.
+    /// The sender has trimmed the entries that were asked for, so the receiver needs a snapshot.
     Compacted {
         head: Position,
     },
-    Piece(Piece),
+    SnapshotChunk(SnapshotChunk),
     Raft(RaftMessage),
-    Inquiry(Inquiry),
-    Testimony {
-        testimony: Testimony,
-        /// The voters after a change that ends the sender's log, if the sender does not know it to be committed.
-        coming_voters: Option<Vec<NodeId>>,
-        /// What the sender can say for other voters, which it saw stop.
-        last_words: LastWords,
-    },
-    /// An operator vouches for the disks (voter-recovery rule).
+    RecoveryRequest(RecoveryRequest),
+    RecoveryReply(RecoveryReply),
+    /// An operator has run `paddock force-quorum` (voter-recovery rule).
     ForceQuorum,
     QuorumStatus {
         asked: Time,
-        count: Count,
+        report: QuorumReport,
     },
-    Note(Note),
+    Announcement(Announcement),
     /// The receiver has another history than the sender.
     Forked,
 }
 
 /// Part of an encoded snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Piece {
-    pub(crate) position: Position,
-    pub(crate) offset: usize,
-    pub(crate) bytes: Bytes,
-    pub(crate) is_last: bool,
-}
-
-/// What a voter that has restarted asks the others (voter-recovery rule).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Inquiry {
-    pub(crate) session: Session,
-    pub(crate) fence: Option<u64>,
-    pub(crate) position: Position,
-}
-
-/// What a voter says to one that has restarted. It leaves only once the term in it is durable.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Testimony {
-    pub(crate) session: Session,
-    pub(crate) position: Position,
-    /// `None` from a voter that knows that its own disk has lost something.
-    pub(crate) watermark: Option<LogWatermark>,
-    pub(crate) has_leader: bool,
-    /// Of the voter that asked.
-    pub(crate) sighting: Option<Sighting>,
+pub struct SnapshotChunk {
+    pub position: Position,
+    pub offset: usize,
+    pub bytes: Bytes,
+    pub is_last: bool,
 }
 
 impl From<Request> for Message {

@@ -218,11 +218,11 @@ impl Cluster {
         }
         while let Some(output) = self.nodes[index].liveness.poll(now) {
             match output {
-                LivenessOutput::Send { to, beat } => match self.node(to) {
-                    Some(node) => node.liveness.receive(now, from, beat),
+                LivenessOutput::Send { to, message } => match self.node(to) {
+                    Some(node) => node.liveness.receive(now, from, message),
                     None => _ = self.reached.insert("a heartbeat is answered"),
                 },
-                LivenessOutput::Control(news) => self.nodes[index].control.liveness_update(now, news),
+                LivenessOutput::Control(update) => self.nodes[index].control.liveness_update(now, update),
                 LivenessOutput::Lease(_) => {}
             }
             is_busy = true;
@@ -269,7 +269,7 @@ impl Cluster {
                     Health::of(&self.state, &Reports::from_iter(quorum_status.heard.iter().map(heard)));
                 _ = health.eta();
             }
-            Output::Liveness(notice) => node.liveness.control_update(now, notice),
+            Output::Liveness(update) => node.liveness.control_update(now, update),
             Output::Exit(exit) => panic!("a node stopped: {exit}"),
         }
     }

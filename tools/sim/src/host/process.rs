@@ -226,6 +226,7 @@ impl Process {
             out.push(effect);
         }
         self.control.check_invariants();
+        self.control.machine().check_invariants();
         self.control.deadline()
     }
 
@@ -259,6 +260,7 @@ impl Process {
                 LivenessEffect::ToControl(input) => Effect::Hand(Input::Control(input)),
             });
         }
+        self.liveness.machine().check_invariants();
         self.liveness.deadline()
     }
 

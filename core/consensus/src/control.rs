@@ -1,0 +1,184 @@
+//! One interface to the control machine of either role, for drivers that run both nodes and gateways.
+
+use std::sync::Arc;
+
+use paddock_learner::{GatewayControl, Learner};
+use paddock_membership::{Entry, EpochRecord, Event, ProposalId, View};
+use paddock_types::{Losses, NodeId, Peer, Position, Time, Watermark};
+
+use crate::node::NodeControl;
+use crate::{Config, Encoded, FormatError, LivenessUpdate, Message, Output};
+
+/// Follows the log and proposes events. On a node it also votes, whenever the node is a voter.
+///
+/// It installs every entry, in order and with no gap, or else a snapshot that stands for the entries
+/// (in-order-log rule).
+pub struct Control(Machine);
+
+enum Machine {
+    Gateway(Box<GatewayControl>),
+    Node(Box<NodeControl>),
+}
+
+impl Control {
+    /// `file` is the whole of a node's log file, or empty if there is none. A gateway has no file. A torn or
+    /// damaged file is no error: the node goes through voter recovery with what is left.
+    pub fn new(config: Config, file: &[u8], now: Time) -> Result<Self, FormatError> {
+        Ok(Self(match config.node() {
+            Some(me) => Machine::Node(Box::new(NodeControl::new(me, config, file, now)?)),
+            None => Machine::Gateway(Box::new(GatewayControl::new(config, now))),
+        }))
+    }
+
+    /// `from` is the peer that the link has authenticated.
+    pub fn receive(&mut self, now: Time, from: Peer, message: Message) {
+        match &mut self.0 {
+            Machine::Gateway(gateway) => gateway.receive(now, from, message),
+            Machine::Node(node) => node.receive(now, from, message),
+        }
+    }
+
+    /// A link failed or a dial was refused. Calling this only saves the wait for a timeout.
+    pub fn disconnected(&mut self, now: Time, peer: Peer) {
+        match &mut self.0 {
+            Machine::Gateway(gateway) => gateway.disconnected(now, peer),
+            Machine::Node(node) => node.disconnected(now, peer),
+        }
+    }
+
+    /// The outstanding [`Output::Persist`] is durable.
+    pub fn persisted(&mut self, now: Time) {
+        let Machine::Node(node) = &mut self.0 else { panic!("a gateway has no file") };
+        node.persisted(now);
+    }
+
+    /// The outstanding [`Output::Encode`] is done.
+    pub fn encoded(&mut self, now: Time, snapshot: Encoded) {
+        let Machine::Node(node) = &mut self.0 else { panic!("a gateway serves no snapshots") };
+        node.encoded(now, snapshot);
+    }
+
+    pub fn liveness_update(&mut self, now: Time, update: LivenessUpdate) {
+        match &mut self.0 {
+            Machine::Gateway(gateway) => gateway.liveness_update(now, update),
+            Machine::Node(node) => node.liveness_update(now, update),
+        }
+    }
+
+    /// Retries until [`Output::Ordered`]. Proposals that are open together may be committed in either order.
+    pub fn propose(&mut self, _: Time, event: Event) -> ProposalId {
+        self.learner_mut().propose(event)
+    }
+
+    /// Like `propose`, unless an equal event is still open. The cores repeat whatever has had no effect yet,
+    /// and without a quorum those repeats must not pile up.
+    pub fn propose_once(&mut self, _: Time, event: Event) {
+        self.learner_mut().propose_once(event);
+    }
+
+    /// Like `propose`, under an id of the caller's. A command whose id was committed lately changes nothing,
+    /// and has the same outcome as before.
+    pub fn propose_as(&mut self, _: Time, id: ProposalId, event: Event) {
+        self.learner_mut().propose_as(id, event);
+    }
+
+    /// Joins or rejoins, as soon as enough voters have said which watermark they last heard from this node.
+    /// `found` is the watermark that the store found on its drive (rejoin rule).
+    pub fn request_rejoin(&mut self, _: Time, found: Watermark, lost: Losses) {
+        self.learner_mut().request_rejoin(found, lost);
+    }
+
+    /// Installs the entries that came with a node's refusal of a request (fencing rule). Never pass entries
+    /// that came from a gateway, which could have made them up.
+    pub fn offer(&mut self, now: Time, entries: &[Arc<Entry>]) {
+        match &mut self.0 {
+            Machine::Gateway(gateway) => gateway.offer(now, entries),
+            Machine::Node(node) => node.offer(now, entries),
+        }
+    }
+
+    /// Another process claims to have installed `position`. Fetches the entries at once, first from `hint`.
+    pub fn behind(&mut self, now: Time, position: Position, hint: Option<NodeId>) {
+        self.learner_mut().behind(now, position, hint);
+    }
+
+    /// Leaves the cluster, and hands over the node's duties as a voter if it can. `watermark` is the last one
+    /// of the node's store. Keep driving both machines until [`Output::Exit`], which takes a second at most.
+    pub fn goodbye(&mut self, now: Time, watermark: Option<Watermark>) {
+        self.learner_mut().goodbye(now, watermark);
+    }
+
+    /// [`Output::QuorumStatus`] follows within a second, with or without a quorum.
+    pub fn request_quorum_status(&mut self, now: Time) {
+        match &mut self.0 {
+            Machine::Gateway(gateway) => gateway.request_quorum_status(now),
+            Machine::Node(node) => node.request_quorum_status(now),
+        }
+    }
+
+    /// Tells every waiting voter to vote without proof that its log is current (voter-recovery rule). Any
+    /// node passes this on. On a gateway it does nothing, since no voter would believe a gateway.
+    pub fn force_quorum(&mut self, now: Time) {
+        if let Machine::Node(node) = &mut self.0 {
+            node.force_quorum(now);
+        }
+    }
+
+    pub fn poll(&mut self, now: Time) -> Option<Output> {
+        match &mut self.0 {
+            Machine::Gateway(gateway) => gateway.poll(now).map(Output::from),
+            Machine::Node(node) => node.poll(now),
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        match &self.0 {
+            Machine::Gateway(gateway) => gateway.deadline(),
+            Machine::Node(node) => node.deadline(),
+        }
+    }
+
+    /// `None` until a process without a file has heard from the cluster.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        self.learner().view()
+    }
+
+    /// This process's own record of the latest epochs, which are consecutive.
+    pub fn epochs(&self) -> Vec<EpochRecord> {
+        self.learner().epochs()
+    }
+
+    pub fn address_of(&self, peer: Peer) -> Option<&str> {
+        self.learner().address_of(peer)
+    }
+
+    /// The leader, as far as this process knows. `None` on a process that does not vote.
+    pub fn leader(&self) -> Option<NodeId> {
+        match &self.0 {
+            Machine::Gateway(_) => None,
+            Machine::Node(node) => node.leader(),
+        }
+    }
+
+    /// Panics if the machine's fields contradict each other. It may be called between any two other calls.
+    pub fn check_invariants(&self) {
+        match &self.0 {
+            Machine::Gateway(gateway) => gateway.check_invariants(),
+            Machine::Node(node) => node.check_invariants(),
+        }
+    }
+
+    fn learner(&self) -> &Learner {
+        match &self.0 {
+            Machine::Gateway(gateway) => gateway.learner(),
+            Machine::Node(node) => &node.learner,
+        }
+    }
+
+    fn learner_mut(&mut self) -> &mut Learner {
+        match &mut self.0 {
+            Machine::Gateway(gateway) => gateway.learner_mut(),
+            Machine::Node(node) => &mut node.learner,
+        }
+    }
+}

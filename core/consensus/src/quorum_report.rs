@@ -1,0 +1,48 @@
+//! A voter's reply to a request for the quorum's status.
+
+use paddock_learner::liveness::{Fitness, LivenessTable};
+use paddock_learner::{QuorumReport, VoterState, majority};
+use paddock_membership::State;
+use paddock_types::{NodeId, Time};
+
+use crate::raft_node::RaftNode;
+use crate::voter_plan::VoterPlan;
+
+pub(crate) fn compile(
+    now: Time,
+    me: NodeId,
+    state: &State,
+    raft: &RaftNode,
+    liveness: &LivenessTable,
+) -> QuorumReport {
+    let state_of = |voter| {
+        if voter == me && raft.unmet_floor().is_some() {
+            // This voter votes only for a newer log than its own, and the voter that had that log may be gone
+            // for good.
+            VoterState::Waiting
+        } else if raft.is_recovered() && raft.hears(now, voter) {
+            VoterState::Voting
+        } else if voter == me || liveness.is_recovering(voter) {
+            VoterState::Waiting
+        } else {
+            VoterState::Silent
+        }
+    };
+    let voters: Vec<_> = state
+        .voters()
+        .filter(|&voter| raft.leads() || voter == me)
+        .map(|voter| (voter, state_of(voter)))
+        .collect();
+    let voting = voters.iter().filter(|(_, state)| *state == VoterState::Voting).count();
+    let mut heard = Vec::new();
+    if raft.leader(now).is_none_or(|leader| leader == me) {
+        heard.extend(liveness.reports(now).into_iter().map(|(peer, heard)| (peer, heard.age, heard.report)));
+    }
+    QuorumReport {
+        has_quorum: raft.leads() && voting >= majority(voters.len()),
+        position: state.position(),
+        voters,
+        voters_moving: raft.leads() && !VoterPlan::plan(state, |_| Fitness::Ready).is_reached(state),
+        heard,
+    }
+}

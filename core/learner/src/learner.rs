@@ -1,0 +1,320 @@
+//! The part of a control machine that gateways and nodes share.
+
+use std::sync::Arc;
+
+use paddock_membership::{EpochRecord, Event, Outcome, Proposal, ProposalId, State, View};
+use paddock_types::{Losses, NodeId, Peer, Position, Time, Watermark};
+
+use crate::applied::{AppliedEntry, AppliedState, Snapshot};
+use crate::fetcher::{Fetcher, Needs};
+use crate::liveness::{Grant, ProcessStatus};
+use crate::message::{Request, SnapshotChunk};
+use crate::proposer::{Batch, ProposalIds, Proposer};
+use crate::quorum_status::StatusRequests;
+use crate::registration::Registration;
+use crate::{Config, ControlUpdate, Exit, LivenessUpdate, Outbox, Output, QuorumReport};
+
+/// Holds the applied state, fetches the entries that it lacks, and sends this process's proposals.
+///
+/// A `Learner` is not a whole state machine. Its owner, [`GatewayControl`](crate::GatewayControl) or a node's
+/// control, keeps the log, decides which entries are committed, and calls the steps below in its own order.
+pub struct Learner {
+    pub applied: AppliedState,
+    pub ids: ProposalIds,
+    pub outbox: Outbox,
+    config: Config,
+    fetcher: Fetcher,
+    proposer: Proposer,
+    registration: Registration,
+    status_requests: StatusRequests,
+    /// The latest lease that the liveness machine has reported.
+    grant: Grant,
+    /// The position of the last view that the driver was given.
+    published: Position,
+    /// What the last [`ControlUpdate`] said.
+    told_liveness: Option<(Position, ProcessStatus)>,
+}
+
+/// The driver's requests. The owner passes these on unchanged.
+impl Learner {
+    pub fn new(config: Config, applied: AppliedState, now: Time) -> Self {
+        Self {
+            applied,
+            ids: ProposalIds::new(config.session),
+            outbox: Outbox::default(),
+            fetcher: Fetcher::new(&config, now),
+            proposer: Proposer::new(config.tuning.batch_bytes),
+            registration: Registration::new(config.clone()),
+            status_requests: StatusRequests::default(),
+            grant: Grant::default(),
+            published: Position(0),
+            told_liveness: None,
+            config,
+        }
+    }
+
+    pub fn propose(&mut self, event: Event) -> ProposalId {
+        let id = self.ids.draw();
+        self.propose_as(id, event);
+        id
+    }
+
+    pub fn propose_once(&mut self, event: Event) {
+        if !self.proposer.is_open(&event) {
+            self.propose(event);
+        }
+    }
+
+    pub fn propose_as(&mut self, id: ProposalId, event: Event) {
+        assert!(event.is_allowed_from(self.config.peer()), "no voter would accept {event:?}");
+        self.proposer.propose(Proposal { id, event });
+    }
+
+    pub fn request_rejoin(&mut self, found: Watermark, lost: Losses) {
+        self.registration.request_rejoin(self.applied.state(), found, lost);
+    }
+
+    pub fn goodbye(&mut self, now: Time, watermark: Option<Watermark>) {
+        self.registration.goodbye(now, watermark);
+    }
+
+    pub fn behind(&mut self, now: Time, position: Position, hint: Option<NodeId>) {
+        self.fetcher.behind(now, self.position(), position, hint);
+    }
+
+    pub fn disconnected(&mut self, now: Time, node: NodeId) {
+        self.fetcher.disconnected(now, node);
+    }
+
+    /// Ignores the updates that only a voter needs.
+    pub fn liveness_update(&mut self, now: Time, update: LivenessUpdate) {
+        match update {
+            LivenessUpdate::Grant(grant) => self.grant = grant,
+            // While the lease runs nothing waits for the entries, and the subscription will probably bring
+            // them.
+            LivenessUpdate::VoterAhead { voter, position } if now < self.grant.until => {
+                self.fetcher.lags(now, self.position(), position, voter);
+            }
+            LivenessUpdate::VoterAhead { voter, position } => self.behind(now, position, Some(voter)),
+            LivenessUpdate::Reverted => self.outbox.push(Output::Exit(Exit::Reverted)),
+            LivenessUpdate::Closed { .. } | LivenessUpdate::Table(_) => {}
+        }
+    }
+
+    /// Returns the request, which the owner sends to every voter.
+    pub fn begin_quorum_status(&mut self, now: Time) -> Request {
+        self.status_requests.begin(now);
+        Request::QuorumStatus { asked: now }
+    }
+
+    pub fn pop_output(&mut self) -> Option<Output> {
+        self.outbox.pop(self.applied.last_id())
+    }
+
+    pub fn deadline(&self) -> Time {
+        let proposer = if self.fetcher.is_downloading() { Time::NEVER } else { self.proposer.deadline() };
+        proposer
+            .min(self.fetcher.deadline())
+            .min(self.registration.deadline())
+            .min(self.status_requests.deadline())
+    }
+
+    pub fn view(&self) -> Option<&Arc<View>> {
+        (!self.applied.is_blank()).then(|| self.applied.view())
+    }
+
+    pub fn epochs(&self) -> Vec<EpochRecord> {
+        self.applied.history().cloned().collect()
+    }
+
+    pub fn address_of(&self, peer: Peer) -> Option<&str> {
+        let Peer::Node(node) = peer else { return None };
+        self.state().member(node).map(|member| member.address.as_str())
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn state(&self) -> &State {
+        self.applied.state()
+    }
+
+    pub fn position(&self) -> Position {
+        self.state().position()
+    }
+
+    pub fn check_invariants(&self) {
+        self.applied.check_invariants();
+        self.proposer.check_invariants();
+        self.registration.check_invariants();
+        assert!(self.published <= self.position(), "the driver has a view that was never applied");
+        assert!(
+            self.told_liveness.is_none_or(|(position, _)| position <= self.published),
+            "the liveness machine could grant a lease for a view that the driver lacks"
+        );
+    }
+}
+
+/// What nodes send, and the installation of entries and snapshots.
+impl Learner {
+    /// A node has sent a [`Statement::Entries`](crate::message::Statement::Entries). Install its entries
+    /// first.
+    pub fn entries_received(&mut self, now: Time, from: NodeId, head: Position, had_entries: bool) {
+        self.fetcher.entries_received(now, from, head, had_entries, self.position());
+    }
+
+    pub fn compacted_received(&mut self, now: Time, from: NodeId, head: Position) {
+        self.fetcher.compacted_received(now, from, head, self.position());
+    }
+
+    /// Returns the snapshot once it is complete, unless it comes from another history.
+    pub fn chunk_received(&mut self, now: Time, from: NodeId, chunk: &SnapshotChunk) -> Option<Snapshot> {
+        let snapshot = self.fetcher.chunk_received(now, from, chunk)?;
+        if self.is_forked_from(&snapshot) {
+            self.outbox.push(Output::Exit(Exit::Forked));
+            return None;
+        }
+        Some(snapshot)
+    }
+
+    pub fn quorum_report_received(&mut self, now: Time, from: NodeId, asked: Time, report: &QuorumReport) {
+        self.status_requests.add(from, asked, report);
+        self.behind(now, report.position, Some(from));
+    }
+
+    /// Replaces the applied state. Returns the outcomes of this process's commands that were among the
+    /// skipped entries. The owner passes those to [`Self::publish_outcomes`] once it has published the new
+    /// state.
+    #[must_use]
+    pub fn skip_to(&mut self, snapshot: Snapshot) -> Vec<(ProposalId, Outcome)> {
+        self.applied = AppliedState::new(snapshot, self.config.tuning.history_epochs);
+        self.proposer.settle(self.applied.state())
+    }
+
+    pub fn publish_outcomes(&mut self, outcomes: Vec<(ProposalId, Outcome)>) {
+        for (id, outcome) in outcomes {
+            self.outbox.push(Output::Ordered { id, position: self.position(), outcome });
+        }
+    }
+
+    /// The position of the last view that the driver was given.
+    pub fn published(&self) -> Position {
+        self.published
+    }
+
+    /// Gives the driver the current view, and then the outcomes of its proposals in the `entries` that led to
+    /// that view. `internal` is a proposal of the owner's, about which the driver is not told.
+    pub fn publish(&mut self, entries: Vec<AppliedEntry>, internal: Option<ProposalId>) {
+        self.published = self.position();
+        self.outbox.push(Output::Install(self.applied.view().clone()));
+        self.registration.installed(self.applied.state(), &mut self.outbox);
+        for AppliedEntry { entry, outcomes } in entries {
+            for (proposal, (id, outcome)) in entry.proposals.iter().zip(outcomes) {
+                if !self.proposer.ordered(proposal) {
+                    continue;
+                }
+                if self.registration.is_waiting_for(id) {
+                    self.registration.ordered(&outcome);
+                } else if internal != Some(id) {
+                    self.outbox.push(Output::Ordered { id, position: entry.position, outcome });
+                }
+            }
+        }
+    }
+}
+
+/// The steps of the owner's `advance`, in the order in which the owner calls them.
+impl Learner {
+    /// Whether the node's store is known to have been rolled back since the node's last process ran.
+    pub fn is_store_rolled_back(&self) -> bool {
+        self.registration.is_store_rolled_back(self.state())
+    }
+
+    /// Asks for missing entries. A voter that hears its leader gets entries through Raft, and needs no
+    /// subscription.
+    pub fn fetch(&mut self, now: Time, needs_subscription: bool) {
+        let needs = Needs { subscription: needs_subscription, lease_until: self.grant.until };
+        let source_changed = self.fetcher.poll(now, self.applied.state(), needs, &mut self.outbox);
+        if source_changed {
+            self.resend_proposals();
+        }
+    }
+
+    /// The voter that was given the open proposals is probably gone, so they are sent again without a
+    /// timeout.
+    pub fn resend_proposals(&mut self) {
+        self.proposer.resend_all();
+    }
+
+    /// Proposes this process's join, rejoin or goodbye, if one is due.
+    pub fn register(&mut self, now: Time) {
+        if !self.applied.is_blank()
+            && let Some(event) = self.registration.next_event(now, self.applied.state(), self.grant)
+        {
+            let id = self.propose(event);
+            self.registration.proposed(id);
+        }
+    }
+
+    /// The proposals that are new or due for a retry.
+    ///
+    /// There are none during a snapshot's download. This process could not see them committed, and they would
+    /// move the log on, so that it might need yet another snapshot.
+    pub fn due_proposals(&mut self, now: Time) -> Vec<Batch> {
+        if self.applied.is_blank() || self.fetcher.is_downloading() {
+            return Vec::new();
+        }
+        self.proposer
+            .abandon(now, |event| event.speaks_for_another(self.config.peer(), self.applied.state()));
+        self.proposer.poll(now)
+    }
+
+    /// The `nth` of the other voters, counting round from the one to which this process subscribes.
+    pub fn other_voter(&self, nth: usize) -> Option<NodeId> {
+        self.fetcher.voter(self.state(), nth)
+    }
+
+    pub fn send_proposals(&mut self, now: Time, voter: NodeId, batch: Batch) {
+        self.outbox.send_to_node(voter, Request::Propose(batch.proposals));
+        // A late proposal may have been committed after all, if the source of the subscription has fallen
+        // silent.
+        if batch.attempt > 0 {
+            self.fetcher.renew_subscription(now);
+        }
+    }
+
+    pub fn answer_status_requests(&mut self, now: Time) {
+        self.status_requests.poll(now, self.applied.state(), &mut self.outbox);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.registration.is_leaving()
+    }
+
+    /// Tells the liveness machine of the view and the status, if either has changed.
+    pub fn update_liveness(&mut self, status: ProcessStatus) {
+        let current = Some((self.position(), status));
+        if self.applied.is_blank() || self.told_liveness == current {
+            return;
+        }
+        self.told_liveness = current;
+        let update =
+            ControlUpdate { view: self.applied.view().clone(), installed: self.applied.last_id(), status };
+        self.outbox.push(Output::Liveness(update));
+    }
+
+    /// Tells the driver to exit if the cluster has refused this process, or its goodbye is complete. A
+    /// goodbye waits, for a limited time, while `has_voter_duties` and until the log file `is_written`.
+    pub fn exit_if_due(
+        &mut self,
+        now: Time,
+        has_voter_duties: impl FnOnce(&State) -> bool,
+        is_written: bool,
+    ) {
+        let state = self.applied.state();
+        if let Some(exit) = self.registration.exit(now, state, || has_voter_duties(state), is_written) {
+            self.outbox.push(Output::Exit(exit));
+        }
+    }
+}
