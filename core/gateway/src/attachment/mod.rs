@@ -178,13 +178,13 @@ impl DiskAttachment {
         if disk.is_none() {
             self.demand = Demand::None;
         }
-        let replica = disk.and_then(|disk| disk.attachment);
-        if self.backoff.is_some_and(|it| replica != Some(it.replaced_by) || it.until <= cx.now) {
+        let attached_to = disk.and_then(|disk| disk.attachment);
+        if self.backoff.is_some_and(|it| attached_to != Some(it.replaced_by) || it.until <= cx.now) {
             self.backoff = None;
         }
         if matches!(self.stage, Stage::Detached(_)) {
             if self.is_background
-                && let Some(replaced_by) = replica
+                && let Some(replaced_by) = attached_to
                 && disk.is_some_and(|disk| disk.ownership.is_owned_by(replaced_by))
             {
                 let until = cx.now + cx.view.settings().lease * BACKOFF_LEASES;

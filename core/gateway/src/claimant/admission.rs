@@ -7,6 +7,9 @@ use super::{Claimant, Connection, ConnectionState, barred_clients};
 use crate::context::Context;
 use crate::{ClientId, OpenError};
 
+/// How long an open waits for the disk's owner to answer a probe.
+const PROBE_TIMEOUT_LEASES: u32 = 3;
+
 /// A disk, or a snapshot of it.
 pub(crate) type ExportId = (DiskId, Option<SnapshotId>);
 
@@ -131,7 +134,9 @@ impl Claimant {
     /// The probe that a waiting connection needs, if one does.
     pub(super) fn probe(&self, cx: &Context) -> Option<Event> {
         let disk = cx.view.disk_named(&self.name)?;
-        let is_unheard = |state: &ConnectionState| matches!(state, ConnectionState::Opening(it) if it.probed == Some((disk.generation, disk.probes)));
+        let unlogged = Some((disk.generation, disk.probes));
+        let is_unheard =
+            |state: &ConnectionState| matches!(state, ConnectionState::Opening(it) if it.probed == unlogged);
         let is_wanted = self.connections.iter().any(|connection| is_unheard(&connection.state));
         is_wanted.then_some(Event::ProbeOwner { disk: disk.id, generation: disk.generation })
     }
@@ -152,7 +157,8 @@ fn decide_on_claimed(cx: &Context, disk: &Disk, claim: &Claim, opening: &mut Ope
     };
     opening.probed = Some((disk.generation, before));
     // An owner that is dead is reported gone within about a lease. One that sends only heartbeats is hung.
-    let give_up_at = opening.arrived + cx.view.settings().lease * 3 + cx.tuning.open_timeout;
+    let give_up_at =
+        opening.arrived + cx.view.settings().lease * PROBE_TIMEOUT_LEASES + cx.tuning.open_timeout;
     let can_answer = claim.hold == Hold::Unneeded && disk.ownership.is_owned_by(claim.by);
     if cx.now >= give_up_at || (can_answer && disk.probes_answered > before) {
         Decision::Refuse(error)

@@ -60,10 +60,18 @@ impl Gateway {
 
     /// Lets the background jobs and the attachment each take a step, and notes when they want the next.
     fn advance(&mut self, attachment: &mut DiskAttachment, disk: &Disk) {
-        let background_jobs = attachment.may_run_jobs(&self.cx, disk).then(|| {
-            attachment.background_jobs.advance(&mut self.cx, &mut self.tracker, &mut self.operations, disk)
-        });
-        let act = attachment.act(&mut self.cx, disk, self.operations.is_quiesced(disk.id));
-        self.timers.extend(background_jobs.flatten().into_iter().chain(act).map(|at| (at, disk.id)));
+        if attachment.may_run_jobs(&self.cx, disk)
+            && let Some(at) = attachment.background_jobs.advance(
+                &mut self.cx,
+                &mut self.tracker,
+                &mut self.operations,
+                disk,
+            )
+        {
+            self.timers.insert((at, disk.id));
+        }
+        if let Some(at) = attachment.act(&mut self.cx, disk, self.operations.is_quiesced(disk.id)) {
+            self.timers.insert((at, disk.id));
+        }
     }
 }

@@ -168,10 +168,12 @@ fn append_data(out: &mut SmallVec<[Bytes; 1]>, blocks: &Blocks, wanted: &Range<u
     for run in blocks.spans.chunk_by(|a, b| a.version.has_data() == b.version.has_data()) {
         let length = run.iter().map(|span| usize::from(span.count) * BLOCK_BYTES).sum::<usize>();
         let has_data = run[0].version.has_data();
-        out.extend(clip(at..at + length, wanted).map(|part| match has_data {
-            true => blocks.data.slice(data_at + part.start..data_at + part.end),
-            false => Bytes::from_static(&ZEROES[part]),
-        }));
+        if let Some(part) = clip(at..at + length, wanted) {
+            out.push(match has_data {
+                true => blocks.data.slice(data_at + part.start..data_at + part.end),
+                false => Bytes::from_static(&ZEROES[part]),
+            });
+        }
         at += length;
         data_at += if has_data { length } else { 0 };
     }

@@ -146,10 +146,10 @@ impl Gateway {
                 Rollbacks::protect(&mut self.cx, rollback, self.disks.keys().copied());
             }
             self.tracker.install(&self.cx);
-            self.disks
-                .values_mut()
-                .flat_map(|disk| &mut disk.background_jobs.consistency_check)
-                .for_each(|consistency_check| consistency_check.cancel_call(&mut self.tracker));
+            for check in self.disks.values_mut().flat_map(|disk| &mut disk.background_jobs.consistency_check)
+            {
+                check.cancel_call(&mut self.tracker);
+            }
         }
         // Clients are fenced first, so that none of their requests starts again under a later claim.
         let has_changed_since =
@@ -177,7 +177,9 @@ impl Gateway {
         if let ReplyBody::Refused(Refusal::Stale(entries)) = &mut reply.body
             && reply.position > self.cx.view.position()
         {
-            self.cx.out.extend((!entries.is_empty()).then(|| Output::Offer(mem::take(entries))));
+            if !entries.is_empty() {
+                self.cx.out.push_back(Output::Offer(mem::take(entries)));
+            }
             if reply.position > self.heard_of {
                 self.heard_of = reply.position;
                 self.cx.out.push_back(Output::Behind { position: reply.position, hint: from });
@@ -255,8 +257,8 @@ impl Gateway {
 
     /// Does one thing that is due. Says whether there was one.
     fn work(&mut self) -> bool {
-        if let Some(events) = self.operations.events.pop_front() {
-            self.hear(events);
+        if let Some(event) = self.operations.events.pop_front() {
+            self.handle_event(event);
         } else if let Some(id) = self.tracker.woken.pop_front() {
             match self.operations.checked_by(id) {
                 Some(disk) => self.step_disk(disk),
@@ -296,8 +298,8 @@ impl Gateway {
         }
     }
 
-    fn hear(&mut self, events: OperationEvent) {
-        match events {
+    fn handle_event(&mut self, event: OperationEvent) {
+        match event {
             OperationEvent::NeedsNewGeneration(token) => {
                 if let Some(attachment) = self.disks.get_mut(&token.disk) {
                     attachment.renew(token);

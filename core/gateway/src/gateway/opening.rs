@@ -99,7 +99,9 @@ impl Gateway {
         let disk = disk.map(|disk| disk.id);
         let answers = claimant.answer_openings(&self.cx, is_detaching);
         let (demand, awaits_bar) = (claimant.demand(&self.cx), !claimant.to_replace(&self.cx).is_empty());
-        self.claim_timers.extend(answers.deadline.map(|at| (at, name.to_owned())));
+        if let Some(at) = answers.deadline {
+            self.claim_timers.insert((at, name.to_owned()));
+        }
         for (client, target) in answers.opened {
             self.answer_open(client, target);
         }
@@ -119,7 +121,9 @@ impl Gateway {
         let attachment = self.cx.view.disk_named(name).and_then(|disk| self.disks.get(&disk.id));
         let again_at =
             claimant.propose(&mut self.cx, attachment.is_none_or(DiskAttachment::is_quiesced_for_clients));
-        self.claim_timers.extend(again_at.map(|at| (at, name.to_owned())));
+        if let Some(at) = again_at {
+            self.claim_timers.insert((at, name.to_owned()));
+        }
         if claimant.is_unused(&self.cx) {
             self.claimants.remove(name);
         }

@@ -155,7 +155,9 @@ impl Gateway {
                 Err(error) => _ = self.record(request, part, Err(error)),
             }
         }
-        deferring.into_iter().for_each(|disk| self.step_disk(disk));
+        if let Some(disk) = deferring {
+            self.step_disk(disk);
+        }
         if self.scheduler.has_waiting() {
             self.watch_for_stalls();
         }

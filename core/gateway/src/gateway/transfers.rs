@@ -43,7 +43,9 @@ impl Gateway {
             self.operations.start(&self.cx, IoTarget::Transfer(disk), piece, requester);
         }
         copier.announce(&mut self.cx, disk);
-        self.timers.extend(copier.wake_at(self.cx.now).map(|at| (at, disk)));
+        if let Some(at) = copier.wake_at(self.cx.now) {
+            self.timers.insert((at, disk));
+        }
     }
 
     pub(super) fn transfer_step_ended(

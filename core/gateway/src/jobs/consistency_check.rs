@@ -65,7 +65,9 @@ impl ConsistencyCheck {
 
     /// Forgets the answers so far. Steps that are done stay done: only one block's answers need share an epoch.
     pub(crate) fn cancel_call(&mut self, tracker: &mut ReplicaTracker) {
-        self.call.take().inspect(|call| call.end(tracker));
+        if let Some(call) = self.call.take() {
+            call.end(tracker);
+        }
         self.answers.clear();
     }
 
@@ -84,7 +86,9 @@ impl ConsistencyCheck {
             }
             _ => None,
         };
-        self.answers.extend(call.accept(cx, node, reply, fits));
+        if let Some(answer) = call.accept(cx, node, reply, fits) {
+            self.answers.push(answer);
+        }
     }
 
     pub(crate) fn restamp_ended(&mut self, cx: &Context, succeeded: bool) {
@@ -144,7 +148,9 @@ impl ConsistencyCheck {
         match step {
             Step::CompareObjects { slot, .. } => {
                 let next = pages.iter().filter_map(|page| page.next).min();
-                self.steps.extend(next.map(|from| Step::CompareObjects { slot, from }));
+                if let Some(from) = next {
+                    self.steps.push(Step::CompareObjects { slot, from });
+                }
                 let differing = differing_objects(&pages)
                     .into_iter()
                     .filter(|&index| next.is_none_or(|next| index < next));

@@ -21,10 +21,10 @@ use crate::context::Context;
 use crate::operation::piece::{Piece, PieceResult, Purpose};
 
 /// Few and small, because guests' I/O shares the links.
-const AT_ONCE: usize = 4;
+const MAX_RUNNING_STEPS: usize = 4;
 const PAGE_BLOCKS: u16 = 64;
 /// A listing moves no data, and most slots of a thin disk are empty.
-const LISTINGS_AT_ONCE: usize = 16;
+const MAX_RUNNING_LISTINGS: usize = 16;
 /// A step that reads less than this still costs a reconciliation this much of its rate.
 const MIN_STEP_BYTES: u32 = 32 << 10;
 /// Reconciliations may run this far ahead of their rate, so that a small one never waits for a timer.
@@ -98,7 +98,8 @@ impl Copier {
                 from: ObjectIndex(0),
             }));
         }
-        let most = if let Step::List { .. } = self.steps.last()? { LISTINGS_AT_ONCE } else { AT_ONCE };
+        let most =
+            if let Step::List { .. } = self.steps.last()? { MAX_RUNNING_LISTINGS } else { MAX_RUNNING_STEPS };
         if self.running >= most || cx.now < self.resume_at {
             return None;
         }
@@ -123,7 +124,9 @@ impl Copier {
         self.running -= 1;
         match (step, result) {
             (Step::List { lineage, slot, .. }, Ok(PieceResult::Objects(page))) => {
-                self.steps.extend(page.next.map(|from| Step::List { lineage, slot, from }));
+                if let Some(from) = page.next {
+                    self.steps.push(Step::List { lineage, slot, from });
+                }
                 let new = page.objects.iter().rev().filter(|index| !self.listed.contains(index));
                 self.steps.extend(new.map(|&index| Step::FindBlocks { index }));
                 if !self.lineages.is_empty() {

@@ -12,7 +12,7 @@ use crate::quorum::write::WriteCause;
 
 /// Whether a clone's base shows through: the block is unwritten, or is a flattening's copy that has been damaged.
 fn shows_through(above: Version, below: Version) -> bool {
-    above == Version::UNWRITTEN || above.content == Content::Damaged && above.stamp == below.stamp
+    above == Version::UNWRITTEN || (above.content == Content::Damaged && above.stamp == below.stamp)
 }
 
 /// What shows of `below` through `above`.
@@ -80,7 +80,7 @@ pub(crate) fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blo
 pub(crate) fn cause(resolved: &ReadResult, doubted_before: Generation) -> WriteCause {
     let is_unfinished = |(version, &repair): (Version, &ReadRepair)| {
         repair == ReadRepair::UndoOrphan
-            || repair == ReadRepair::WriteBack && version.stamp.generation < doubted_before
+            || (repair == ReadRepair::WriteBack && version.stamp.generation < doubted_before)
     };
     if resolved.repairs.contains(&ReadRepair::Restamp) {
         // While a replica is absent, every block that is read may need one.

@@ -2,12 +2,13 @@
 //!
 //! An operation locks one range of one object, all at once, so there is nothing to deadlock on.
 
-use crate::context::OperationId;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use paddock_types::{BlockRange, DiskId, ObjectIndex};
 use smallvec::SmallVec;
+
+use crate::context::OperationId;
 
 #[derive(Debug, Default)]
 pub(crate) struct Locks {

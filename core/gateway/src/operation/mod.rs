@@ -29,6 +29,9 @@ use crate::quorum::tracker::ReplicaTracker;
 use crate::quorum::write::{QuorumWrite, Write, WriteCause, Written};
 use crate::{IoError, Need, WaitReason};
 
+/// A read that has found no space for its repair starts again after this many retry intervals.
+const BACK_OFF_RETRIES: u32 = 4;
+
 #[derive(Debug)]
 pub(crate) struct Operation {
     id: OperationId,
@@ -110,7 +113,13 @@ impl Operation {
         }
     }
 
-    pub(crate) fn call(&self) -> Option<&QuorumCall> {
+    pub(crate) fn end_call(&self, tracker: &mut ReplicaTracker) {
+        if let Some(call) = self.call() {
+            call.end(tracker);
+        }
+    }
+
+    fn call(&self) -> Option<&QuorumCall> {
         match &self.phase {
             Phase::Reading { read: QuorumRead { call, .. }, .. }
             | Phase::Writing { write: QuorumWrite { call, .. }, .. }
@@ -182,7 +191,7 @@ impl Operation {
         cx: &mut Context,
         tracker: &mut ReplicaTracker,
     ) -> Result<(), IoError> {
-        self.call().inspect(|call| call.end(tracker));
+        self.end_call(tracker);
         match &mut self.phase {
             Phase::Reading { .. } | Phase::Listing(_) | Phase::Comparing(_) => self.begin(cx),
             Phase::Writing { .. } => {
@@ -214,24 +223,26 @@ impl Operation {
         }
         while let Phase::Reading { read, layer, above } = &mut self.phase {
             let covered = above.as_ref().map(|above| &above.blocks);
-            let withheld = self.io_target.is_withheld(cx).then_some(Err(IoError::Fenced));
-            let Some(resolved) = withheld.or_else(|| read.advance(cx, tracker, covered)) else {
+            if self.io_target.is_withheld(cx) {
+                return Progress::Ended(Err(IoError::Fenced));
+            }
+            let Some(resolved) = read.advance(cx, tracker, covered) else {
                 return Progress::Pending;
             };
             read.call.end(tracker);
             let (layer, above) = (*layer, above.take());
             if let Some(result) =
-                resolved.and_then(|resolved| self.found(cx, layer, above, resolved)).transpose()
+                resolved.and_then(|resolved| self.after_read(cx, layer, above, resolved)).transpose()
             {
                 return Progress::Ended(result);
             }
         }
-        if let Some(result) = self.compare(cx, tracker).transpose() {
+        if let Some(result) = self.advance_comparison(cx, tracker).transpose() {
             return Progress::Ended(result);
         }
         match &mut self.phase {
             Phase::Writing { write, .. } => match write.advance(cx, tracker) {
-                Some(written) => self.written(cx, tracker, written),
+                Some(written) => self.after_write(cx, tracker, written),
                 None => Progress::Pending,
             },
             Phase::Listing(listing) => match listing.advance(cx, tracker) {
@@ -247,7 +258,7 @@ impl Operation {
     }
 
     /// Advances a comparison, if one is under way, and goes on from its end: to a repair, or to the result.
-    fn compare(
+    fn advance_comparison(
         &mut self,
         cx: &mut Context,
         tracker: &mut ReplicaTracker,
@@ -270,7 +281,7 @@ impl Operation {
     }
 
     /// Goes on from the end of a write. Lack of space fails a write, but never a read.
-    fn written(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker, written: Written) -> Progress {
+    fn after_write(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker, written: Written) -> Progress {
         let Phase::Writing { write: QuorumWrite { call, write, .. }, found } = &mut self.phase else {
             unreachable!("nothing was being written")
         };
@@ -285,8 +296,10 @@ impl Operation {
                 .take()
                 .map_or(PieceResult::Done, |found| PieceResult::Blocks(found.blocks)))),
             (Written::Nowhere, _) if !self.piece.purpose.writes() => {
-                found.iter().flat_map(|found| &found.orphans).for_each(|&stamp| cx.abandon(stamp));
-                self.phase = Phase::BackingOff { until: cx.now + cx.tuning.retry * 4 };
+                for &stamp in found.iter().flat_map(|found| &found.orphans) {
+                    cx.abandon(stamp);
+                }
+                self.phase = Phase::BackingOff { until: cx.now + cx.tuning.retry * BACK_OFF_RETRIES };
                 Progress::Pending
             }
             (Written::Nowhere, _) | (_, WriteCause::Transfer(_)) => Progress::Ended(Err(IoError::NoSpace)),
@@ -301,7 +314,7 @@ impl Operation {
     }
 
     /// Goes on from what one lineage holds: to the lineage below, to a write, or to the end.
-    fn found(
+    fn after_read(
         &mut self,
         cx: &mut Context,
         layer: LayerId,

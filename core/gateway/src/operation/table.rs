@@ -142,7 +142,7 @@ impl Operations {
         self.locks.clear(disk);
         let mut unfinished = Vec::new();
         for (operation, requester) in ended {
-            operation.call().inspect(|call| call.end(tracker));
+            operation.end_call(tracker);
             match requester {
                 _ if operation.is_out_of_space() => {
                     self.fail(requester, operation.io_target, IoError::NoSpace)
@@ -202,15 +202,21 @@ impl Operations {
             }
             (Progress::StartAgain, io_target) => {
                 self.locks.release((io_target.disk(), operation.piece.index), id, &mut self.granted);
-                self.granted.extend(operation.lock(&mut self.locks).then_some(id));
+                if operation.lock(&mut self.locks) {
+                    self.granted.push_back(id);
+                }
             }
             (Progress::Ended(result), io_target) => {
-                operation.call().inspect(|call| call.end(tracker));
+                operation.end_call(tracker);
                 self.locks.release((io_target.disk(), operation.piece.index), id, &mut self.granted);
                 self.events.push_back(OperationEvent::Ended { requester: *requester, io_target, result });
                 self.running.remove(id.0);
             }
-            _ => self.timers.extend(operation.wake_at(cx.now, tracker).map(|at| (at, id))),
+            _ => {
+                if let Some(at) = operation.wake_at(cx.now, tracker) {
+                    self.timers.insert((at, id));
+                }
+            }
         }
     }
 }

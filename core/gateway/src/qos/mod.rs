@@ -251,7 +251,9 @@ impl<T> Scheduler<T> {
             flow.window
                 .get_or_insert_with(|| Window::new(now, fairness))
                 .worked(now, weight, percent, fairness);
-            self.given_way_until = if is_alone { self.given_way_until } else { now + fairness.period };
+            if !is_alone {
+                self.given_way_until = now + fairness.period;
+            }
         } else {
             flow.window = None;
         }
@@ -300,7 +302,10 @@ impl<T> Scheduler<T> {
 
     /// A flow whose limits may let it go on by now.
     pub(crate) fn due(&mut self, now: Time) -> Option<FlowId> {
-        (self.deadline() <= now).then(|| self.timers.pop_first()).flatten().map(|(_, id)| id)
+        if now < self.deadline() {
+            return None;
+        }
+        self.timers.pop_first().map(|(_, id)| id)
     }
 
     pub(crate) fn deadline(&self) -> Time {
@@ -374,6 +379,8 @@ impl<T> Flow<T> {
             now,
             self.load > fairness.backlog_threshold || self.is_receiving || !self.waiting.is_empty(),
         );
-        self.window.iter_mut().for_each(|window| window.count(now, self.under_way));
+        if let Some(window) = &mut self.window {
+            window.count(now, self.under_way);
+        }
     }
 }

@@ -129,7 +129,9 @@ impl QuorumCall {
     /// Forgets all answers, so that the same replicas can be asked something else.
     pub(crate) fn restart(&mut self, tracker: &mut ReplicaTracker) {
         self.end(tracker);
-        self.entries.iter_mut().for_each(|entry| *entry = ReplicaCall::new(entry.node));
+        for entry in &mut self.entries {
+            *entry = ReplicaCall::new(entry.node);
+        }
     }
 
     /// Puts off the first question to `node`.

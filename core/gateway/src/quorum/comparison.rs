@@ -52,7 +52,9 @@ impl Comparison {
             }
             _ => None,
         };
-        self.answers.extend(self.call.accept(cx, node, reply, fits));
+        if let Some(answer) = self.call.accept(cx, node, reply, fits) {
+            self.answers.push(answer);
+        }
     }
 
     /// Asks whoever must be asked now. Says whether every replica has answered.

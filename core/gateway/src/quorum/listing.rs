@@ -76,17 +76,17 @@ impl Listing {
         }
         let is_gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
-                || slot.is_old_replica(node) && !cx.view.trusts(node, self.call.slot_id())
+                || self.call.is_untrusted(cx, node)
         };
         let is_backed = |node| {
             self.answers.contains_key(&node)
                 && cx.view.is_backed(node, self.call.slot_id(), |it| self.answers.contains_key(&it))
         };
         slot.replica_set().is_read_quorum(has_caught_up)
-            || slot.replica_set().is_read_quorum(is_backed)
+            || (slot.replica_set().is_read_quorum(is_backed)
                 && slot
                     .replica_set()
-                    .is_every_replica(|node| self.answers.contains_key(&node) || is_gone(node))
+                    .is_every_replica(|node| self.answers.contains_key(&node) || is_gone(node)))
     }
 
     /// The union is complete only as far as every page reaches.

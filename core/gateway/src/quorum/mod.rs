@@ -1,9 +1,11 @@
 pub(crate) mod call;
 pub(crate) mod comparison;
+mod health;
 pub(crate) mod listing;
+mod ranking;
 pub(crate) mod read;
 pub(crate) mod resolver;
 pub(crate) mod rollbacks;
-pub(crate) mod spread;
+mod spread;
 pub(crate) mod tracker;
 pub(crate) mod write;

@@ -11,13 +11,10 @@ use smallvec::SmallVec;
 use crate::context::Context;
 use crate::operation::compose::shows_damage;
 use crate::quorum::call::QuorumCall;
+use crate::quorum::ranking::{self, Candidate};
 use crate::quorum::resolver::{OrphanUndo, ReadPolicy, ReadRepair, ReadResolver, ReadResult, Resolution};
-use crate::quorum::spread;
 use crate::quorum::tracker::{Promptness, ReplicaTracker};
 use crate::{IoError, Need};
-
-/// Waking a node costs more than a read of this size, so one goes to replicas that are being asked anyway.
-const SMALL_BLOCKS: u16 = 4;
 
 #[derive(Debug)]
 pub(crate) struct QuorumRead {
@@ -74,8 +71,6 @@ impl ReadSpec {
     }
 }
 
-type Replicas = SmallVec<[(NodeId, Promptness); 4]>;
-
 impl QuorumRead {
     pub(crate) fn new(call: QuorumCall, spec: ReadSpec) -> Self {
         Self {
@@ -116,7 +111,9 @@ impl QuorumRead {
             self.resolver.record(node, blocks);
             self.has_heard_uncompared |= is_uncompared;
             self.unresynced.retain(|earlier| *earlier != node);
-            self.unresynced.extend(is_not_resynced.then_some(node));
+            if is_not_resynced {
+                self.unresynced.push(node);
+            }
         }
     }
 
@@ -160,7 +157,9 @@ impl QuorumRead {
                 let all_late = replicas.iter().all(|&node| !self.call.expects(tracker, node));
                 let other = |node| self.resolver.has_heard(node) && !replicas.contains(&node);
                 if all_late && self.call.replicas().is_read_quorum(other) {
-                    replicas.into_iter().for_each(|node| self.resolver.forget(node));
+                    for node in replicas {
+                        self.resolver.forget(node);
+                    }
                     return self.advance(cx, tracker, above);
                 }
             }
@@ -172,38 +171,39 @@ impl QuorumRead {
     /// back too little to notice. So it counts only when there is nobody else left to hear, and if its
     /// copy is unverified, only together with its verifiers (rejoin rule).
     fn has_quorum(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
-        let slot = self.call.slot;
-        let is_silent = |node| !tracker.may_answer(cx, node) || self.call.is_untrusted(cx, node);
+        let (slot, replicas) = (self.call.slot_id(), self.call.replicas());
+        if self.missing_last_copy(cx).is_some() {
+            return false;
+        }
+        if replicas.is_read_quorum(|node| self.has_current_answer(node)) {
+            return true;
+        }
+        let has_heard = |node| self.resolver.has_heard(node);
         let is_backed = |node| {
-            self.has_current_answer(node)
-                || self.resolver.has_heard(node)
-                    && cx.view.is_backed(node, self.call.slot_id(), |it| self.resolver.has_heard(it))
+            self.has_current_answer(node) || (has_heard(node) && cx.view.is_backed(node, slot, has_heard))
         };
-        let id = self.call.slot_id();
-        if cx.rollbacks.required(id).any(|node| cx.rollbacks.is_replaced(id, &slot, node)) {
-            return false;
-        }
-        if cx.rollbacks.required(self.call.slot_id()).any(|node| !self.resolver.has_heard(node)) {
-            return false;
-        }
-        slot.replica_set().is_read_quorum(|node| self.has_current_answer(node))
-            || slot.replica_set().is_read_quorum(is_backed)
-                && slot
-                    .replica_set()
-                    .is_every_replica(|node| self.resolver.has_heard(node) || is_silent(node))
+        let is_silent = |node| !tracker.may_answer(cx, node) || self.call.is_untrusted(cx, node);
+        replicas.is_read_quorum(is_backed)
+            && replicas.is_every_replica(|node| has_heard(node) || is_silent(node))
+    }
+
+    /// A replica that may have the last copy of a write, by this gateway's evidence of a rollback, and that has not
+    /// answered from that copy. One that has been backfilled anew since never will.
+    fn missing_last_copy(&self, cx: &Context) -> Option<NodeId> {
+        let slot = self.call.slot_id();
+        cx.rollbacks.required(slot).find(|&node| {
+            !self.resolver.has_heard(node) || cx.rollbacks.is_replaced(slot, &self.call.slot, node)
+        })
     }
 
     /// What keeps [`Self::advance`] from deciding the read.
     pub(crate) fn need(&self, cx: &Context, above: Option<&Blocks>) -> Need {
         let slot = self.call.slot_id();
-        let is_unheard = |&node: &NodeId| !self.resolver.has_heard(node);
-        let is_lacking =
-            |node: &NodeId| is_unheard(node) || cx.rollbacks.is_replaced(slot, &self.call.slot, *node);
-        if let Some(node) = cx.rollbacks.required(slot).find(is_lacking) {
+        if let Some(node) = self.missing_last_copy(cx) {
             return Need::LastCopy(node);
         }
         if !self.call.replicas().is_read_quorum(|node| self.has_current_answer(node)) {
-            let mut unheard = self.call.slot.all_replicas().filter(is_unheard);
+            let mut unheard = self.call.slot.all_replicas().filter(|&node| !self.resolver.has_heard(node));
             return unheard
                 .find(|&node| cx.view.is_verifier(node, slot))
                 .map_or(Need::ReadQuorum, Need::Verifier);
@@ -219,10 +219,8 @@ impl QuorumRead {
     pub(crate) fn is_stalled(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
         let (call, id) = (&self.call, self.call.slot_id());
         let is_missing = |node| !self.resolver.has_heard(node) && tracker.has_failed(cx, node);
-        let has_lost_its_copy = |node| {
-            call.replicas().is_every_replica(|replica| replica != node)
-                || cx.rollbacks.is_replaced(id, &call.slot, node)
-        };
+        let has_lost_its_copy =
+            |node| call.slot.assignment(node).is_none() || cx.rollbacks.is_replaced(id, &call.slot, node);
         let may_count =
             |node| call.has_answered(node) || (!tracker.has_failed(cx, node) && !call.is_untrusted(cx, node));
         // This is a read that looks for a good copy of a damaged block.
@@ -281,16 +279,15 @@ impl QuorumRead {
 
     /// Whether to ask every replica, although a quorum would do, because its answer may save a write.
     fn wants_every_replica(&self) -> bool {
-        self.spec.read_level != ReadLevel::Quorum || self.spec.is_for_discard && self.has_heard_uncompared
+        self.spec.read_level != ReadLevel::Quorum || (self.spec.is_for_discard && self.has_heard_uncompared)
     }
 
     /// Whether every replica not yet heard is about to answer, which may spare a rewrite.
     fn may_avoid_restamp(&self, cx: &Context, tracker: &ReplicaTracker, resolved: &ReadResult) -> bool {
-        let imminent = |node| {
-            self.call.expects(tracker, node) && tracker.promptness(cx.now, node).0 == Promptness::Prompt
-        };
+        let imminent =
+            |node| self.call.expects(tracker, node) && tracker.promptness(cx.now, node) == Promptness::Prompt;
         let would_write = resolved.repairs.contains(&ReadRepair::Restamp)
-            || self.spec.is_for_discard && resolved.may_be_stale;
+            || (self.spec.is_for_discard && resolved.may_be_stale);
         self.wants_every_replica()
             && would_write
             && !self.has_heard_all()
@@ -308,7 +305,7 @@ impl QuorumRead {
     fn has_heard_every_copy(&self, cx: &Context) -> bool {
         let gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
-                || !cx.view.trusts(node, self.call.slot_id()) && !self.may_have_last_data(cx, node)
+                || (!cx.view.trusts(node, self.call.slot_id()) && !self.may_have_last_data(cx, node))
         };
         self.call.replicas().is_every_replica(|node| self.resolver.has_heard(node) || gone(node))
     }
@@ -345,7 +342,7 @@ impl QuorumRead {
         if enough(self, tracker) {
             return;
         }
-        for (node, _) in self.best_first(cx, tracker) {
+        for Candidate { node, .. } in self.best_first(cx, tracker) {
             let data_is_coming = self.asked_for_data.iter().any(|&asked| is_expected(self, tracker, asked));
             self.ask(cx, tracker, node, self.spec.with_data && !data_is_coming);
             if enough(self, tracker) {
@@ -376,15 +373,15 @@ impl QuorumRead {
         has_it: impl Fn(NodeId) -> bool,
     ) {
         let mut replicas = self.best_first(cx, tracker);
-        replicas.retain(|&mut (node, _)| has_it(node) || !self.resolver.has_heard(node));
-        replicas.sort_by_key(|&(node, promptness)| (promptness, !has_it(node)));
-        let coming = |&(node, _): &(NodeId, _)| {
+        replicas.retain(|&mut Candidate { node, .. }| has_it(node) || !self.resolver.has_heard(node));
+        replicas.sort_by_key(|&Candidate { node, promptness, .. }| (promptness, !has_it(node)));
+        let coming = |&Candidate { node, .. }: &Candidate| {
             self.asked_for_data.contains(&node) && self.call.expects(tracker, node)
         };
         if replicas.iter().any(coming) {
             return;
         }
-        for (node, _) in replicas {
+        for Candidate { node, .. } in replicas {
             self.call.reopen(node);
             if self.ask(cx, tracker, node, true) {
                 break;
@@ -401,7 +398,9 @@ impl QuorumRead {
             self.call.ask(cx, tracker, node, || RequestBody::Read { target, index, range, with_data });
         if asked {
             self.asked_for_data.retain(|earlier| *earlier != node);
-            self.asked_for_data.extend(with_data.then_some(node));
+            if with_data {
+                self.asked_for_data.push(node);
+            }
         }
         asked
     }
@@ -417,37 +416,10 @@ impl QuorumRead {
             && self.call.replicas().is_read_quorum(may_answer)
     }
 
-    /// The replicas that can answer a read, those likely to answer soonest first.
-    fn best_first(&self, cx: &Context, tracker: &ReplicaTracker) -> Replicas {
-        let (slot, spec) = (self.call.slot, self.spec);
-        let mut ranked: SmallVec<[_; 4]> = SmallVec::new();
-        let left_out = match spec.target {
-            Target::Sealed(layer) => spread::left_out(&cx.view, layer, spec.index, spec.range),
-            _ => None,
-        };
-        // Among equals, the choice rotates from object to object, which spreads the load and keeps caches warm.
-        for (turn, node) in (spec.index.0..).zip(slot.all_replicas()) {
-            let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else {
-                continue;
-            };
-            // An untrusted replica refuses the read, but learns from it that reads wait for its rebuild.
-            if self.call.is_untrusted(cx, node) && !self.must_hear(cx, node) {
-                continue;
-            }
-            let (mut promptness, load) = tracker.promptness(cx.now, node);
-            let is_left_out = left_out == Some(node);
-            // In a boot storm every replica is late now and then, and turning from one to the next undoes the plan.
-            if member.state == MemberState::CatchingUp || is_left_out && tracker.was_late_lately(cx.now, node)
-            {
-                promptness = promptness.max(Promptness::Avoided);
-            }
-            // In a move, the two replicas that stay are a write quorum by themselves.
-            let role =
-                slot.moving.map(|moving| (node == moving.incoming_replica, node == moving.outgoing_replica));
-            let joins = spec.range.count() <= SMALL_BLOCKS && tracker.has_batch(cx.now, node);
-            ranked.push((promptness, role, is_left_out, !joins, load, turn % 3, node));
-        }
-        ranked.sort_unstable();
-        ranked.into_iter().map(|(promptness, .., node)| (node, promptness)).collect()
+    fn best_first(&self, cx: &Context, tracker: &ReplicaTracker) -> SmallVec<[Candidate; 4]> {
+        // An untrusted replica refuses reads. One that must be heard is asked all the same, because that tells it that
+        // reads wait for its rebuild, which then no longer waits for space.
+        let is_eligible = |node| !self.call.is_untrusted(cx, node) || self.must_hear(cx, node);
+        ranking::best_first(cx, tracker, &self.call, self.spec, is_eligible)
     }
 }

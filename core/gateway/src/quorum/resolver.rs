@@ -93,7 +93,7 @@ impl ReadResolver {
     pub(crate) fn resolve(&self, policy: ReadPolicy) -> Resolution {
         assert!(
             policy.replicas.is_read_quorum(|node| self.has_heard(node)),
-            "judged a read without a quorum"
+            "resolved a read without a quorum"
         );
         match self.unanimous(policy) {
             Some(blocks) => Resolution::Decided(ReadResult {
@@ -139,10 +139,9 @@ impl ReadResolver {
                 return Resolution::NeedsData(agreeing().map(|&(node, ..)| node).collect());
             }
             found.push(winner, data);
-            orphans.extend(
-                (policy.all_are_current && policy.replicas.was_never_acknowledged(agreeing().count()))
-                    .then_some(winner.stamp),
-            );
+            if policy.all_are_current && policy.replicas.was_never_acknowledged(agreeing().count()) {
+                orphans.push(winner.stamp);
+            }
             repairs.push(if policy.must_restamp(winner) {
                 ReadRepair::Restamp
             } else if is_undone {
@@ -198,14 +197,14 @@ mod tests {
     fn an_orphan_write_is_never_undone_to_a_damaged_copy() {
         let version =
             |sequence, content| Version { stamp: Stamp { generation: Generation(1), sequence }, content };
-        let orphans = version(2, Content::Data);
-        let abandoned = &BTreeSet::from([orphans.stamp]);
+        let orphan = version(2, Content::Data);
+        let abandoned = &BTreeSet::from([orphan.stamp]);
         let replicas = ReplicaSet::new([1, 2, 3].map(NodeId));
         let version_to_restore = |below| {
             OrphanUndo { abandoned }.version_to_restore(
                 replicas,
-                orphans,
-                [orphans, below, Version::UNWRITTEN].into_iter(),
+                orphan,
+                [orphan, below, Version::UNWRITTEN].into_iter(),
             )
         };
 

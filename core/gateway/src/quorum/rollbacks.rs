@@ -87,9 +87,9 @@ impl Rollbacks {
         let (view, mut found) = (&cx.view, Vec::new());
         cx.rollbacks.seen.retain(|&node, seen| {
             let Some(member) = view.member(node) else { return false };
-            found.extend(
-                member.continuity.rollback_behind(seen.watermark).map(|since| Rollback { since, node }),
-            );
+            if let Some(since) = member.continuity.rollback_behind(seen.watermark) {
+                found.push(Rollback { since, node });
+            }
             seen.watermark.boot >= member.rejoin_epoch
         });
         found

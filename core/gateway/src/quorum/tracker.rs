@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
-use std::time::Duration;
 
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
@@ -13,6 +12,7 @@ use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 use crate::Output;
 use crate::context::{Context, OperationId};
 use crate::numbered::Numbered;
+use crate::quorum::health::{Health, Latency};
 use crate::quorum::rollbacks::{ResyncQuery, Rollbacks};
 
 /// What a request costs beyond its data, so that small ones fill a window too.
@@ -27,7 +27,7 @@ const MAX_LOST_REQUESTS: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub(crate) struct ReplicaTracker {
-    tracker: BTreeMap<NodeId, TrackedReplica>,
+    replicas: BTreeMap<NodeId, TrackedReplica>,
     /// Unanswered requests. Ids rise with time, so the oldest comes first.
     sent: Numbered<Sent>,
     /// Requests that no longer count against a window. Their answers still count, or a replica whose queue is
@@ -53,13 +53,8 @@ struct TrackedReplica {
     heard_at: Time,
     /// All that is asked at one time leaves in one batch.
     asked_at: Time,
-    /// It is unreachable or not serving, and gets only pings.
-    down: bool,
-    /// It has not served the last ping. One dropped request can make a link `down`, but only until the next ping.
-    fails_pings: bool,
+    health: Health,
     backlog: Option<Backlog>,
-    /// A request is overdue and nothing was answered since.
-    stuck: bool,
     avoid_until: Time,
     recently_late_until: Time,
     /// Its last word was that it has plenty of room, and this is the epoch under which it said so.
@@ -133,7 +128,7 @@ enum RequestPurpose {
 pub(crate) enum Promptness {
     Prompt,
     Avoided,
-    Stuck,
+    Overdue,
     Down,
 }
 
@@ -154,11 +149,11 @@ impl ReplicaTracker {
         operation: OperationId,
         ask: RequestBody,
     ) -> Option<RequestId> {
-        let replica = self.tracker.entry(node).or_default();
+        let replica = self.replicas.entry(node).or_default();
         if replica.unanswered_bytes > 0 && cx.now - replica.heard_at > cx.tuning.silence {
-            replica.down = true;
+            replica.health.mark_down();
         }
-        if replica.down || replica.unanswered_bytes >= cx.tuning.window_bytes {
+        if replica.health.is_down() || replica.unanswered_bytes >= cx.tuning.window_bytes {
             replica.waiting.insert(operation);
             self.schedule_service(cx, node);
             return None;
@@ -179,7 +174,7 @@ impl ReplicaTracker {
                 RequestBody::Read { range, with_data: true, .. } => range.bytes(),
                 _ => 0,
             };
-        let replica = self.tracker.entry(node).or_default();
+        let replica = self.replicas.entry(node).or_default();
         if replica.unanswered_bytes == 0 {
             replica.heard_at = cx.now;
         }
@@ -204,7 +199,7 @@ impl ReplicaTracker {
             return self.receive_late(cx, node, reply);
         }
         let sent = self.take(reply.id)?;
-        let replica = self.tracker.entry(node).or_default();
+        let replica = self.replicas.entry(node).or_default();
         let (took, hedge) = (cx.now - sent.at, self.latency.hedge_delay(cx));
         // A pause must not teach us that pauses are normal, but a lasting slowdown must.
         self.latency.observe(took.min(hedge * 2));
@@ -217,9 +212,10 @@ impl ReplicaTracker {
             replica.hints_after = replica.hints_after.max(for_at_most(cx.tuning.hint_delay));
         }
         replica.hear(cx, sent.at, reply);
-        replica.stuck = false;
-        replica.down = matches!(reply.body, ReplyBody::Refused(Refusal::NotServing));
-        replica.fails_pings = replica.down;
+        replica.health = match reply.body {
+            ReplyBody::Refused(Refusal::NotServing) => Health::Failed,
+            _ => Health::Responsive,
+        };
         match reply.body {
             ReplyBody::Done => replica.ample_space_under = Some(reply.epoch),
             ReplyBody::DoneLowOnSpace | ReplyBody::Refused(Refusal::Full | Refusal::AwaitsSpace) => {
@@ -227,7 +223,7 @@ impl ReplicaTracker {
             }
             _ => {}
         }
-        if !replica.down && replica.unanswered_bytes <= cx.tuning.window_bytes / 2 {
+        if !replica.health.is_down() && replica.unanswered_bytes <= cx.tuning.window_bytes / 2 {
             self.woken.extend(mem::take(&mut replica.waiting));
         }
         match sent.purpose {
@@ -246,9 +242,11 @@ impl ReplicaTracker {
     }
 
     fn receive_late(&mut self, cx: &Context, node: NodeId, reply: &Reply) -> Option<OperationId> {
-        self.lost.get(&reply.id).filter(|lost| lost.node == node)?;
+        if self.lost.get(&reply.id)?.node != node {
+            return None;
+        }
         let Lost { at, operation, .. } = self.lost.remove(&reply.id)?;
-        self.tracker.entry(node).or_default().hear(cx, at, reply);
+        self.replicas.entry(node).or_default().hear(cx, at, reply);
         // A refusal would only put off the request that has been sent in this one's place.
         operation.filter(|_| !reply.body.is_refusal())
     }
@@ -259,15 +257,15 @@ impl ReplicaTracker {
             Some(sent) => (sent.node, sent.at),
             None => self.lost.get(&id).map(|lost| (lost.node, lost.at))?,
         };
-        self.tracker.get(&node)?.queued_until(cx, at)
+        self.replicas.get(&node)?.queued_until(cx, at)
     }
 
     pub(crate) fn disconnect(&mut self, cx: &Context, node: NodeId) {
-        let Some(replica) = self.tracker.get_mut(&node) else { return };
+        let Some(replica) = self.replicas.get_mut(&node) else { return };
         replica.backlog = None;
         // A link that was closed for being idle says nothing about its node.
         if replica.unanswered_bytes > 0 {
-            replica.down = true;
+            replica.health.mark_down();
             self.schedule_service(cx, node);
             self.lose_before(cx, node, self.next_id);
         }
@@ -275,9 +273,11 @@ impl ReplicaTracker {
 
     /// A node that has returned deserves a fresh start, and catches up without being told where.
     pub(crate) fn install(&mut self, Context { now, view, .. }: &Context) {
-        for (&node, replica) in &mut self.tracker {
+        for (&node, replica) in &mut self.replicas {
             let rejoin_epoch = view.member(node).map(|member| member.rejoin_epoch).unwrap_or_default();
-            replica.ample_space_under.take_if(|epoch| *epoch < rejoin_epoch);
+            if replica.ample_space_under.is_some_and(|epoch| epoch < rejoin_epoch) {
+                replica.ample_space_under = None;
+            }
             // It may have restarted too quickly to be reported gone.
             if replica.hinted_under < rejoin_epoch {
                 replica.hints.clear();
@@ -286,45 +286,49 @@ impl ReplicaTracker {
                 replica.hints.clear();
                 replica.waiting.clear();
             } else if mem::replace(&mut replica.rejoin_epoch, rejoin_epoch) != rejoin_epoch {
-                (replica.down, replica.stuck, replica.heard_at) = (false, false, *now);
-                (replica.fails_pings, replica.backlog) = (false, None);
+                replica.health = Health::Responsive;
+                replica.heard_at = *now;
+                replica.backlog = None;
             }
         }
     }
 
-    pub(crate) fn promptness(&self, now: Time, node: NodeId) -> (Promptness, usize) {
-        let Some(replica) = self.tracker.get(&node) else { return (Promptness::Prompt, 0) };
-        let promptness = match replica {
-            TrackedReplica { down: true, .. } => Promptness::Down,
-            TrackedReplica { stuck: true, .. } => Promptness::Stuck,
-            _ if now < replica.avoid_until => Promptness::Avoided,
-            _ => Promptness::Prompt,
-        };
-        (promptness, replica.unanswered_bytes)
+    pub(crate) fn promptness(&self, now: Time, node: NodeId) -> Promptness {
+        let Some(replica) = self.replicas.get(&node) else { return Promptness::Prompt };
+        match replica.health {
+            Health::Down | Health::Failed => Promptness::Down,
+            Health::Overdue | Health::PingOverdue => Promptness::Overdue,
+            Health::Responsive if now < replica.avoid_until => Promptness::Avoided,
+            Health::Responsive => Promptness::Prompt,
+        }
+    }
+
+    pub(crate) fn unanswered_bytes(&self, node: NodeId) -> usize {
+        self.replicas.get(&node).map_or(0, |replica| replica.unanswered_bytes)
     }
 
     pub(crate) fn was_late_lately(&self, now: Time, node: NodeId) -> bool {
-        self.tracker.get(&node).is_some_and(|replica| now < replica.recently_late_until)
+        self.replicas.get(&node).is_some_and(|replica| now < replica.recently_late_until)
     }
 
     /// Whether `node` is worth waiting for: it is present, and has not been silent for long.
     pub(crate) fn may_answer(&self, cx: &Context, node: NodeId) -> bool {
-        cx.view.is_present(node) && self.tracker.get(&node).is_none_or(|replica| !replica.down)
+        cx.view.is_present(node) && self.replicas.get(&node).is_none_or(|replica| !replica.health.is_down())
     }
 
     /// Whether `node` is absent, or silent even to pings.
     pub(crate) fn has_failed(&self, cx: &Context, node: NodeId) -> bool {
         !cx.view.is_present(node)
-            || self.tracker.get(&node).is_some_and(|replica| replica.down && replica.fails_pings)
+            || self.replicas.get(&node).is_some_and(|replica| replica.health == Health::Failed)
     }
 
     pub(crate) fn has_ample_space(&self, node: NodeId) -> bool {
-        self.tracker.get(&node).is_some_and(|replica| replica.ample_space_under.is_some())
+        self.replicas.get(&node).is_some_and(|replica| replica.ample_space_under.is_some())
     }
 
     /// Whether a request for `node` would leave together with an earlier one.
     pub(crate) fn has_batch(&self, now: Time, node: NodeId) -> bool {
-        self.tracker.get(&node).is_some_and(|replica| replica.asked_at == now)
+        self.replicas.get(&node).is_some_and(|replica| replica.asked_at == now)
     }
 
     pub(crate) fn status(&self, id: RequestId) -> RequestStatus {
@@ -344,7 +348,7 @@ impl ReplicaTracker {
     }
 
     pub(crate) fn stop_waiting(&mut self, node: NodeId, operation: OperationId) {
-        if let Some(replica) = self.tracker.get_mut(&node) {
+        if let Some(replica) = self.replicas.get_mut(&node) {
             replica.waiting.remove(&operation);
         }
     }
@@ -355,9 +359,8 @@ impl ReplicaTracker {
             self.sent.iter_from(self.prompt_from.0).take_while(|(_, sent)| sent.at + hedge <= cx.now)
         {
             self.prompt_from = RequestId(id + 1);
-            let replica = self.tracker.entry(sent.node).or_default();
-            replica.stuck = true;
-            replica.fails_pings |= matches!(sent.purpose, RequestPurpose::Ping);
+            let replica = self.replicas.entry(sent.node).or_default();
+            replica.health.mark_overdue(matches!(sent.purpose, RequestPurpose::Ping));
             if let RequestPurpose::Operation(operation) = sent.purpose {
                 self.woken.push_back(operation);
             }
@@ -366,18 +369,24 @@ impl ReplicaTracker {
             && sent.at + cx.tuning.forget <= cx.now
         {
             // Without this, a node that never answers would get a new window's worth every time.
-            let replica = self.tracker.entry(sent.node).or_default();
-            replica.down |= replica.stuck;
+            let replica = self.replicas.entry(sent.node).or_default();
+            if replica.health != Health::Responsive {
+                replica.health.mark_down();
+            }
             self.lose(cx, RequestId(id));
         }
         for (node, query, ask) in Rollbacks::due_queries(cx) {
             // A replica that is silent must not have its window filled with these.
-            if self.tracker.get(&node).is_none_or(|replica| replica.unanswered_bytes < cx.tuning.window_bytes)
+            if self
+                .replicas
+                .get(&node)
+                .is_none_or(|replica| replica.unanswered_bytes < cx.tuning.window_bytes)
             {
                 self.dispatch(cx, node, ask, RequestPurpose::ResyncQuery(query));
             }
         }
-        if self.service_at.take_if(|at| *at <= cx.now).is_some() {
+        if self.service_at.is_some_and(|at| at <= cx.now) {
+            self.service_at = None;
             for node in mem::take(&mut self.needs_service) {
                 self.service(cx, node);
             }
@@ -396,8 +405,11 @@ impl ReplicaTracker {
 
     /// How many slots of present nodes may lack a write without their knowing.
     pub(crate) fn hints_owed(&self, cx: &Context) -> usize {
-        let told =
-            self.tracker.values().map(|replica| replica.hints.len() + replica.hints_in_flight).sum::<usize>();
+        let told = self
+            .replicas
+            .values()
+            .map(|replica| replica.hints.len() + replica.hints_in_flight)
+            .sum::<usize>();
         // Under load some write is always a little overdue, and that is no reason to call a slot degraded.
         let silent =
             self.sent.iter().map(|(_, sent)| sent).take_while(|sent| sent.at + cx.tuning.silence <= cx.now);
@@ -409,27 +421,29 @@ impl ReplicaTracker {
 
     /// Whether every node that is listening has got all that is meant for it.
     pub(crate) fn is_quiet(&self) -> bool {
-        self.tracker.values().all(|replica| {
-            replica.down || replica.stuck || replica.unanswered_bytes == 0 && replica.hints.is_empty()
+        self.replicas.values().all(|replica| {
+            replica.health != Health::Responsive
+                || (replica.unanswered_bytes == 0 && replica.hints.is_empty())
         })
     }
 
     fn service(&mut self, cx: &mut Context, node: NodeId) {
-        let replica = self.tracker.entry(node).or_default();
-        let closed = replica.down || !replica.waiting.is_empty();
-        if !cx.view.is_present(node) || !closed && replica.hints.is_empty() {
+        let replica = self.replicas.entry(node).or_default();
+        let closed = replica.health.is_down() || !replica.waiting.is_empty();
+        if !cx.view.is_present(node) || (!closed && replica.hints.is_empty()) {
             return;
         }
         let gathered = cx.now - replica.hinted_at;
         // A node that is limping would only fall behind again, and copy the same hot blocks each time.
-        let settled = !replica.stuck && replica.hints_after <= cx.now || gathered >= cx.tuning.hint_max;
+        let settled = (replica.health == Health::Responsive && replica.hints_after <= cx.now)
+            || gathered >= cx.tuning.hint_max;
         if closed {
             self.dispatch(cx, node, RequestBody::Ping, RequestPurpose::Ping);
         } else if replica.hints_in_flight == 0 && gathered >= cx.tuning.hint_min && settled {
             let slots: Vec<_> = (0..HINTS_PER_REQUEST).map_while(|_| replica.hints.pop_first()).collect();
             replica.hints_in_flight = slots.len();
             self.dispatch(cx, node, RequestBody::Hint { slots: slots.clone() }, RequestPurpose::Hints(slots));
-        } else if replica.stuck && replica.unanswered_bytes == 0 {
+        } else if replica.health != Health::Responsive && replica.unanswered_bytes == 0 {
             self.dispatch(cx, node, RequestBody::Ping, RequestPurpose::Ping);
         }
         self.schedule_service(cx, node);
@@ -442,7 +456,7 @@ impl ReplicaTracker {
 
     fn hint(&mut self, cx: &Context, node: NodeId, slots: impl IntoIterator<Item = SlotId>) {
         if cx.view.is_present(node) {
-            let replica = self.tracker.entry(node).or_default();
+            let replica = self.replicas.entry(node).or_default();
             if replica.hints.is_empty() {
                 replica.hinted_at = cx.now;
             }
@@ -464,15 +478,15 @@ impl ReplicaTracker {
 
     fn lose(&mut self, cx: &Context, id: RequestId) {
         if let Some(sent) = self.take(id) {
-            let replica = self.tracker.entry(sent.node).or_default();
+            let replica = self.replicas.entry(sent.node).or_default();
             // The window may have opened with no reply to say so.
             self.woken.extend(mem::take(&mut replica.waiting));
             let lost = |operation| Lost { node: sent.node, at: sent.at, operation };
             match sent.purpose {
                 RequestPurpose::Operation(operation) => _ = self.lost.insert(id, lost(Some(operation))),
                 RequestPurpose::Straggler(_) => _ = self.lost.insert(id, lost(None)),
-                RequestPurpose::Ping => replica.fails_pings |= replica.down,
-                RequestPurpose::Hints(_) | RequestPurpose::ResyncQuery(_) => {}
+                RequestPurpose::Ping if replica.health.is_down() => replica.health = Health::Failed,
+                RequestPurpose::Ping | RequestPurpose::Hints(_) | RequestPurpose::ResyncQuery(_) => {}
             }
             if self.lost.len() > MAX_LOST_REQUESTS {
                 self.lost.pop_first();
@@ -486,7 +500,7 @@ impl ReplicaTracker {
         // Otherwise every look at the deadline would step over all that were answered since one was overdue.
         self.prompt_from =
             self.sent.iter_from(self.prompt_from.0).next().map_or(self.next_id, |(id, _)| RequestId(id));
-        let replica = self.tracker.entry(sent.node).or_default();
+        let replica = self.replicas.entry(sent.node).or_default();
         replica.unanswered_bytes -= sent.bytes;
         if let RequestPurpose::Hints(_) = sent.purpose {
             replica.hints_in_flight = 0;
@@ -504,30 +518,5 @@ impl ReplicaTracker {
             RequestPurpose::Hints(slots) => self.hint(cx, node, slots),
             RequestPurpose::Ping | RequestPurpose::ResyncQuery(_) => {}
         }
-    }
-}
-
-/// A running estimate of how long replies take, kept the way TCP times its retransmissions.
-#[derive(Debug, Default)]
-struct Latency {
-    mean_nanos: u64,
-    deviation_nanos: u64,
-}
-
-impl Latency {
-    /// Replies come in bursts, so the estimate must remember more than one burst.
-    const MEMORY: u64 = 64;
-
-    fn observe(&mut self, took: Duration) {
-        let nanos = u64::try_from(took.as_nanos()).unwrap_or(u64::MAX);
-        let blend = |old: u64, new: u64| old - old / Self::MEMORY + new / Self::MEMORY;
-        self.deviation_nanos = blend(self.deviation_nanos, nanos.abs_diff(self.mean_nanos));
-        self.mean_nanos = blend(self.mean_nanos, nanos);
-    }
-
-    fn hedge_delay(&self, cx: &Context) -> Duration {
-        // Whole microseconds, as `Time` has: a deadline that rounded down would come before its cause.
-        let usual = Duration::from_micros((self.mean_nanos + 4 * self.deviation_nanos) / 1000);
-        usual.clamp(cx.tuning.hedge_min, cx.tuning.hedge_max)
     }
 }

@@ -102,7 +102,7 @@ impl QuorumWrite {
         // A read does not wait for a replica that has room and is silent.
         let is_awaited = |node| self.write.cause == WriteCause::Guest || tracker.may_answer(cx, node);
         let has_space = |&node: &NodeId| {
-            tracker.has_ample_space(node) && is_awaited(node) || self.call.has_answered(node)
+            (tracker.has_ample_space(node) && is_awaited(node)) || self.call.has_answered(node)
         };
         let had_space: SmallVec<_> = self.call.slot.all_replicas().filter(has_space).collect();
         if self.call.replicas().is_write_quorum(|node| had_space.contains(&node)) {
@@ -138,7 +138,7 @@ impl QuorumWrite {
         // If a replica that had room has fallen silent since, a remedy needs another to take its place. So does a
         // guest's write in a slot that is nearly full, where it would have been refused had that been known.
         let needs_other_replicas = (matches!(cause, WriteCause::RequiredRepair(_))
-            || cause == WriteCause::Guest && self.is_nearly_full(tracker))
+            || (cause == WriteCause::Guest && self.is_nearly_full(tracker)))
             && !self
                 .call
                 .replicas()

@@ -1,0 +1,84 @@
+//! The order in which a read asks the replicas. It affects only speed and load: any read quorum gives the same answer.
+
+use paddock_membership::{MemberState, ReplicaSet};
+use paddock_types::NodeId;
+use paddock_wire::Target;
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::quorum::call::QuorumCall;
+use crate::quorum::read::ReadSpec;
+use crate::quorum::spread;
+use crate::quorum::tracker::{Promptness, ReplicaTracker};
+
+/// Waking a node costs more than a read of this many blocks, so such a read goes to nodes that are being asked anyway.
+const SMALL_BLOCKS: u16 = 4;
+
+/// A replica that a read may ask. The least is the best, and the fields are compared in the order of their declaration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Candidate {
+    pub promptness: Promptness,
+    role: MoveRole,
+    /// The plan that [`spread`]s the reads of an image leaves this replica out.
+    is_left_out: bool,
+    /// Without this, the read is small and leaves in a batch that is being sent to the node anyway.
+    needs_own_batch: bool,
+    unanswered_bytes: usize,
+    /// Among equals, the choice rotates from object to object. That spreads the load, and yet the reads of one
+    /// object keep to the same nodes, whose caches have its stamps.
+    rotation: usize,
+    pub node: NodeId,
+}
+
+/// In a move, the two replicas that stay are the only two that are a quorum by themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum MoveRole {
+    Staying,
+    Outgoing,
+    Incoming,
+}
+
+/// The replicas that are present and that `is_eligible` picks, those likely to answer soonest first.
+pub(super) fn best_first(
+    cx: &Context,
+    tracker: &ReplicaTracker,
+    call: &QuorumCall,
+    spec: ReadSpec,
+    is_eligible: impl Fn(NodeId) -> bool,
+) -> SmallVec<[Candidate; 4]> {
+    let left_out = match spec.target {
+        Target::Sealed(layer) => spread::left_out(&cx.view, layer, spec.index, spec.range),
+        _ => None,
+    };
+    let mut candidates = SmallVec::new();
+    for (turn, node) in (spec.index.0 as usize..).zip(call.slot.all_replicas()) {
+        let Some(member) =
+            cx.view.member(node).filter(|member| member.state.is_present() && is_eligible(node))
+        else {
+            continue;
+        };
+        let mut promptness = tracker.promptness(cx.now, node);
+        let is_left_out = left_out == Some(node);
+        // When hundreds of clones boot at once, every replica is late now and then. If reads turned to the replica
+        // that is left out whenever another was late, they would undo the plan, so it must have a clean record.
+        if member.state == MemberState::CatchingUp || (is_left_out && tracker.was_late_lately(cx.now, node)) {
+            promptness = promptness.max(Promptness::Avoided);
+        }
+        let role = match call.slot.moving {
+            Some(moving) if node == moving.incoming_replica => MoveRole::Incoming,
+            Some(moving) if node == moving.outgoing_replica => MoveRole::Outgoing,
+            _ => MoveRole::Staying,
+        };
+        candidates.push(Candidate {
+            promptness,
+            role,
+            is_left_out,
+            needs_own_batch: spec.range.count() > SMALL_BLOCKS || !tracker.has_batch(cx.now, node),
+            unanswered_bytes: tracker.unanswered_bytes(node),
+            rotation: turn % ReplicaSet::COPIES,
+            node,
+        });
+    }
+    candidates.sort_unstable();
+    candidates
+}
