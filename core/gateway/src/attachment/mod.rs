@@ -10,7 +10,7 @@ mod stage;
 use std::mem;
 
 use paddock_membership::{Attachment, Disk, Event};
-use paddock_types::Time;
+use paddock_types::{DiskId, Time};
 use paddock_wire::FencingToken;
 
 use self::stage::{Role, Stage};
@@ -287,6 +287,24 @@ impl DiskAttachment {
 
     fn has_guests(&self) -> bool {
         self.demand != Demand::None || !self.deferred.is_empty()
+    }
+
+    pub(crate) fn check_invariants(&self, cx: &Context, id: DiskId) {
+        if let Some(IoTarget::Disk(token)) = self.io_target() {
+            let disk = cx.view.disk(id).expect("a disk that was removed is still attached");
+            assert_eq!(disk.attachment, Some(cx.me), "the gateway would write a disk that it has lost");
+            assert_eq!(token, FencingToken { disk: id, generation: disk.generation });
+        }
+        if matches!(self.stage, Stage::Renewing(_) | Stage::Sealing(_) | Stage::Detaching(_)) {
+            assert!(!self.proposals.is_empty(), "the disk waits for an event that is not proposed");
+        }
+        if let Some(check) = &self.background_jobs.consistency_check {
+            assert_eq!(
+                self.io_target(),
+                Some(IoTarget::Disk(check.token)),
+                "a consistency check has outlived its generation"
+            );
+        }
     }
 }
 

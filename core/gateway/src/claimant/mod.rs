@@ -306,6 +306,27 @@ impl Claimant {
             && states.any(|state| matches!(state, ConnectionState::Opening(_)));
         self.awaited.contains(&client) || (is_fenced && !opens_anew)
     }
+
+    /// `may_submit` says whether the gateway takes a connection's requests.
+    pub(crate) fn check_invariants(&self, cx: &Context, may_submit: impl Fn(ClientId) -> bool) {
+        for connection in &self.connections {
+            let is_open = matches!(connection.state, ConnectionState::Open(_));
+            assert_eq!(
+                may_submit(connection.id),
+                is_open,
+                "exactly the open connections may submit requests"
+            );
+        }
+        let mut open = self.connections.iter().filter_map(|connection| match connection.state {
+            ConnectionState::Open(since) => Some(since),
+            ConnectionState::Opening(_) | ConnectionState::Fenced => None,
+        });
+        let claim = self.status(cx).and_then(|status| status.claim).filter(|claim| claim.by == cx.me);
+        assert!(
+            open.all(|since| claim.is_some_and(|claim| claim.since == since)),
+            "a connection has outlived its claim"
+        );
+    }
 }
 
 fn barred_clients<'a>(cx: &'a Context, name: &str) -> &'a [ClientIdentity] {

@@ -112,6 +112,11 @@ impl GuestRequest {
         }
         Ok(self.outcome)
     }
+
+    /// What each piece that has not ended counts for in the scheduler.
+    pub(crate) fn unfinished_weights(&self) -> impl Iterator<Item = u64> {
+        self.parts.iter().filter(|part| part.result.is_none()).map(|part| part.weight.unwrap_or(0))
+    }
 }
 
 /// A block that is written in part is a piece of its own, so that only that block is read first.

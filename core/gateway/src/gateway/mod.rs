@@ -1,5 +1,6 @@
 mod disks;
 mod guest_request;
+mod invariants;
 mod opening;
 mod reconnection;
 mod requests;

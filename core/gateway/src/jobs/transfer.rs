@@ -167,6 +167,11 @@ impl Copier {
             self.resume_at = cx.now + cx.tuning.repropose;
         }
     }
+
+    /// How many steps have begun and not ended.
+    pub(crate) fn running(&self) -> usize {
+        self.running
+    }
 }
 
 /// The layer of this lineage that the transfer copies from. A coalesce in that lineage can change it.

@@ -88,6 +88,30 @@ impl Locks {
     pub(crate) fn clear(&mut self, disk: DiskId) {
         self.queues.retain(|&(locked, _), _| locked != disk);
     }
+
+    /// Whether the operation has been granted its lock. `None` if it has not asked for one.
+    pub(crate) fn is_granted(&self, object: (DiskId, ObjectIndex), operation: OperationId) -> Option<bool> {
+        self.queues.get(&object)?.iter().find(|lock| lock.operation == operation).map(|lock| lock.granted)
+    }
+
+    /// `requests` is how many operations need a lock.
+    pub(crate) fn check_invariants(&self, requests: usize) {
+        assert_eq!(
+            self.queues.values().map(SmallVec::len).sum::<usize>(),
+            requests,
+            "a lock was not released"
+        );
+        for queue in self.queues.values() {
+            assert!(!queue.is_empty(), "an empty queue would keep its disk from being quiesced");
+            for (at, lock) in queue.iter().enumerate() {
+                assert_ne!(
+                    lock.granted,
+                    lock.must_wait_for(&queue[..at]),
+                    "a lock is granted exactly if nothing is in its way"
+                );
+            }
+        }
+    }
 }
 
 #[cfg(test)]

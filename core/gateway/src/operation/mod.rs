@@ -485,6 +485,28 @@ impl Operation {
             (io_target, _) => unreachable!("wrote to {io_target:?}"),
         }
     }
+
+    pub(crate) fn needs_lock(&self) -> bool {
+        self.access().is_some()
+    }
+
+    pub(crate) fn check_invariants(&self, cx: &Context, locks: &Locks) {
+        let is_granted = locks.is_granted((self.io_target.disk(), self.piece.index), self.id);
+        assert_eq!(
+            is_granted,
+            self.access().map(|_| !self.awaits_lock()),
+            "an operation runs exactly if it has its lock"
+        );
+        if let Some(call) = self.call() {
+            call.check_invariants(cx);
+        }
+        if let (Phase::Writing { write, .. }, IoTarget::Disk(token)) = (&self.phase, self.io_target)
+            && write.write.cause == WriteCause::Guest
+        {
+            assert_eq!(self.access(), Some(Access::Exclusive), "a stamp was drawn without an exclusive lock");
+            assert_eq!(write.write.blocks.highest_stamp().generation, token.generation);
+        }
+    }
 }
 
 fn read_level(cx: &Context, io_target: IoTarget, piece: &Piece) -> ReadLevel {

@@ -219,4 +219,12 @@ impl Operations {
             }
         }
     }
+
+    pub(crate) fn check_invariants(&self, cx: &Context) {
+        assert!(self.granted.is_empty() && self.events.is_empty(), "the gateway has work left to do");
+        self.locks.check_invariants(self.iter().filter(|(operation, _)| operation.needs_lock()).count());
+        for (operation, _) in self.iter() {
+            operation.check_invariants(cx, &self.locks);
+        }
+    }
 }

@@ -355,6 +355,32 @@ impl<T> Scheduler<T> {
             self.timers.retain(|&(_, flow)| flow != id);
         }
     }
+
+    pub(crate) fn waiting_jobs(&self) -> usize {
+        self.waiting_jobs
+    }
+
+    pub(crate) fn total_load(&self) -> u64 {
+        self.flows.iter().map(|(_, flow)| flow.load).sum()
+    }
+
+    /// `clients` are those that the gateway has, in order.
+    pub(crate) fn check_invariants(&self, clients: impl Iterator<Item = ClientId>) {
+        assert!(self.by_client.keys().copied().eq(clients), "the scheduler's clients are not the gateway's");
+        let (mut waiting_jobs, mut deep_flows) = (0, 0);
+        for (key, flow) in &self.flows {
+            let waiting: u64 = flow.waiting.iter().map(|job| job.weight).sum();
+            assert_eq!(flow.load, flow.under_way + waiting, "a flow's load is not the sum of its pieces");
+            assert_eq!(flow.clients, self.by_client.values().filter(|id| id.0 == key).count());
+            assert!(flow.clients > 0 || flow.load > 0 || flow.stalled > 0, "an unused flow was kept");
+            let has_timer = || self.timers.iter().any(|(_, id)| id.0 == key);
+            assert!(waiting == 0 || flow.under_way > 0 || has_timer(), "nothing would start a waiting piece");
+            waiting_jobs += flow.waiting.len();
+            deep_flows += u64::from(flow.load > self.fairness.window);
+        }
+        assert_eq!((self.waiting_jobs, self.deep_flows), (waiting_jobs, deep_flows));
+        assert_eq!(self.by_export.len(), self.flows.len());
+    }
 }
 
 impl<T> Flow<T> {

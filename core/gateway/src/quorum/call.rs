@@ -263,6 +263,18 @@ impl QuorumCall {
     fn entry_mut(&mut self, node: NodeId) -> &mut ReplicaCall {
         self.entries.iter_mut().find(|entry| entry.node == node).expect("only replicas are asked")
     }
+
+    pub(crate) fn check_invariants(&self, cx: &Context) {
+        assert_eq!(self.epoch, cx.view.epoch(), "a quorum call has outlived its epoch");
+        for entry in &self.entries {
+            if let CallState::Asked { request, .. } = entry.state {
+                assert!(
+                    entry.first.is_some_and(|first| first <= request),
+                    "the awaited reply would be ignored"
+                );
+            }
+        }
+    }
 }
 
 impl ReplicaCall {

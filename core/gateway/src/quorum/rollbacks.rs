@@ -233,4 +233,11 @@ impl Rollbacks {
     pub(crate) fn take_lifted(&mut self) -> bool {
         mem::take(&mut self.has_lifted)
     }
+
+    pub(crate) fn check_invariants(&self) {
+        assert!(
+            self.required.keys().eq(self.held_at.keys()),
+            "a required replica has no epoch, or the reverse"
+        );
+    }
 }

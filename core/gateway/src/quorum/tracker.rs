@@ -519,4 +519,32 @@ impl ReplicaTracker {
             RequestPurpose::Ping | RequestPurpose::ResyncQuery(_) => {}
         }
     }
+
+    pub(crate) fn check_invariants(&self, cx: &Context) {
+        let unanswered: usize = self.replicas.values().map(|replica| replica.unanswered_bytes).sum();
+        let hints_in_flight: usize = self.replicas.values().map(|replica| replica.hints_in_flight).sum();
+        let (mut bytes, mut hints) = (0, 0);
+        for (_, sent) in self.sent.iter() {
+            bytes += sent.bytes;
+            if let RequestPurpose::Hints(slots) = &sent.purpose {
+                hints += slots.len();
+            }
+        }
+        assert_eq!(
+            (unanswered, hints_in_flight),
+            (bytes, hints),
+            "the windows do not match the unanswered requests"
+        );
+        assert!(self.prompt_from <= self.next_id && self.lost.len() <= MAX_LOST_REQUESTS);
+        assert!(self.needs_service.is_empty() || self.service_at.is_some(), "pings and hints have no timer");
+        for (node, replica) in &self.replicas {
+            if !replica.hints.is_empty() || !replica.waiting.is_empty() {
+                assert!(cx.view.is_present(*node), "hints or operations wait for an absent node");
+                assert!(
+                    self.needs_service.contains(node),
+                    "a replica would never be pinged or sent its hints"
+                );
+            }
+        }
+    }
 }

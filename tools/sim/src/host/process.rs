@@ -463,6 +463,7 @@ impl Process {
                 GatewayEffect::Done { tag, result, .. } => Effect::Done(tag, result),
             });
         }
+        gateway.check_invariants();
         gateway.deadline()
     }
 }
