@@ -1,3 +1,5 @@
+//! The state that all parts of the gateway share.
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -9,25 +11,30 @@ use crate::{Output, Tuning};
 
 const MAX_ABANDONED: usize = 1 << 16;
 
-/// What every part of the gateway needs in order to act: the time, the view, and a way out.
+/// The time, the cluster's state and the queue of outputs, with the little else that every part needs.
 #[derive(Debug)]
 pub(crate) struct Context {
     pub me: Attachment,
     pub now: Time,
     pub view: Arc<View>,
     pub tuning: Tuning,
+    /// The process is about to stop, so no background work is started.
     pub is_stopping: bool,
     pub out: VecDeque<Output>,
-    /// Writes that are known never to have been acknowledged, and for whose second copy there is no room.
+    /// The stamps of orphan writes that this gateway knows were never acknowledged, and for whose second copy
+    /// there is no space. A read may undo those. Forgetting one is safe: a read then tries to repair it, and
+    /// abandons it again.
     pub abandoned: BTreeSet<Stamp>,
     pub rollbacks: Rollbacks,
-    /// Shared by all disks and never reset, so that no path can lead to a stamp being drawn twice.
+    /// The sequence number of the latest stamp. It is shared by all disks and never reset, so that no order
+    /// of attaching and detaching can give two writes the same stamp.
     sequence: u64,
     /// Counts connections. See [`paddock_membership::ClientList::serial`].
     serial: u64,
 }
 
-/// Names an operation, or a consistency check, to the locks and links that will wake it.
+/// Names an operation or a consistency check, so that the locks and the replica tracker can say which one to
+/// wake.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct OperationId(pub u64);
 

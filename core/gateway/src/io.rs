@@ -14,10 +14,12 @@ pub struct ClientId(pub u64);
 pub enum Ending {
     /// The client closed it.
     Closed,
-    /// It broke, or the gateway hung up. The client may reconnect, so its host keeps the disk for it.
+    /// The connection broke, or the gateway hung up. The client may reconnect, so its host keeps the disk for
+    /// it.
     Lost,
 }
 
+/// A disk or snapshot, as a client sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Export {
     pub size: u64,
@@ -63,7 +65,7 @@ pub enum Io {
 }
 
 impl Io {
-    /// What it reads or writes, which is what counts towards a limit.
+    /// The bytes that the request reads or writes, which count towards a disk's limit on bytes.
     pub fn data_bytes(&self) -> u32 {
         match self {
             Self::Read { .. } | Self::Write { .. } => self.length(),
@@ -94,7 +96,8 @@ impl Io {
         }
     }
 
-    /// Roughly how many small reads take as long as so many bytes of this, from measured peak rates.
+    /// The cost to the nodes of `bytes` of this request, in units of one small read. The factors come from
+    /// measured peak rates.
     pub(crate) fn weight(&self, bytes: u32) -> u64 {
         let blocks = u64::from(bytes) / BLOCK_BYTES as u64;
         match self {
@@ -118,7 +121,8 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub length: u32,
-    /// A read would return zeroes or, for changes, the difference is zero. Otherwise it may or may not be.
+    /// For a status, a read would return zeroes. For changes, the extent is unchanged. `false` means only
+    /// that the gateway cannot be sure of that.
     pub zero: bool,
 }
 

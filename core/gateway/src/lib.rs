@@ -1,16 +1,22 @@
-//! The gateway: turns a guest's I/O into quorum reads and writes (quorum-write, quorum-read and unclean-disk rules).
+//! The gateway: turns a guest's I/O into quorum reads and writes.
 //!
-//! A disk has one writer, so its gateway orders the writes itself and no replica is a primary. That
-//! is why no I/O ever waits for a failure to be detected: any two replicas will do.
+//! Each block is a single-writer register replicated on three nodes, in the manner of Attiya, Bar-Noy and
+//! Dolev ("Sharing memory robustly in message-passing systems", 1995). A disk has one writer, so its gateway
+//! numbers the writes itself and no replica is a primary. That is why no I/O waits for a failure to be
+//! detected: any two replicas will do.
 //!
-//! One write, end to end: [`Gateway::submit`] cuts it into pieces (`guest`). When the `scheduler`
-//! lets one start it becomes an `operation`, which takes its block `locks`, draws a stamp, and
-//! by its `writing` asks every replica in one `round`, over the `links`. A `reading` also weighs its answers
-//! in a `tally`. Around them, a `claimant` keeps the host's claim on a disk in step with its clients,
-//! `attachment` makes this process the disk's writer, and `background_jobs` runs a disk's `consistency_check` in the background. The
-//! gateway inside a node also carries out `transfer`s between layers, for disks that it need not have attached.
+//! | Module | What it does |
+//! | --- | --- |
+//! | `gateway` | The state machine that callers see. It cuts requests into pieces, and routes between the rest. |
+//! | `qos` | Decides when each piece starts: within its disk's limits, and fairly among disks. |
+//! | `operation` | Takes one piece from its block lock to its result. |
+//! | `quorum` | Reads from and writes to the replicas of one slot. `quorum::read` explains the read path. |
+//! | `claimant` | Keeps the host's claim on a disk in step with its clients, and admits or refuses them. |
+//! | `attachment` | Makes this process a disk's only writer, and quiesces the disk for snapshots and migrations. |
+//! | `jobs` | Background work: consistency checks, and transfers between layers. |
 //!
-//! This crate does not know how blocks are stored or resynced, nor which protocol the guest speaks.
+//! Comments cite the rules in `docs/design.md` by name. This crate does not know how blocks are stored or
+//! resynced, nor which protocol the guest speaks.
 
 mod attachment;
 mod claimant;

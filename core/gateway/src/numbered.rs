@@ -1,7 +1,8 @@
-//! An ordered map for things that are numbered as they begin, and mostly end soon.
+//! An ordered map for things that are numbered as they begin, and that mostly end soon.
 //!
-//! Each request is looked up about ten times on its way, so the recent ones lie in a queue, where the
-//! number is the place. One that lingers moves to a tree, and the queue stays short.
+//! Each request is looked up about ten times on its way, so recent entries lie in a queue that is indexed by
+//! their number. An entry that lingers moves to a tree, so that one stalled request cannot make the queue
+//! grow without bound.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,35 +1,41 @@
+//! The gateway's bounds and timers.
+
 use std::time::Duration;
 
 use crate::Fairness;
 
-/// The gateway's bounds and timers. No promise depends on any of them.
+/// These affect speed and memory only: none of the product's promises depends on any of them.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// A replica is late after a few times the usual latency, but never sooner or later than these.
+    /// The bounds of the hedge delay, which follows the usual latency. A request that has been unanswered for
+    /// that long is overdue, and a read then asks another replica.
     pub hedge_min: Duration,
     pub hedge_max: Duration,
     /// A read waits this much longer for a late replica before it turns to one that is catching up.
     pub catch_up_delay: Duration,
-    /// A read of an unreconciled layer waits this long for the third replica (reconciliation rule).
+    /// A read of a layer that has not been reconciled waits this long for the third replica (reconciliation
+    /// rule).
     pub compare: Duration,
     /// A late replica is avoided for a few times as long as it was late, and at most this long.
     pub avoid_max: Duration,
     /// A replica that answers nothing for this long gets only pings until it does.
     pub silence: Duration,
-    /// The time between pings, and between tries at a replica that refused.
+    /// The time between pings, and before the first retry of a request that a replica refused.
     pub retry: Duration,
     /// An unanswered request is sent again after this long, then after twice as long, and so on.
     pub resend: Duration,
-    /// An unanswered request is forgotten after this long.
+    /// An unanswered request counts as lost after this long, and no longer takes up its replica's window.
     pub forget: Duration,
-    /// The most unanswered bytes for one replica. Past it, the replica's share waits or is dropped.
+    /// The most bytes that one replica may have unanswered. Further requests for it wait, and a write that
+    /// the other replicas acknowledge meanwhile is replaced by a hint.
     pub window_bytes: usize,
-    /// Hints gather this long. Each late answer of their replica puts them off by up to `hint_delay`,
-    /// and all together by at most `hint_max`.
+    /// Hints are collected for this long before they are sent. Each late answer from their replica postpones
+    /// them by up to `hint_delay`, but they are sent after `hint_max` at the latest.
     pub hint_min: Duration,
     pub hint_delay: Duration,
     pub hint_max: Duration,
-    /// How long a refusal to open waits for what may be on its way: a disk's creation, a client's close.
+    /// An open that would be refused waits this long for an event that may be on its way, such as the disk's
+    /// creation or its release by another host.
     pub open_timeout: Duration,
     /// An event that has had no effect after this long is proposed again.
     pub repropose: Duration,

@@ -1,8 +1,9 @@
-//! One disk's attachment to this gateway process: begun for the host's clients or for background jobs,
-//! drained for snapshots and migrations, and given back when nothing needs it.
+//! One disk's attachment to this gateway process, which makes the process the disk's only writer.
 //!
-//! Every step is an ordered event, and takes effect only when the view shows it. So this module
-//! looks at the view, at the clients' demand and at the clock, and says what follows.
+//! The disk is attached for the host's clients, or for background jobs. It is quiesced for snapshots and
+//! migrations, and detached when nothing needs it. Every such step is an event in the log, and takes effect
+//! only when the view shows it. So [`DiskAttachment::observe`] first follows the view, and
+//! [`DiskAttachment::act`] then proposes whatever should come next. [`stage`] has the states.
 
 pub(crate) mod proposals;
 mod stage;
@@ -23,11 +24,13 @@ use crate::operation::piece::Piece;
 use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
 
-/// How many leases a caretaker leaves a disk to the process that took it back.
+/// For this many leases, a node does not attach a disk in the background again after its owner has taken it
+/// back.
 const BACKOFF_LEASES: u32 = 4;
 
-/// An owner may be reported gone and yet serve its guest, as the gateway of a node whose drive hangs does. If the
-/// caretaker adopted the disk again at once, the two would replace each other for ever, and no I/O would end.
+/// An owner may be reported gone and yet serve its guest, as the gateway of a node whose drive hangs does. If
+/// the background attachment took the disk again at once, the two would replace each other for ever, and no
+/// I/O would end.
 #[derive(Clone, Copy, Debug)]
 struct Backoff {
     replaced_by: Attachment,
@@ -39,20 +42,22 @@ pub(crate) struct DiskAttachment {
     pub name: String,
     stage: Stage,
     pub demand: Demand,
-    /// Clients that a new one replaces are not barred yet, and could reconnect to find its writes.
+    /// A new client replaces earlier ones that are not barred yet. Its writes wait, or those could reconnect
+    /// and share the disk with it.
     pub awaits_bar: bool,
     /// The attachment was asked for to run background jobs, and is kept until they are done.
     is_background: bool,
     backoff: Option<Backoff>,
-    /// A stalled operation keeps the drain from ending, so a snapshot holds back no I/O for now.
+    /// A stalled operation keeps the disk from being quiesced, so a pending snapshot holds back no I/O for
+    /// now.
     is_quiesce_postponed: bool,
-    /// I/O that waits for a drain to end, or for the disk to be attached.
+    /// Guest I/O that may not start yet, in order. [`Self::wait_reason`] says why.
     pub deferred: Vec<(Piece, Requester)>,
     /// Requests up to this number came from clients that have been fenced, and must never start again.
     fenced_through: u64,
     pub background_jobs: BackgroundJobs,
     proposals: Proposals,
-    /// The probes to answer, and when.
+    /// The disk's count of probes that this owner has yet to confirm, and when it will.
     probed: Option<(u64, Time)>,
 }
 
@@ -80,7 +85,7 @@ impl DiskAttachment {
         self.stage.io_target()
     }
 
-    /// Whether nothing is to be done until the disk itself, or a client, brings news.
+    /// Whether there is nothing to do until the disk's record changes, or a client comes or goes.
     pub(crate) fn is_steady(&self) -> bool {
         matches!(self.stage, Stage::Serving(_))
     }
@@ -89,7 +94,8 @@ impl DiskAttachment {
         matches!(self.stage, Stage::Quiescing(_))
     }
 
-    /// Hears whether one of the disk's operations is stalled. Says whether that changes which I/O may start.
+    /// Takes in whether one of the disk's operations is stalled. Returns whether that changes which I/O may
+    /// start.
     pub(crate) fn postpone_quiesce(&mut self, has_stalled: bool) -> bool {
         let is_postponed = has_stalled && self.is_quiescing();
         mem::replace(&mut self.is_quiesce_postponed, is_postponed) != is_postponed
@@ -109,7 +115,8 @@ impl DiskAttachment {
         self.deferred.is_empty() && (self.is_background || !self.stage.may_write())
     }
 
-    /// Asks for a new generation, unless this one is over.
+    /// Asks for a new generation, which fences a write that must fail. Does nothing if the token's generation
+    /// is over already.
     pub(crate) fn renew(&mut self, token: FencingToken) {
         if self.stage.may_write() && self.io_target() == Some(IoTarget::Disk(token)) {
             self.stage = Stage::Renewing(token);
@@ -130,8 +137,8 @@ impl DiskAttachment {
         self.deferred.extract_if(.., is_fenced).map(|(_, requester)| requester).collect()
     }
 
-    /// Whether the gateway can stop without a word: background jobs may be given up at any point, and an
-    /// attempt that nobody waits for may never be ordered.
+    /// Whether the gateway can stop without detaching the disk. Background jobs may be given up at any point,
+    /// and an attachment that nobody waits for need not be logged.
     pub(crate) fn is_dispensable(&self) -> bool {
         self.demand == Demand::None && (self.is_background || self.stage.role().is_some())
     }
@@ -146,7 +153,8 @@ impl DiskAttachment {
         if disk.ownership.is_owned_by(cx.me) {
             return is_writable;
         }
-        // A migration's destination reads under whatever generation the disk has.
+        // A migration's target reads under whatever generation the disk has, and writes nothing before the
+        // switch-over.
         !piece.purpose.writes() && (is_writable || matches!(self.stage.role(), Some(Role::Destination(_))))
     }
 
@@ -170,8 +178,8 @@ impl DiskAttachment {
             && (self.is_background || self.demand != Demand::None)
     }
 
-    /// Takes in what the view says of the disk. Says whether the subject has changed, which operations
-    /// under way must be told.
+    /// Takes in what the view says of the disk. Returns whether the [`IoTarget`] has changed, in which case
+    /// the running operations must start again.
     pub(crate) fn observe(&mut self, cx: &Context, disk: Option<&Disk>) -> bool {
         let (me, earlier) = (cx.me, self.io_target());
         self.stage = disk.map_or(Stage::Detached(Role::Outsider), |disk| self.stage.observe(me, disk));
@@ -196,13 +204,14 @@ impl DiskAttachment {
         if has_changed {
             tracing::debug!(disk = self.name, stage = ?self.stage, "the disk's generation or attachment has changed");
             self.probed = None;
-            // An attachment that was ordered before the host's claim was refused, and can now succeed.
+            // An attachment that was logged before the host's claim was refused. It can succeed now, and need
+            // not wait for its timer.
             self.proposals.forget();
         }
         has_changed
     }
 
-    /// Proposes what comes next. Returns when to act again, short of any other news.
+    /// Proposes what comes next. Returns when to call this again if nothing else happens.
     pub(crate) fn act(&mut self, cx: &mut Context, disk: &Disk, is_quiesced: bool) -> Option<Time> {
         let event = match self.stage {
             Stage::Detached(role) | Stage::Attaching(role, _) => self.acquire(cx, disk, role),
@@ -226,7 +235,8 @@ impl DiskAttachment {
     fn acquire(&mut self, cx: &Context, disk: &Disk, role: Role) -> Option<Event> {
         let (to, replaces) = (cx.me, disk.generation);
         let is_for_clients = match role {
-            // The host's claim has just been proposed, and is not waited for.
+            // The host's claim has just been proposed. The attachment follows it without waiting, which saves
+            // a round trip to the voters.
             Role::Outsider => self.demand == Demand::Opening && !disk.ownership.is_destination(to.gateway),
             Role::Owner(_) | Role::Destination(_) => self.has_guests() && cx.view.may_attach(disk, to),
         };
@@ -242,7 +252,8 @@ impl DiskAttachment {
         Some(event)
     }
 
-    /// At a migration's destination, only a write asks for the disk.
+    /// The event by which a migration's target asks for the disk. Only a write does that, so a migration that
+    /// is cancelled before the guest runs here leaves the disk with its source.
     fn switch_over(&self, cx: &Context, disk: &Disk) -> Option<Event> {
         let claim = disk.ownership.destination().filter(|claim| claim.by == cx.me)?;
         let has_write = self.deferred.iter().any(|(piece, _)| piece.purpose.writes());
@@ -273,7 +284,8 @@ impl DiskAttachment {
     }
 
     fn answer_probes(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {
-        // The answer waits a little: a client that moves to another gateway opens there as it closes here.
+        // Another gateway probes to learn whether this owner keeps the disk. The answer waits a little,
+        // because a client that moves there opens the disk at about the time that it closes it here.
         let has_clients = self.demand == Demand::Open;
         if self.probed.is_some_and(|(probes, _)| probes <= disk.probes_answered || !has_clients) {
             self.probed = None;
@@ -308,7 +320,8 @@ impl DiskAttachment {
     }
 }
 
-/// The guest is paused for the drain only, and not for the consistency check, which may take long.
+/// Whether to quiesce the disk for a snapshot now. An unclean disk must be checked first. That may take long,
+/// so the guest's I/O goes on meanwhile.
 fn may_seal(disk: &Disk) -> bool {
     disk.history.needs_seal() && !disk.unclean
 }

@@ -1,12 +1,12 @@
-//! Where this gateway stands with one disk.
+//! The states of one disk's attachment.
 //!
 //! ```text
-//! Detached ─► Attaching ─► Serving ◄─► Draining ─► Sealing or Detaching
+//! Detached ─► Attaching ─► Serving ◄─► Quiescing ─► Sealing or Detaching
 //!                             └─► Renewing ◄─┘
 //! ```
 //!
-//! The gateway takes those steps itself. From any stage but the first, the end of the generation that it
-//! names leads to `Serving` if the next is this gateway's, and otherwise to `Detached`.
+//! The gateway takes those steps itself. From any stage but the first, the end of the generation that the
+//! stage names leads to `Serving` if the next generation is this gateway's, and otherwise to `Detached`.
 
 use paddock_membership::{Attachment, Disk};
 use paddock_types::Generation;
@@ -17,15 +17,20 @@ use crate::operation::target::IoTarget;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     Detached(Role),
-    /// Proposed to replace this generation. Until the view is past it, the event may still be ordered.
+    /// The gateway has proposed to replace this generation. That event may be logged at any time until the
+    /// view is past the generation.
     Attaching(Role, Generation),
     Serving(FencingToken),
-    /// Proposed to attach anew: a write must fail (quorum-write rule).
+    /// The gateway has proposed to attach the disk anew, so that it can fail a write (quorum-write rule).
     Renewing(FencingToken),
-    /// Something is to be proposed as soon as the last operation has ended.
+    /// New I/O is held back. The gateway will seal or detach the disk as soon as the last operation has
+    /// ended.
     Quiescing(FencingToken),
-    /// Said that this generation has drained, and so must write nothing more in it.
+    /// The gateway has reported this generation as quiesced, for a snapshot, and so must write nothing more
+    /// in it.
     Sealing(FencingToken),
+    /// The gateway has proposed to detach the disk, which leaves it clean, and so must write nothing more
+    /// either.
     Detaching(FencingToken),
 }
 
@@ -40,7 +45,7 @@ pub(super) enum Role {
 }
 
 impl Stage {
-    /// What the clients' I/O is about. Without that, there are no clients.
+    /// What the clients' I/O is aimed at. `None` if the host has no claim on the disk, and so no clients.
     pub(super) fn io_target(self) -> Option<IoTarget> {
         match self {
             Self::Detached(role) | Self::Attaching(role, _) => match role {

@@ -17,7 +17,8 @@ pub(crate) type ExportId = (DiskId, Option<SnapshotId>);
 pub(super) struct Opening {
     arrived: Time,
     serial: u64,
-    /// The generation that was probed on for this connection, and the number of probes before that.
+    /// If the disk's owner is being probed for this connection: the disk's generation, and its count of
+    /// probes before that.
     probed: Option<(Generation, u64)>,
 }
 
@@ -40,7 +41,8 @@ impl Opening {
         Self { arrived, serial, probed: None }
     }
 
-    /// A refusal waits a little, because a client may follow on the heels of the event that lets it in.
+    /// Refuses the connection, but only after a short wait, because the event that lets it in may be on its
+    /// way to this gateway.
     fn refuse_after_timeout(&self, cx: &Context, error: OpenError) -> Decision {
         let due = self.arrived + cx.tuning.open_timeout;
         if cx.now >= due { Decision::Refuse(error) } else { Decision::Wait(Some(due)) }
@@ -48,7 +50,8 @@ impl Opening {
 }
 
 impl Claimant {
-    /// While the disk `is_detaching`, an admitted client's first request would have to wait for the voters.
+    /// Decides on each connection that waits to be admitted. None is admitted while the disk `is_detaching`,
+    /// since its first request would then have to wait for the voters.
     pub(crate) fn answer_openings(&mut self, cx: &Context, is_detaching: bool) -> Answers {
         let mut answers = Answers { opened: Vec::new(), deadline: None };
         let mut index = 0;
@@ -81,7 +84,8 @@ impl Claimant {
                 }
                 Decision::Wait(until) => {
                     if opening.probed != probed_before {
-                        // A probe that was ordered before this connection came says nothing about it.
+                        // A probe that was logged before this connection came proves nothing for it, so a new
+                        // one is proposed at once.
                         self.proposals.forget();
                     }
                     answers.deadline = answers.deadline.into_iter().chain(until).min();
@@ -118,7 +122,9 @@ impl Claimant {
         if let Some(error) = error {
             return opening.refuse_after_timeout(cx, error);
         }
-        // A gateway that is behind may have lost the disk without knowing. The serial shows that it is not behind.
+        // A gateway whose view is behind may have lost the disk without knowing. A claim with this
+        // connection's serial was logged after the connection came, which shows that the view is recent
+        // enough.
         let is_listed = |claim: &&Claim| {
             claim.by == cx.me && claim.serial >= opening.serial && claim.clients.contains(&identity)
         };
@@ -142,9 +148,12 @@ impl Claimant {
     }
 }
 
-/// A client that moves between hosts opens here as it closes there, and the release may still be on its way.
-/// So a running owner is asked by a probe, and the connection is refused once the owner has answered that it
-/// keeps the disk. If the owner cannot answer, the ordered probe at least shows that this view is fresh.
+/// Decides on a connection to a disk that another host has claimed.
+///
+/// A client that moves between hosts opens the disk here as it closes it there, and the release may still be
+/// on its way. So a running owner is probed through the log, and the connection is refused once the owner has
+/// confirmed that it keeps the disk. If the owner cannot answer, seeing the probe in the log at least shows
+/// that this view is recent.
 fn decide_on_claimed(cx: &Context, disk: &Disk, claim: &Claim, opening: &mut Opening) -> Decision {
     let (name, owner) = (disk.name.clone(), cx.view.host_name(claim.host()));
     let error = match claim.hold {
@@ -156,7 +165,8 @@ fn decide_on_claimed(cx: &Context, disk: &Disk, claim: &Claim, opening: &mut Ope
         _ => disk.probes,
     };
     opening.probed = Some((disk.generation, before));
-    // An owner that is dead is reported gone within about a lease. One that sends only heartbeats is hung.
+    // An owner that is dead is reported gone within about a lease. One that goes on sending heartbeats and
+    // does not answer is hung.
     let give_up_at =
         opening.arrived + cx.view.settings().lease * PROBE_TIMEOUT_LEASES + cx.tuning.open_timeout;
     let can_answer = claim.hold == Hold::Unneeded && disk.ownership.is_owned_by(claim.by);

@@ -1,10 +1,14 @@
-//! This host's side of one disk's [`Ownership`](paddock_membership::Ownership): it keeps the host's claim in
-//! step with the gateway's connections, admits and refuses them, and fences them when the claim is lost.
+//! This host's side of one disk's [`Ownership`](paddock_membership::Ownership). A claimant keeps the host's
+//! claim in step with the gateway's connections, admits and refuses those, and fences them when the claim is
+//! lost. `docs/ownership.md` has the rules. A snapshot that is being read has a claimant too.
 //!
-//! A snapshot that is being read has a claimant too.
+//! The claim lists clients, and not connections, because it must outlast both a broken connection and this
+//! process. A listed client that has no connection is *awaited*: the host keeps the disk for it. If the hold
+//! expires, a new client may open the disk as a *successor*. Its first write then has the awaited clients
+//! *barred*, so that two guests never write one disk.
 //!
-//! It goes by the export's name, because that is what a client reconnects to, and because a removed disk's
-//! clients stay barred from the next disk of that name.
+//! A claimant goes by the export's name, because that is what a client reconnects to, and because a removed
+//! disk's clients stay barred from the next disk of that name.
 
 mod admission;
 
@@ -32,8 +36,9 @@ pub(crate) struct Claimant {
     replacing: BTreeSet<ClientIdentity>,
     /// The serial of the latest connection.
     serial: u64,
-    /// The export and its version that a list was last proposed for. That list may be ordered at
-    /// any time until the version changes, and would then leave a claim that nobody releases.
+    /// The export, and its version, for which a list of clients was last proposed. That proposal may be
+    /// logged at any time until the version changes. If the claimant were dropped before then, it could leave
+    /// a claim that nobody releases.
     listed_under: Option<(DiskId, Option<SnapshotId>, Position)>,
     proposals: Proposals,
 }
@@ -91,8 +96,9 @@ impl Claimant {
         }
     }
 
-    /// Several clients may share an address, so a mere look from there must not pass for the guest's return.
-    /// Nor does a look replace anybody.
+    /// Only a write counts as an awaited client's comeback, or as a successor's taking over. Several clients
+    /// may share an address, so a tool that merely reads from there must not pass for the guest, nor have it
+    /// barred.
     pub(crate) fn note_first_write(&mut self, id: ClientId) {
         if let Some(connection) = self.connections.iter().find(|connection| connection.id == id) {
             self.awaited.remove(&connection.identity);
@@ -102,7 +108,7 @@ impl Claimant {
         }
     }
 
-    /// The awaited clients of the claim that a successor's write must not land before they are barred.
+    /// The awaited clients that must be barred before a successor's write may start.
     pub(crate) fn to_replace(&self, cx: &Context) -> Vec<ClientIdentity> {
         if self.replacing.is_empty() {
             return Vec::new();
@@ -143,12 +149,13 @@ impl Claimant {
             && !self.connections.iter().any(|it| matches!(it.state, ConnectionState::Opening(_)))
     }
 
-    /// Whether the state says all that this process knows, so that it can be dropped.
+    /// Whether the cluster's state records all that this claimant knows, so that the claimant can be dropped.
     pub(crate) fn is_unused(&self, cx: &Context) -> bool {
         self.connections.is_empty() && self.client_list(cx).is_none() && self.proposals.is_empty()
     }
 
-    /// For a claimant that is steady.
+    /// Whether the export's claim or this host's bar has changed since the `earlier` view. Nothing else
+    /// concerns a claimant that is steady.
     pub(crate) fn has_changed_since(&self, cx: &Context, earlier: &View) -> bool {
         let (name, host) = (&self.name, cx.me.gateway);
         let version =
@@ -169,7 +176,8 @@ impl Claimant {
                 fenced.push(connection.id);
             }
         }
-        // Another process of this host listed these clients. This one has never seen them close.
+        // If an earlier process of this host listed these clients, this process has not seen them close, and
+        // so awaits them.
         let claimed = claim.map_or(&[][..], |claim| &claim.clients);
         if current.is_none() {
             self.awaited.extend(claimed.iter().filter(|client| !self.exited.contains(client)));
@@ -198,9 +206,11 @@ impl Claimant {
         demands.max().unwrap_or_default()
     }
 
-    /// Proposes whatever brings the state into line with the connections. Returns when to do so again.
+    /// Proposes whatever brings the cluster's state into line with the connections. Returns when to do so
+    /// again.
     ///
-    /// The disk is released only once `is_quiesced`, or its next owner would have to consistency check it (unclean-disk rule).
+    /// The disk is released only once it `is_quiesced`. Otherwise its next owner would find it unclean
+    /// (unclean-disk rule).
     pub(crate) fn propose(&mut self, cx: &mut Context, is_quiesced: bool) -> Option<Time> {
         let list = self.client_list(cx).filter(|list| is_quiesced || !list.clients.is_empty());
         if let Some(list) = &list {
@@ -224,8 +234,9 @@ impl Claimant {
         clients.extend(claimed.iter().filter(|client| self.awaited.contains(client)));
         let replaced = self.to_replace(cx);
         if clients.iter().all(|client| replaced.contains(client)) && !replaced.is_empty() {
-            // A release waits for the successor's write, which waits for this list. So a successor that has closed
-            // stays listed until the bar is ordered.
+            // An empty list is a release, which waits for the successor's write, which in turn waits for this
+            // list. To break that cycle, a successor that has closed stays listed until the bar has been
+            // logged.
             clients.extend(claimed);
         }
         clients.retain(|client| !replaced.contains(client));
@@ -233,7 +244,8 @@ impl Claimant {
             Some(claim) if has_connections => {
                 claim.by == cx.me && claim.has_connections && claim.serial >= self.serial
             }
-            // A gateway that stops starts the hold by its goodbye.
+            // A gateway that is stopping need not report its connections as gone, because its goodbye starts
+            // the hold.
             Some(claim) => !claim.has_connections || claim.by != cx.me || cx.is_stopping,
             None => true,
         };
@@ -257,7 +269,7 @@ impl Claimant {
         cx.view.export_status(&self.name, cx.me.gateway)
     }
 
-    /// The claim of a migration's destination, if that keeps this client from joining the source's.
+    /// The claim of a migration's target, if that keeps this client from joining the source's claim.
     fn conflicting_claim<'a>(&self, cx: &'a Context, client: ClientIdentity) -> Option<&'a Claim> {
         let disk = cx.view.disk_named(&self.name)?;
         let rival = disk.ownership.conflicting_claim(cx.me.gateway, client)?;

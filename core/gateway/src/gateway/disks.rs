@@ -34,7 +34,8 @@ impl Gateway {
             self.watch_for_stalls();
         }
         let awaits_release = (attachment.demand == Demand::None).then(|| attachment.name.clone());
-        // A client that has closed may have left reads, which would be refused for ever once their generation is over.
+        // The disk is kept while it has operations. A client that has closed may have left reads, and if
+        // nothing ended those with their generation, the replicas would refuse them for ever.
         if !attachment.is_unused() || self.operations.has_any_under_a_generation(id) {
             self.disks.insert(id, attachment);
         } else {

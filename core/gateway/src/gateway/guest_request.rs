@@ -13,7 +13,8 @@ use crate::{ClientId, Extent, Io, IoError, Outcome};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const MAX_DATA_BYTES: usize = MAX_DATA_BLOCKS as usize * BLOCK_BYTES;
-/// Status takes locks, so one request looks at no more than this, however much it asks for.
+/// A status locks the blocks that it looks at, so one request covers no more than this, however much it asks
+/// for.
 const MAX_STATUS_BYTES: u64 = 64 * OBJECT_BYTES;
 
 static ZEROES: [u8; MAX_DATA_BYTES] = [0; MAX_DATA_BYTES];
@@ -50,7 +51,7 @@ impl GuestRequest {
         Self { client, tag, flow, submitted_at: now, parts: SmallVec::new(), remaining: 0, outcome }
     }
 
-    /// No piece carries the data of more than `max_blocks`.
+    /// Cuts the request into pieces, none of which carries the data of more than `max_blocks`.
     pub(crate) fn split(
         &mut self,
         io: &Io,
@@ -82,12 +83,12 @@ impl GuestRequest {
         self.parts[part].weight.expect("a piece stalls only after it has started")
     }
 
-    /// Returns the weight that the piece had, unless it has stalled before.
+    /// Marks a piece as stalled. Returns the weight that it had, unless it had stalled before.
     pub(crate) fn stall(&mut self, part: usize) -> Option<u64> {
         self.parts[part].weight.take()
     }
 
-    /// Returns the piece's weight, unless it has stalled.
+    /// Records a piece's result. Returns its weight, unless it has stalled.
     pub(crate) fn record(&mut self, part: usize, result: Result<PieceResult, IoError>) -> Option<u64> {
         let earlier = self.parts[part].result.replace(result);
         assert!(earlier.is_none(), "a piece ended twice");
@@ -119,7 +120,8 @@ impl GuestRequest {
     }
 }
 
-/// A block that is written in part is a piece of its own, so that only that block is read first.
+/// Where the piece that begins at `start` ends. A block that is written only in part is a piece of its own,
+/// so that only that block has to be read first.
 fn piece_end(io: &Io, Range { start, end }: Range<u64>, max_blocks: u16) -> u64 {
     let (writes, carries_data) = match io {
         Io::Read { .. } => (false, true),

@@ -1,3 +1,5 @@
+//! The gateway's state machine: its inputs and outputs, and the routing between its parts.
+
 mod disks;
 mod guest_request;
 mod invariants;
@@ -30,10 +32,11 @@ use crate::quorum::rollbacks::Rollbacks;
 use crate::quorum::tracker::ReplicaTracker;
 use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
 
-/// Serves some disks. Feed it inputs, then [`poll`](Self::poll) until it has no more to say, and
-/// poll again by its [`deadline`](Self::deadline).
+/// Serves some disks. Give it inputs, then [`poll`](Self::poll) until that returns `None`, and poll again by
+/// its [`deadline`](Self::deadline).
 ///
-/// A process may run several, but must always take one disk to the same one: stamps are drawn here.
+/// A process may run several of these, but must always give one disk to the same one. Each draws stamps from
+/// a counter of its own, so two could give different writes the same stamp.
 #[derive(Debug)]
 pub struct Gateway {
     cx: Context,
@@ -57,6 +60,7 @@ pub struct Gateway {
     review_stalls_at: Time,
     /// When to look for slow requests to log.
     warn_at: Time,
+    /// How many requests have been scheduled, which is also the number of the latest.
     submitted: u64,
     gave_way: u64,
     /// The furthest position that a refusal has named.
@@ -70,9 +74,9 @@ pub enum Output {
         request: Request,
     },
     Propose(Event),
-    /// A refusal brought these entries; the group layer should apply those that are next.
+    /// A refusal brought these log entries. The learner should apply those that come next.
     Offer(Vec<Arc<Entry>>),
-    /// `hint` has reached `position`; the group layer should fetch up to there at once.
+    /// The node `hint` has reached `position`. The learner should fetch the log up to there at once.
     Behind {
         position: Position,
         hint: NodeId,
@@ -86,8 +90,8 @@ pub enum Output {
         tag: u64,
         result: Result<Outcome, IoError>,
     },
-    /// The connection `raised_by` may be this client come back. The client's writes are withheld until the front
-    /// end calls [`Gateway::confirm_alive`], or closes it.
+    /// The connection `raised_by` may be this client's reconnection. The client's writes are withheld until
+    /// the front end calls [`Gateway::confirm_alive`], or closes it.
     Doubt {
         client: ClientId,
         raised_by: ClientId,
@@ -118,8 +122,9 @@ impl Gateway {
         }
     }
 
-    /// Takes a disk for its background jobs, if it still needs that and nobody else has it. Call this for each of
-    /// the node's [`wards`](paddock_membership::State::disks_to_attach_at), after every install.
+    /// Attaches a disk in order to run its background jobs, if it still needs them and no guest has it. Call
+    /// this after every install, for each disk that [falls to this
+    /// node](paddock_membership::State::disks_to_attach_at).
     pub fn attach_in_background(&mut self, now: Time, name: &str) {
         self.cx.now = now;
         if let Some(disk) = self.cx.view.disk_named(name).map(|disk| disk.id) {
@@ -135,6 +140,7 @@ impl Gateway {
         self.begin_transfer(disk);
     }
 
+    /// Takes in a newer state of the cluster.
     pub fn install(&mut self, now: Time, view: Arc<View>) {
         self.cx.now = now;
         let earlier = mem::replace(&mut self.cx.view, view);
@@ -191,7 +197,8 @@ impl Gateway {
         }
         let operation = self.tracker.receive(&mut self.cx, from, &reply);
         if self.cx.rollbacks.take_lifted() {
-            // Any quorum will do from now on, but not one made of answers from before that resync.
+            // Any read quorum will do from now on, but not one made of answers from before that resync, which
+            // may lack the write that it copied. So the reads start again.
             self.operations.enter_epoch(&mut self.cx, &mut self.tracker);
         }
         let Some(id) = operation else { return };
@@ -234,7 +241,8 @@ impl Gateway {
         self.cx.is_stopping = true;
     }
 
-    /// Whether stopping now would leave no guest's disk attached, no closed client in a claim, and no replica uninformed that could be told.
+    /// Whether the gateway can stop cleanly: no guest's disk is attached, no closed client is still in a
+    /// claim, and every responsive replica has all its writes and hints.
     pub fn is_idle(&self) -> bool {
         self.disks.values().all(DiskAttachment::is_dispensable)
             && self.claimants.is_empty()
@@ -256,7 +264,8 @@ impl Gateway {
         self.gave_way
     }
 
-    /// Does one thing that is due. Says whether there was one.
+    /// Does one thing that is due, and returns whether there was one. Timers come last, so that an answer
+    /// that has arrived is never taken for overdue.
     fn work(&mut self) -> bool {
         if let Some(event) = self.operations.events.pop_front() {
             self.handle_event(event);
@@ -327,7 +336,7 @@ impl Gateway {
     }
 }
 
-/// A snapshot has none.
+/// The limits on an export's I/O. A snapshot has none.
 fn limits_of(view: &View, export: &str) -> Limits {
     view.disk_named(export).map(|disk| *disk.limits).unwrap_or_default()
 }

@@ -45,8 +45,9 @@ impl Gateway {
         }
     }
 
-    /// Stops waiting for those clients of this connection's disk that `has_exited` says can never reconnect.
-    /// Otherwise a guest that died with its gateway would keep the disk from ever being released on this host.
+    /// Stops waiting for the absent clients of this connection's disk that `has_exited` says can never
+    /// reconnect. Otherwise a guest that died together with its gateway would keep this host from ever
+    /// releasing the disk.
     pub fn forget_exited(
         &mut self,
         now: Time,
@@ -109,7 +110,8 @@ impl Gateway {
             let attachment = self.disks.entry(disk).or_insert_with(|| DiskAttachment::new(name.to_owned()));
             (attachment.demand, attachment.awaits_bar) = (demand, awaits_bar);
         }
-        // The list of clients goes first, so that the attachment that depends on it can be ordered in the same entry.
+        // The list of clients is proposed first, so that the attachment, which depends on it, can be logged
+        // in the same entry.
         self.propose_claim(name);
         if let Some(disk) = disk {
             self.step_disk(disk);

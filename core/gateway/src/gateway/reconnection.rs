@@ -16,6 +16,7 @@ use paddock_types::Time;
 use super::{Gateway, Output};
 use crate::{ClientId, Io, IoError, Wait, WaitReason};
 
+/// What is known of one connection, for the rule above.
 #[derive(Debug, Default)]
 pub(super) struct ReconnectGuard {
     usage: Usage,
@@ -30,6 +31,7 @@ enum Usage {
     HasWritten,
 }
 
+/// The connection may be dead, and `raised_by` its successor.
 #[derive(Debug)]
 struct Doubt {
     raised_by: ClientId,
@@ -70,7 +72,8 @@ impl Gateway {
         }
     }
 
-    /// Returns the request, unless it is a write that must wait.
+    /// Notes the connection's first request and its first write. Returns the request, unless it is a write
+    /// that must be withheld.
     pub(super) fn withhold_if_in_doubt(&mut self, client: ClientId, tag: u64, io: Io) -> Option<Io> {
         let Some(record) = self.clients.get_mut(&client).filter(|it| matches!(it.target, Some((_, None))))
         else {

@@ -12,7 +12,7 @@ use crate::operation::target::IoTarget;
 use crate::qos::{FlowId, Job, Scheduler};
 use crate::{ClientId, Io, IoError};
 
-/// A piece in the scheduler's hands.
+/// A piece that waits in the scheduler, with the request that it is part of.
 #[derive(Debug)]
 pub(super) struct QueuedPiece {
     client: ClientId,
@@ -33,14 +33,15 @@ impl Gateway {
         }
     }
 
-    /// Whether a request for the client's disk waits for its turn. More would only wait behind it, and are
-    /// better left where they take no memory. Ask again after the next [`poll`](Self::poll).
+    /// Whether a request for the client's disk waits in the scheduler. Further requests would only wait
+    /// behind it, and are better left in the client's socket or ring, where they take no memory. Ask again
+    /// after the next [`poll`](Self::poll).
     pub fn is_backed_up(&self, client: ClientId) -> bool {
         self.scheduler.is_backed_up(client)
     }
 
-    /// Counts a request that the front end answers by itself, such as a flush, against the disk's limits.
-    /// If it says no, the request must wait: ask again after the [`deadline`](Self::deadline).
+    /// Counts a request that the front end answers by itself, such as a flush, against the disk's limits. If
+    /// this returns `false`, the request must wait: ask again after the [`deadline`](Self::deadline).
     pub fn admit_no_op(&mut self, now: Time, client: ClientId) -> bool {
         self.scheduler.flow_of(client).is_none_or(|flow| self.scheduler.admit_no_op(now, flow))
     }
@@ -50,14 +51,15 @@ impl Gateway {
         self.scheduler.is_giving_way(self.cx.now)
     }
 
-    /// If so, how much of this client's data to copy at a stretch.
+    /// How many bytes of this client's data the front end should copy at a stretch, if its disk gives way to
+    /// another on this thread.
     pub fn slice_bytes(&self, client: ClientId) -> Option<usize> {
         let flow = self.is_giving_way().then(|| self.scheduler.flow_of(client))??;
         Some(usize::from(self.scheduler.slice_blocks(self.cx.now, flow)?) * BLOCK_BYTES)
     }
 
-    /// Says that a large request has begun to arrive. Without this, a disk whose writes take long to come
-    /// through their socket would seem to rest between them.
+    /// Notes that a large request has begun to arrive. Otherwise a disk whose writes take long to come
+    /// through their socket would seem idle between them, and would never count as busy.
     pub fn begin_receiving(&mut self, now: Time, client: ClientId) {
         if let Some(flow) = self.scheduler.flow_of(client) {
             self.scheduler.begin_receiving(now, flow);
@@ -81,8 +83,8 @@ impl Gateway {
         }
     }
 
-    /// Until when a disk of this gateway counts as quiet. The gateways of one process share the nodes, so
-    /// each should [hear](Self::hear_of_quiet) the latest such time of the others.
+    /// Until when some disk of this gateway counts as quiet. The gateways of one process share the nodes, so
+    /// each should be [told](Self::hear_of_quiet) the latest such time of the others.
     pub fn quiet_until(&self) -> Time {
         self.scheduler.quiet_until()
     }
@@ -96,7 +98,8 @@ impl Gateway {
         self.start_each(|scheduler| scheduler.pop(now, flow));
     }
 
-    /// Takes a piece's result. Returns its flow, which may have room for another now.
+    /// Records a piece's result, and answers the request if that was its last. Returns the piece's flow,
+    /// whose window may admit another now.
     pub(super) fn record(
         &mut self,
         number: u64,
@@ -163,7 +166,7 @@ impl Gateway {
         }
     }
 
-    /// Returns the piece's disk if that cannot take it yet, and keeps it until it can.
+    /// Starts the piece, or defers it if its disk cannot take it yet. Returns the disk in that case.
     fn start(&mut self, queued: QueuedPiece) -> Result<Option<DiskId>, IoError> {
         let QueuedPiece { client, request, part, piece } = queued;
         let (io_target, requester) = (self.io_target_of(client)?, Requester::Guest { request, part });

@@ -1,10 +1,12 @@
 //! Keeps a request that must wait for one slot from holding up requests for other slots.
 //!
-//! An operation has *stalled* if it waits for a fault to end: for a verifier, a second replica or a good copy.
-//! That may take hours. It would hold up its whole disk by filling the scheduler's window, or by keeping the drain
-//! for a snapshot from ending. So it leaves the window, and the drain waits until no operation is stalled.
+//! An operation has *stalled* if it waits for a fault to end: for a verifier, a second replica or a good
+//! copy. That may take hours. It could hold up its whole disk in two ways: by filling the scheduler's window,
+//! or by keeping the disk from being quiesced for a snapshot while all new I/O is held back. So a stalled
+//! piece leaves the window, and a snapshot holds back no I/O while the disk has such a piece.
 //!
-//! The gateway looks for such operations on a timer, which runs only while a piece waits or a disk drains.
+//! The gateway looks for stalled operations on a timer, which runs only while a piece waits or a disk is
+//! being quiesced.
 
 use std::collections::BTreeSet;
 
@@ -39,7 +41,8 @@ impl Gateway {
         }
         self.postpone_quiesces(&disks);
         if !flows.is_empty() {
-            // The pieces that start now may be for the same slot, and a long request has many windows of them.
+            // Looks again at once: the pieces that start now may be for the same slot, and a long request has
+            // many windows of them.
             self.review_stalls_at = self.cx.now;
         }
         for flow in flows {

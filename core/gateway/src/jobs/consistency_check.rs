@@ -1,7 +1,10 @@
-//! The consistency check: makes sure that no replica hides a write of a dead gateway (unclean-disk rule).
+//! The consistency check makes an unclean disk clean, by making sure that no replica has an orphan write of a
+//! dead gateway (unclean-disk rule). Until it ends, reads must hear every replica or restamp what they
+//! return.
 //!
-//! It goes from coarse to fine, and hears every replica at each step: the digests of a slot's objects,
-//! then the versions of each object that differs, then a rewrite of each block that does.
+//! It goes from coarse to fine, and hears every replica at each step. It compares the digests of each slot's
+//! objects, then the versions in each object that differs, and then restamps each block that differs. The new
+//! stamp outranks whatever any replica has. The guest goes on reading and writing meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
@@ -38,9 +41,9 @@ enum Step {
 
 #[derive(Debug)]
 pub(crate) enum CheckProgress {
-    /// Nothing to do until a reply comes, the links wake it, or this time.
+    /// There is nothing to do until a reply comes, the tracker wakes the check, or this time.
     Pending(Option<Time>),
-    /// Run this, and say how it went with [`ConsistencyCheck::restamp_ended`].
+    /// The caller must run this piece, and report to [`ConsistencyCheck::restamp_ended`].
     Restamp(Piece),
 }
 
@@ -63,7 +66,8 @@ impl ConsistencyCheck {
         self.steps.is_empty()
     }
 
-    /// Forgets the answers so far. Steps that are done stay done: only one block's answers need share an epoch.
+    /// Forgets the answers to the current step. Finished steps stay finished in a new epoch, because only the
+    /// answers about one block need to share an epoch.
     pub(crate) fn cancel_call(&mut self, tracker: &mut ReplicaTracker) {
         if let Some(call) = self.call.take() {
             call.end(tracker);
@@ -94,7 +98,8 @@ impl ConsistencyCheck {
     pub(crate) fn restamp_ended(&mut self, cx: &Context, succeeded: bool) {
         self.is_restamping = false;
         if let (Some(Step::Restamp { index, .. }), false) = (self.steps.pop(), succeeded) {
-            // There may be no room, or no good copy for now. Nothing need be rewritten once the replicas agree.
+            // There may be no space, or no good copy for now. The object is compared again, since the
+            // replicas may have come to agree.
             self.steps.push(Step::CompareBlocks { index });
             self.resume_at = cx.now + cx.tuning.repropose;
         }
@@ -180,8 +185,9 @@ fn differing_objects(pages: &[&ObjectPage]) -> BTreeSet<ObjectIndex> {
         .collect()
 }
 
-/// A stamp of this generation passes even if only one replica has it yet: its write is never abandoned,
-/// and until it is acknowledged its lock keeps reads away.
+/// The blocks on which the replicas differ, and that must therefore be restamped. A block with a stamp of
+/// this generation is exempt even if only one replica has that so far: its write is never given up, and its
+/// lock keeps reads away until it is acknowledged.
 fn doubtful_blocks<'a>(copies: &[&'a Blocks], token: FencingToken) -> impl Iterator<Item = u16> + use<'a> {
     let mut copies: Vec<_> = copies.iter().map(|blocks| blocks.versions()).collect();
     let next_block = move || {

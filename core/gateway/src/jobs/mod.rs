@@ -1,4 +1,5 @@
-//! The background work that falls to whoever has a disk: its consistency check.
+//! Background work. The [`consistency_check`] falls to whichever gateway has the disk attached. A
+//! [`transfer`] needs no attachment, and falls to the gateway inside one of the disk's replicas.
 
 pub(crate) mod consistency_check;
 pub(crate) mod transfer;
@@ -13,13 +14,14 @@ use crate::operation::table::{Operations, Requester};
 use crate::operation::target::IoTarget;
 use crate::quorum::tracker::ReplicaTracker;
 
+/// The jobs of one attached disk.
 #[derive(Debug, Default)]
 pub(crate) struct BackgroundJobs {
     pub consistency_check: Option<ConsistencyCheck>,
 }
 
 impl BackgroundJobs {
-    /// Starts what can be started. Returns when to go on, short of any other news.
+    /// Starts what can be started. Returns when to call this again if nothing else happens.
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
@@ -52,13 +54,15 @@ impl BackgroundJobs {
         }
     }
 
-    /// The notice of a consistency check that is finished and not yet recorded.
+    /// The event that marks the disk as clean, if its consistency check has finished and the view does not
+    /// show that yet.
     pub(crate) fn notice(&self, disk: &Disk) -> Option<Event> {
         let is_due = disk.unclean && self.consistency_check.as_ref().is_some_and(ConsistencyCheck::is_done);
         is_due.then_some(Event::MarkedClean { disk: disk.id, generation: disk.generation })
     }
 
-    /// A consistency check is good for one generation.
+    /// Drops the consistency check. Its findings hold only for one generation, since the next may begin with
+    /// new orphan writes.
     pub(crate) fn end_consistency_check(
         &mut self,
         tracker: &mut ReplicaTracker,

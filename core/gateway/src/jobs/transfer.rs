@@ -20,7 +20,7 @@ use crate::IoError;
 use crate::context::Context;
 use crate::operation::piece::{Piece, PieceResult, Purpose};
 
-/// Few and small, because guests' I/O shares the links.
+/// Steps are few and small, because they share the connections and the drives with guests' I/O.
 const MAX_RUNNING_STEPS: usize = 4;
 const PAGE_BLOCKS: u16 = 64;
 /// A listing moves no data, and most slots of a thin disk are empty.
@@ -52,13 +52,15 @@ impl ReconciliationPace {
     }
 }
 
+/// The progress of one transfer.
 #[derive(Debug)]
 pub(crate) struct Copier {
     pub transfer: Transfer,
     /// The lineages whose slots are yet to be listed, the next one last.
     ///
-    /// A base may itself be a clone, and be flattened meanwhile. That moves its objects up, and then cuts off the
-    /// lineages below it. So each lineage is finished before the one above it is begun, or both could miss an object.
+    /// A base may itself be a clone, and be flattened meanwhile. That copies objects up into the base, and
+    /// then cuts off the lineages below it. Going from the top down, the transfer could list the base before
+    /// an object arrives there, and the lineage below after it was cut off. So it goes from the bottom up.
     lineages: Vec<Lineage>,
     /// What is left to do in the current lineage, the next step last.
     steps: Vec<Step>,
@@ -87,7 +89,7 @@ impl Copier {
         (now < self.resume_at).then_some(self.resume_at)
     }
 
-    /// Something to run, whose result goes to [`Copier::ended`].
+    /// The next step to run, if one may start now. Its result goes to [`Copier::ended`].
     pub(crate) fn next(&mut self, cx: &Context, pace: &mut ReconciliationPace) -> Option<(Step, Piece)> {
         while self.running == 0 && self.steps.is_empty() {
             let lineage = self.lineages.pop()?;

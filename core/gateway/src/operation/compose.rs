@@ -1,4 +1,6 @@
-//! What an operation makes of the blocks that it has read.
+//! Pure functions that turn the result of a read into what an operation returns or writes next.
+//!
+//! A write names a whole range, and replicas skip the blocks in it whose version is `UNWRITTEN`.
 
 use std::iter;
 
@@ -34,7 +36,9 @@ pub(crate) fn shows_damage(above: Option<&Blocks>, below: &Blocks) -> bool {
     }
 }
 
-/// Status never writes: a block that would need a remedy is reported as one that may hold data, or have changed.
+/// For each block, whether it is sure to read as zeroes, or with `since` to be unchanged. A status never
+/// writes, so a block that would need a read repair is reported as one that may hold data, or may have
+/// changed.
 pub(crate) fn sure_zeroes(blocks: &Blocks, repairs: &[ReadRepair], since: Option<Generation>) -> Vec<bool> {
     let zero = |version: Version| match since {
         Some(since) => version.stamp.generation < since,
@@ -48,10 +52,10 @@ pub(crate) fn sure_zeroes(blocks: &Blocks, repairs: &[ReadRepair], since: Option
         .collect()
 }
 
-/// The write that makes a finding's blocks read as zeroes, or `None` if they are sure to already.
+/// The write that makes the blocks read as zeroes, or `None` if they are sure to already.
 ///
-/// A stored zero takes a record and a page of stamps for good, so it is written only where it changes something.
-/// A whole object is the exception: one stamp for all of it takes no table at all.
+/// A stored zero takes a record and a page of stamps for good, so it is written only where it changes
+/// something. A whole object is the exception: with one stamp for all its blocks, it needs no table at all.
 pub(crate) fn discard(resolved: &ReadResult, stamp: Stamp) -> Option<Blocks> {
     let (zero, range) = (Version { stamp, content: Content::Zero }, resolved.blocks.range());
     if resolved.may_be_stale {
@@ -68,7 +72,8 @@ pub(crate) fn discard(resolved: &ReadResult, stamp: Stamp) -> Option<Blocks> {
     Some(write.finish())
 }
 
-/// A fresh stamp buries whatever any replica has, so a patch needs no other remedy.
+/// The block with `data` written at byte `at`. Its new stamp outranks whatever any replica has, so it needs
+/// no read repair.
 pub(crate) fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blocks {
     let mut bytes = BytesMut::from(&block.data[..]);
     bytes.resize(BLOCK_BYTES, 0);
@@ -76,14 +81,17 @@ pub(crate) fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blo
     Blocks::uniform(block.range(), Version { stamp, content: Content::Data }, bytes.freeze())
 }
 
-/// Why a finding's remedies are written. Only a generation before `doubted_before` can have left a write unfinished.
+/// Whether the read's repairs are required, and how much of the reserve they may use. Only a generation
+/// before `doubted_before` can have left an orphan write. Any other winner was acknowledged, so its repair is
+/// optional.
 pub(crate) fn cause(resolved: &ReadResult, doubted_before: Generation) -> WriteCause {
     let is_unfinished = |(version, &repair): (Version, &ReadRepair)| {
         repair == ReadRepair::UndoOrphan
             || (repair == ReadRepair::WriteBack && version.stamp.generation < doubted_before)
     };
     if resolved.repairs.contains(&ReadRepair::Restamp) {
-        // While a replica is absent, every block that is read may need one.
+        // While a replica is absent every block that is read may need a new stamp, and so many must not use
+        // up the whole reserve.
         WriteCause::RequiredRepair(ReserveAccess::HalfReserve)
     } else if iter::zip(resolved.blocks.versions(), &resolved.repairs).any(is_unfinished) {
         WriteCause::RequiredRepair(ReserveAccess::WholeReserve)
@@ -108,7 +116,7 @@ pub(crate) fn damaged_orphans(resolved: &ReadResult) -> Option<Blocks> {
     Some(write.finish()).filter(Blocks::has_damage)
 }
 
-/// The write that applies a finding's remedies. Replicas skip its unwritten blocks.
+/// The write that makes a read's repairs. Those that need a new stamp get `fresh`.
 pub(crate) fn repair(resolved: &ReadResult, fresh: Stamp) -> Blocks {
     let mut write = BlocksBuilder::new(resolved.blocks.start);
     for ((_, version, data), repair) in resolved.blocks.iter().zip(&resolved.repairs) {

@@ -1,6 +1,9 @@
-//! Block locks: one operation on a block at a time, in the order of arrival (quorum-write rule).
+//! Block locks (quorum-write rule).
 //!
-//! An operation locks one range of one object, all at once, so there is nothing to deadlock on.
+//! Requests that overlap must take effect in the order of their submission, and a read must not see a write
+//! that has reached only one replica so far. So operations on a block run one at a time, in the order of
+//! arrival, except that plain reads may overlap each other. An operation locks one range of one object, all
+//! at once, so there can be no deadlock.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -17,7 +20,8 @@ pub(crate) struct Locks {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
-    /// For reads that will never draw a stamp. At most they write back one that exists, in any order.
+    /// For reads that never draw a stamp. At most they write back a version that exists, which can be done in
+    /// any order.
     Shared,
     Exclusive,
 }
@@ -33,7 +37,7 @@ struct LockRequest {
 impl LockRequest {
     fn must_wait_for(&self, earlier: &[LockRequest]) -> bool {
         let exclusive = |lock: &LockRequest| lock.access == Access::Exclusive;
-        // Newest first: on a hot block, the claim just ahead is the one in the way.
+        // The newest come first: on a hot block, the request just ahead is the one in the way.
         earlier
             .iter()
             .rev()
@@ -57,7 +61,8 @@ impl Locks {
         granted
     }
 
-    /// Ends a claim, granted or not, and names the operations that get their lock as a result.
+    /// Ends an operation's request for a lock, granted or not, and adds the operations that get their locks
+    /// as a result to `granted`.
     pub(crate) fn release(
         &mut self,
         object: (DiskId, ObjectIndex),
@@ -80,7 +85,7 @@ impl Locks {
         }
     }
 
-    /// Whether nothing holds or awaits a lock on the disk, which means that it has drained.
+    /// Whether no operation holds or awaits a lock on the disk.
     pub(crate) fn is_idle(&self, disk: DiskId) -> bool {
         self.queues.range((disk, ObjectIndex(0))..=(disk, ObjectIndex(u32::MAX))).next().is_none()
     }

@@ -1,7 +1,17 @@
-//! One piece of I/O, from its lock to its result: read if need be, then write if need be.
+//! An operation takes one piece of I/O from its block lock to its result.
 //!
-//! A write is never abandoned within a generation (quorum-write rule). It goes on, with the same stamp, through
-//! any number of epochs. A full cluster fails it before it is sent, or else once the next generation has begun.
+//! ```text
+//! Locking ─► Reading ─► Writing ─► the result
+//! ```
+//!
+//! A write of whole blocks skips the read, and a read that needs no repair skips the write. A partial write,
+//! a discard and a transfer do both. A read of a clone reads the clone first, and then its base for the
+//! blocks that the clone has not written.
+//!
+//! A write is never given up within its generation (quorum-write rule): a copy that is still on its way could
+//! land after a later read, and change the block with no write in between. So it goes on, with the same
+//! stamp, through any number of epochs. A full cluster fails it before any data is sent, or else once a new
+//! generation has fenced those copies.
 
 pub(crate) mod compose;
 pub(crate) mod locks;
@@ -37,7 +47,7 @@ pub(crate) struct Operation {
     id: OperationId,
     pub io_target: IoTarget,
     pub piece: Piece,
-    /// Decided together with the kind of lock, and kept although the consistency check may end meanwhile.
+    /// Decided together with the kind of lock, and kept even if the disk becomes clean meanwhile.
     read_level: ReadLevel,
     phase: Phase,
 }
@@ -49,33 +59,36 @@ pub(crate) struct Operation {
 )]
 enum Phase {
     Locking,
-    /// Reading `layer`'s lineage. `above` is what the lineages above it hold, if this is a clone's base.
+    /// Reading the lineage of `layer`. If that is a clone's base, `above` is what the clone and any nearer
+    /// bases have.
     Reading {
         read: QuorumRead,
         layer: LayerId,
         above: Option<ReadResult>,
     },
-    /// `found` is what a read returns once this write has made it safe to.
+    /// If the write is a read repair, `found` is what the read returns afterwards.
     Writing {
         write: QuorumWrite,
         found: Option<ReadResult>,
     },
     Listing(Listing),
     Comparing(Comparison),
-    /// A read has found no room for its remedy, and will try again.
+    /// A read has found no space for its repair, and will start again.
     BackingOff {
         until: Time,
     },
-    /// A write may be on a minority, and so the operation can end only with its generation.
+    /// A write ran out of space after its data was sent. It may be on one replica, so it can end only with
+    /// its generation.
     NeedsNewGeneration,
 }
 
 #[derive(Debug)]
 pub(crate) enum Progress {
     Pending,
-    /// The write cannot reach a quorum, and may be given up as soon as the disk has been attached anew.
+    /// The write cannot reach a quorum, and can be failed as soon as the disk has been attached anew.
     NeedsNewGeneration,
-    /// Whoever waits for the lock goes first, for that may be a discard or an overwrite of these very blocks.
+    /// The operation gives up its lock and queues for it again. Those that wait go first, because one of them
+    /// may be a discard or an overwrite that makes the repair needless.
     StartAgain,
     Ended(Result<PieceResult, IoError>),
 }
@@ -85,13 +98,15 @@ impl Operation {
         Self { id, io_target, read_level: read_level(cx, io_target, &piece), piece, phase: Phase::Locking }
     }
 
-    /// Says whether the operation may begin at once. If not, the release of another lock will name it.
+    /// Asks for the operation's lock, and returns whether it may begin at once. If not, the release of
+    /// another lock will name it.
     pub(crate) fn lock(&self, locks: &mut Locks) -> bool {
         let Piece { index, range, .. } = self.piece;
         self.access().is_none_or(|access| locks.lock((self.io_target.disk(), index), self.id, range, access))
     }
 
-    /// The lock that the operation needs, if any.
+    /// The lock that the operation needs. It needs none if it draws no stamps and cannot meet this gateway's
+    /// writes.
     fn access(&self) -> Option<Access> {
         match (self.io_target, &self.piece.purpose, self.read_level) {
             (IoTarget::Unattached(_) | IoTarget::Snapshot { .. } | IoTarget::Transfer(_), ..) => None,
@@ -184,8 +199,8 @@ impl Operation {
         self.write(cx, Blocks::uniform(self.piece.range, version, data), WriteCause::Guest, None)
     }
 
-    /// Starts counting again, because answers of different epochs do not add up. A read starts from the
-    /// top, because the layers may have changed as well.
+    /// Starts a new quorum call, because answers of different epochs do not add up. A write keeps its stamp.
+    /// A read starts again from the top layer, because the layers may have changed too.
     pub(crate) fn enter_epoch(
         &mut self,
         cx: &mut Context,
@@ -215,9 +230,10 @@ impl Operation {
         }
     }
 
-    /// Asks whoever must be asked now, and moves on as far as the answers allow.
+    /// Sends whatever requests are needed now, and goes through as many phases as the answers allow.
     pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Progress {
-        // One transfer can replace another without an epoch, and replicas would refuse its writes for ever.
+        // One transfer can replace another without a new epoch, and the replicas would refuse the old one's
+        // writes for ever.
         if let Err(error) = self.check_transfer(cx) {
             return Progress::Ended(Err(error));
         }
@@ -313,7 +329,8 @@ impl Operation {
         }
     }
 
-    /// Goes on from what one lineage holds: to the lineage below, to a write, or to the end.
+    /// Goes on from the read of one lineage: to a read of the base below it, to a write, or to the result.
+    /// Returns `None` if the operation has entered another phase.
     fn after_read(
         &mut self,
         cx: &mut Context,
@@ -334,8 +351,10 @@ impl Operation {
         }
         if matches!(self.piece.purpose, Purpose::Read | Purpose::Patch { .. }) && resolved.blocks.has_damage()
         {
-            // On a clean disk a lone stamp was acknowledged, and a rollback took its second copy. Unless it is
-            // written back, the next read may miss it and return the data before it (quorum-read rule).
+            // A clean disk has no orphans, so a damaged version on one replica alone was acknowledged, and a
+            // rollback took its second copy. It is written back as damaged before the read fails. Otherwise
+            // the next read could miss it, and return the older data as if it were current (quorum-read
+            // rule).
             let is_clean = cx.view.disk(self.io_target.disk()).is_some_and(|disk| !disk.unclean);
             let may_write_back =
                 matches!((self.io_target, &self.piece.purpose), (IoTarget::Disk(_), Purpose::Read))
@@ -348,12 +367,13 @@ impl Operation {
             }
             return Err(IoError::Damaged);
         }
-        // All that a sealed layer holds was acknowledged, so any two replicas give the same winner.
-        // A visitor may not write, and leaves it to the owner to make its reads stable.
+        // Only the gateway that has the disk attached makes read repairs. A snapshot needs none, since all
+        // its writes were acknowledged. A migration's target may not write, and leaves them to the owner.
         let repairs = if let IoTarget::Disk(_) = self.io_target { &resolved.repairs[..] } else { &[] };
         let (blocks, cause, found) = match self.piece.purpose {
             Purpose::Status { since } => {
-                // On a clean disk every write before ours was acknowledged, so a lagging replica changes nothing.
+                // On a clean disk every earlier write was acknowledged, so a replica that lags cannot make a
+                // later read differ.
                 let repairs = if self.read_level == ReadLevel::Quorum { &[] } else { repairs };
                 return Ok(Some(PieceResult::Zeroes(sure_zeroes(&resolved.blocks, repairs, since))));
             }
@@ -386,6 +406,8 @@ impl Operation {
         self.write(cx, blocks, cause, found).map(|()| None)
     }
 
+    /// The base to read next, if the layer is a clone's and some of these blocks are unwritten or damaged in
+    /// it.
     fn base_showing_through(&self, cx: &Context, layer: LayerId, blocks: &Blocks) -> Option<LayerId> {
         let is_single_layer = matches!(
             self.piece.purpose,
@@ -395,7 +417,7 @@ impl Operation {
         if is_single_layer || !(is_unwritten || blocks.has_damage()) {
             return None;
         }
-        // A clone that has grown reaches beyond every slot of its base.
+        // A clone that has grown has objects beyond the end of its base, for which the base has no slots.
         let reaches = |&base: &LayerId| {
             let disk = cx.view.layer(base).and_then(|base| cx.view.disk_of(base.lineage));
             disk.is_some_and(|disk| self.piece.index.offset() < disk.size)
@@ -416,7 +438,8 @@ impl Operation {
             purpose,
             Purpose::Status { .. } | Purpose::Zero | Purpose::Transfer { copy: false, .. }
         );
-        // A visitor can meet a write that is on its way. It writes nothing, and so needs no lock to look beneath one.
+        // A migration's target can meet a write that the owner has sent and that is on one replica so far. It
+        // writes nothing, and so needs no lock to return the version beneath that.
         let is_unattached = matches!(self.io_target, IoTarget::Unattached(_));
         let may_undo_orphans = (is_unattached || self.access() == Some(Access::Exclusive)) && above.is_none();
         let copies_damage = matches!(purpose, Purpose::Restamp | Purpose::Transfer { .. });
@@ -514,7 +537,8 @@ fn read_level(cx: &Context, io_target: IoTarget, piece: &Piece) -> ReadLevel {
     match (&piece.purpose, io_target) {
         (Purpose::Restamp, _) => ReadLevel::Restamp,
         (Purpose::Read | Purpose::Status { .. }, IoTarget::Disk(token)) if unclean(token) => ReadLevel::All,
-        // Zeroes are not written over zeroes, so a dead writer's write on a replica that was not heard would stay (unclean-disk rule).
+        // A discard skips blocks that read as zeroes. Without this, an orphan write on a replica that was not
+        // heard would survive the discard (unclean-disk rule).
         (purpose, IoTarget::Disk(token)) if purpose.zeroes() && unclean(token) => ReadLevel::All,
         _ => ReadLevel::Quorum,
     }

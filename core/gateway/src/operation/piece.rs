@@ -1,4 +1,4 @@
-//! The unit of work: some blocks of one object, what to do with them, and what comes of it.
+//! A piece is the unit of work: some blocks of one object, and what to do with them.
 
 use bytes::Bytes;
 use paddock_membership::Transfer;
@@ -27,7 +27,8 @@ pub(crate) enum Purpose {
         at: usize,
         data: Bytes,
     },
-    /// Gives a fresh stamp to each block that lacks one of this generation, for the consistency check.
+    /// Writes each block again under a new stamp, unless it has one of this generation. The consistency check
+    /// uses this.
     Restamp,
     /// Finds the versions of a transfer's blocks, or with `copy` copies them.
     Transfer {
@@ -43,7 +44,7 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
-    /// Whether it writes nothing but zeroes, and so may find that it has nothing to do.
+    /// Whether the piece writes nothing but zeroes, and so may find that it has nothing to do.
     pub(crate) fn zeroes(&self) -> bool {
         match self {
             Self::Zero => true,

@@ -1,4 +1,4 @@
-//! All the operations under way, with their locks and timers.
+//! The table of all running operations, with their locks and timers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -23,12 +23,13 @@ pub(crate) struct Operations {
     /// Operations that have their lock and have not begun.
     granted: VecDeque<OperationId>,
     timers: BTreeSet<(Time, OperationId)>,
-    /// A consistency check uses the links as an operation does, and so has an id like one.
+    /// The disk of each consistency check. A check makes quorum calls as an operation does, and so has an id
+    /// like one.
     consistency_checks: BTreeMap<OperationId, DiskId>,
     pub events: VecDeque<OperationEvent>,
 }
 
-/// Who waits for an operation.
+/// Who gets an operation's result.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Requester {
     Guest { request: u64, part: usize },
@@ -36,6 +37,7 @@ pub(crate) enum Requester {
     Copier { copier: u64, step: Step },
 }
 
+/// What the gateway must act on.
 #[derive(Debug)]
 pub(crate) enum OperationEvent {
     Ended { requester: Requester, io_target: IoTarget, result: Result<PieceResult, IoError> },
@@ -71,7 +73,8 @@ impl Operations {
         self.consistency_checks.get(&id).copied()
     }
 
-    /// Whether every write, write-back and rewrite of the disk has been acknowledged (unclean-disk rule).
+    /// Whether no operation holds or awaits a lock on the disk, so that every write and read repair has been
+    /// acknowledged (unclean-disk rule).
     pub(crate) fn is_quiesced(&self, disk: DiskId) -> bool {
         self.locks.is_idle(disk)
     }
@@ -87,7 +90,8 @@ impl Operations {
     pub(crate) fn stalled(&self, cx: &Context, tracker: &ReplicaTracker) -> Vec<(IoTarget, Requester)> {
         let mut stalled = Vec::new();
         let mut ranges: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-        // Locks are granted in the order of arrival, which is this order.
+        // Operations are visited in the order of their arrival, so each comes after those whose locks it
+        // waits for.
         for (_, entry) in self.running.iter() {
             let (operation, requester) = entry.as_ref();
             let (object, range) =
@@ -127,8 +131,9 @@ impl Operations {
         }
     }
 
-    /// Ends the generation of `disk`'s operations, and returns a guest's pieces, in their order, to be started
-    /// again. That is safe for a write because a generation that replaces a busy one is unclean.
+    /// Ends the operations that run under the disk's old generation, and returns the guests' pieces in their
+    /// order, to be started again. A write may already be on a replica under its old stamp. That is safe,
+    /// because a disk whose generation ends while it is being written is unclean.
     pub(crate) fn leave_generation(
         &mut self,
         tracker: &mut ReplicaTracker,
@@ -160,7 +165,8 @@ impl Operations {
         self.events.push_back(OperationEvent::Ended { requester, io_target, result: Err(error) });
     }
 
-    /// Begins one operation that has its lock, or wakes one whose time has come. Says whether there was one.
+    /// Begins one operation that has its lock, or wakes one whose timer is due. Returns whether there was
+    /// one.
     pub(crate) fn run_one(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> bool {
         if let Some(id) = self.granted.pop_front() {
             self.step(cx, tracker, id, |operation, cx, _| operation.begin(cx));

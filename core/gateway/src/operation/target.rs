@@ -1,3 +1,5 @@
+//! What an operation reads or writes, and by what right.
+
 use paddock_membership::{SnapshotId, State, TransferSource};
 use paddock_types::{DiskId, LayerId};
 use paddock_wire::{FencingToken, Target};
@@ -5,12 +7,13 @@ use paddock_wire::{FencingToken, Target};
 use crate::IoError;
 use crate::context::Context;
 
-/// What an operation is about, and by what right.
+/// This stays the same while epochs change. [`IoTarget::resolve`] turns it into what a request names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum IoTarget {
     /// A disk that is attached here.
     Disk(FencingToken),
-    /// A disk that is on its way here. Until it arrives it is read under its owner's generation, and not written.
+    /// A disk that this host has a claim on, and that this process has not attached. A migration's target
+    /// reads it under its owner's generation, and does not write it.
     Unattached(FencingToken),
     Snapshot {
         disk: DiskId,
@@ -37,7 +40,8 @@ impl IoTarget {
         }
     }
 
-    /// Whether this is a snapshot that the gateway may read no longer. No generation fences its readers.
+    /// Whether this is a snapshot that the gateway may no longer read. No generation fences a snapshot's
+    /// readers, so the gateway must notice that by itself, or the replicas would refuse the read for ever.
     pub(crate) fn is_withheld(self, cx: &Context) -> bool {
         let Self::Snapshot { disk, .. } = self else { return false };
         cx.view.disk(disk).is_some_and(|disk| !cx.view.may_read(cx.me.gateway, disk))

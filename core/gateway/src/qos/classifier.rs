@@ -1,11 +1,12 @@
-//! What a disk has been doing lately, which decides whether it is busy, quiet or neither.
+//! Classifies a disk as busy, quiet or neither, by what it has been doing lately.
 //!
-//! A disk that always has a crowd of requests looks like a popular one that is working off a hiccup, and
-//! holding that one back would make a long queue of a short one. Only their pasts differ. So a disk *saves*
-//! the work that it does while it keeps up, spends it while it does not, and is busy when nothing is left.
+//! A disk that always has a backlog looks just like a popular one that is working off a hiccup, and holding
+//! the second back would turn a short queue into a long one. Only their pasts differ. So a disk earns
+//! *credit* for the work that it does while it keeps up, spends credit while it does not, and is busy when
+//! none is left.
 //!
-//! A quiet disk gets a crowd too when its neighbours slow it down, which is just when it needs them to
-//! give way. So it stays quiet until it has had a good deal of work done that way.
+//! A quiet disk gets a backlog too when its neighbours slow it down, which is just when it needs them to give
+//! way. So it stays quiet until it has done a good deal of work with a backlog.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use super::Fairness;
 #[derive(Debug)]
 pub(super) struct LoadClassifier {
     credit: u64,
-    /// How much more work it may do, other than lightly, and still be quiet.
+    /// How much more work the disk may do while it is not in light use, and still count as quiet.
     quiet_allowance: u64,
     period: Period,
 }
@@ -47,9 +48,9 @@ impl LoadClassifier {
         self.quiet_allowance > 0
     }
 
-    /// Says how the disk has been since the last call.
+    /// Accounts for the time since the last call, during which the disk did or did not have a backlog.
     pub(super) fn count(&mut self, now: Time, was_backlogged: bool) {
-        // All that happens in one turn has the same time, so this is rare under load.
+        // Everything in one turn of the event loop has the same time, so this is rare under load.
         if was_backlogged && now != self.period.counted {
             self.period.backlogged_for += now - self.period.counted;
         }
@@ -63,7 +64,8 @@ impl LoadClassifier {
             return;
         }
         let eighth = (now - began) / 8;
-        // A disk that gives way has gaps, in which the data of its next request arrives.
+        // A busy disk must be without a backlog for half the time to keep up. It has short gaps anyway while
+        // it gives way, in which the data of its next request arrives.
         let keeps_up = backlogged_for <= eighth * if self.is_busy() { 4 } else { 7 };
         self.credit = match keeps_up {
             true => (self.credit + work).min(fairness.max_credit),
@@ -77,7 +79,7 @@ impl LoadClassifier {
         self.period = Period::new(now);
     }
 
-    /// It has asked for more at once than any hiccup explains.
+    /// Makes the disk busy at once: it has asked for more work than any hiccup explains.
     pub(super) fn note_oversized_load(&mut self) {
         (self.credit, self.quiet_allowance) = (0, 0);
     }

@@ -1,14 +1,18 @@
-//! Decides when each piece of a guest's request starts: within its disk's limits, and fairly.
+//! The scheduler decides when each piece of a guest's request starts: within its disk's limits, and fairly
+//! among disks.
 //!
-//! A disk's pieces start in the order in which they came. What delays a neighbour is the work that is
-//! already in the links and on the nodes, where nothing can be reordered, so the scheduler bounds that:
+//! The requests to one disk are a *flow*, whose pieces start in the order in which they came. What delays a
+//! neighbour is the work that is already in the connections and on the nodes, where nothing can be reordered.
+//! So the scheduler bounds that work:
 //!
 //! - Every disk may always have a small *window* of work under way.
-//! - The disks that want more, the *deep* ones, get equal parts of a *spare*.
-//! - A *busy* disk *gives way* while another is *quiet*: it keeps to its `window`, which widens as far as
-//!   that builds no queue, and its large requests are cut into slices.
-//!   When no disk is quiet, nobody would gain from that. A disk's `classifier` says what it is.
+//! - The disks that want more, the *deep* ones, get equal parts of a *shared window*.
+//! - A *busy* disk *gives way* while another is *quiet*. It then keeps to an adaptive [`window`], which
+//!   widens only as far as that builds no queue, and its large requests are cut into slices. When no disk is
+//!   quiet, nobody would gain from that. The [`classifier`] says which disks are busy and which are quiet.
 //! - A piece that has *stalled* on a fault in its slot makes no work for the nodes, and leaves the window.
+//!
+//! Limits that an operator has set are enforced by the [`throttle`].
 
 mod classifier;
 #[cfg(test)]
@@ -29,7 +33,7 @@ use self::throttle::Throttle;
 use self::window::Window;
 use crate::ClientId;
 
-/// That of a write of one block.
+/// The weight of a write of one block.
 const SMALL_WEIGHT: u64 = 2;
 
 #[derive(Debug)]
@@ -38,14 +42,16 @@ pub(crate) struct Scheduler<T> {
     flows: Slab<Flow<T>>,
     by_export: BTreeMap<String, FlowId>,
     by_client: BTreeMap<ClientId, FlowId>,
-    /// The throttles of disks that were closed before they had saved up their burst again. A disk that
-    /// began afresh whenever it was opened could have a burst for each reconnection.
+    /// The throttles of disks that were closed before their buckets had refilled. If a disk got a new
+    /// throttle whenever it was opened, it could have a burst for each reconnection.
     closed: BTreeMap<String, Throttle>,
     /// How many flows are deep, and how many jobs wait in all.
     deep_flows: u64,
     waiting_jobs: usize,
-    /// The last two flows that were seen to be quiet, and until when that counts. One of them is always another's.
+    /// The last two flows that were seen to be quiet, and until when that counts. Two are enough to tell any
+    /// flow whether a flow other than itself is quiet.
     quiet: [(Time, Option<FlowId>); 2],
+    /// Until when a disk of another gateway in this process counts as quiet.
     quiet_elsewhere: Time,
     /// Until when a flow counts as giving way to one of this scheduler's own.
     given_way_until: Time,
@@ -56,23 +62,28 @@ pub(crate) struct Scheduler<T> {
 /// The scheduler's bounds. Work is counted in units of one small read.
 #[derive(Clone, Debug)]
 pub struct Fairness {
+    /// The work that every disk may always have under way.
     pub window: u64,
+    /// The further work that the deep disks may have under way between them.
     pub shared_window: u64,
-    /// More work than this outstanding is a crowd. A disk that has none for an eighth of a period keeps up,
-    /// and one that has none for seven eighths is in light use.
+    /// A disk with more work than this outstanding has a backlog. One that has none for an eighth of a period
+    /// keeps up, and one that has none for seven eighths is in light use.
     pub backlog_threshold: u64,
     pub period: Duration,
+    /// The work that a disk may do without keeping up before it counts as busy: when it is opened, and at
+    /// most.
     pub initial_credit: u64,
     pub max_credit: u64,
-    /// How much work a quiet disk may do, other than lightly, and remain one.
+    /// How much work a quiet disk may do while it is not in light use, and still count as quiet.
     pub quiet_allowance: u64,
     /// Busy disks give way for this long after each answer to a quiet one.
     pub quiet_memory: Duration,
-    /// At the narrowest window. Slices grow with it.
+    /// The size of a slice at the narrowest window. Slices grow with the window.
     pub slice_blocks: u16,
-    /// A disk that gives way may widen its window until its work takes this much of its least time.
+    /// A disk that gives way may widen its window until its latency is this percentage of its minimum.
     pub slowing_percent: u64,
-    /// Small pieces wait mostly for their own thread. That costs a quiet disk on another one nothing.
+    /// The same for small pieces, if no quiet disk shares the thread. Those wait mostly for their own thread,
+    /// which costs a quiet disk on another thread nothing.
     pub slowing_alone_percent: u64,
 }
 
@@ -83,7 +94,7 @@ pub(crate) struct FlowId(usize);
 #[derive(Debug)]
 pub(crate) struct Job<T> {
     pub weight: u64,
-    /// If there is one, the piece counts as an operation of so many bytes towards the limits.
+    /// If set, the piece counts towards the disk's limits, as one operation of this many bytes.
     pub charged_bytes: Option<u32>,
     pub piece: T,
 }
@@ -95,14 +106,14 @@ struct Flow<T> {
     throttle: Throttle,
     waiting: VecDeque<Job<T>>,
     under_way: u64,
-    /// What is under way or waits.
+    /// The weight of the pieces that are under way or waiting.
     load: u64,
     /// How many pieces have stalled and not ended. They are in neither of those sums.
     stalled: usize,
     /// A large request is on its way from a client.
     is_receiving: bool,
     classifier: LoadClassifier,
-    /// While it gives way.
+    /// Set while the flow gives way.
     window: Option<Window>,
 }
 
@@ -167,6 +178,7 @@ impl<T> Scheduler<T> {
         self.by_client.get(&client).copied()
     }
 
+    /// Takes in the disks' current limits.
     pub(crate) fn follow(&mut self, now: Time, limits_of: impl Fn(&str) -> Limits) {
         for (key, flow) in &mut self.flows {
             if flow.throttle.set(limits_of(&flow.export)) {
@@ -180,7 +192,8 @@ impl<T> Scheduler<T> {
         self.flows[id.0].is_receiving = true;
     }
 
-    /// Hears of a request of this weight. If it is to give way, says how many blocks each of its pieces may have.
+    /// Notes that a request of this weight has arrived. If its disk gives way, returns how many blocks each
+    /// of its pieces may have.
     pub(crate) fn expect(&mut self, now: Time, id: FlowId, weight: u64) -> Option<u16> {
         let flow = &mut self.flows[id.0];
         flow.count_time(now, &self.fairness);
@@ -399,7 +412,9 @@ impl<T> Flow<T> {
         }
     }
 
-    /// Comes before every change. What waits here may stand for much more in the client's socket.
+    /// Accounts for the time since the last call, and so must come before every change of the flow. Any
+    /// waiting piece counts as a backlog, because the front end leaves the requests behind it in the client's
+    /// socket.
     fn count_time(&mut self, now: Time, fairness: &Fairness) {
         self.classifier.count(
             now,

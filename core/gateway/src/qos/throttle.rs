@@ -6,7 +6,8 @@ use std::time::Duration;
 use paddock_membership::Limits;
 use paddock_types::Time;
 
-/// A loop wakes late, by a millisecond or more. With less saved up than this, a disk would miss its rate.
+/// An event loop wakes late, by a millisecond or more. With a smaller burst than this, a disk would not reach
+/// its rate.
 const MIN_BURST: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Default)]
@@ -46,7 +47,7 @@ impl Throttle {
         Ok(())
     }
 
-    /// The same for a request that needs no I/O.
+    /// Like [`Self::pass`], for a request that needs no I/O.
     pub(super) fn pass_no_op(&mut self, now: Time) -> Result<(), Time> {
         if now < self.no_ops.ready_at() {
             return Err(self.no_ops.ready_at());
@@ -55,7 +56,7 @@ impl Throttle {
         Ok(())
     }
 
-    /// Whether it has saved up all that it can, and so is as good as a new one.
+    /// Whether all the buckets are full, so that the throttle is as good as a new one.
     pub(super) fn is_full(&self, now: Time) -> bool {
         let full = Bucket::full_until(now, self.burst());
         [&self.operations, &self.bytes, &self.no_ops].iter().all(|bucket| bucket.spent_until <= Some(full))

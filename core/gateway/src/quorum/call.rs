@@ -1,7 +1,13 @@
-//! One question put to a slot's replicas, and who has answered it.
+//! A quorum call: one question put to a slot's replicas, with a record of who has been asked and who has
+//! answered.
 //!
-//! A round belongs to one epoch. When the next is installed, its operation starts a new round, so a
-//! quorum is never made of answers from different epochs (quorum-write rule).
+//! A call belongs to one epoch, and its operation starts a new one when the next epoch is installed. So a
+//! quorum is never made of answers from different epochs (quorum-write rule). Otherwise a write could count a
+//! replica that answered and was then wiped, together with one that answered after the first had been rebuilt
+//! from it.
+//!
+//! The call does not decide whom to ask, nor when enough have answered. It only keeps requests from being
+//! repeated too soon.
 
 use std::time::Duration;
 
@@ -23,11 +29,12 @@ pub(crate) struct QuorumCall {
     entries: SmallVec<[ReplicaCall; 4]>,
 }
 
-/// The round's dealings with one replica.
+/// The part of a call that concerns one replica.
 #[derive(Debug)]
 struct ReplicaCall {
     node: NodeId,
-    /// Replies to earlier requests were for another round, or for less than is wanted now.
+    /// The first request whose reply counts. Earlier ones were for another call, or asked for less than is
+    /// wanted now.
     first: Option<RequestId>,
     state: CallState,
     tries: u32,
@@ -36,9 +43,9 @@ struct ReplicaCall {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum CallState {
     Unasked,
-    /// The link is closed, and will wake the operation when it opens.
+    /// The replica is down or its window is full. The tracker will wake the operation when that changes.
     Waiting,
-    /// It is asked only if the others have not sufficed by then.
+    /// The replica is asked only if the others have not sufficed by then.
     Postponed {
         until: Time,
     },
@@ -75,8 +82,8 @@ impl QuorumCall {
         self.slot_id
     }
 
-    /// Asks `node`, unless it is absent, has answered, or was asked too recently, or has yet to reach the request.
-    /// Says whether it did.
+    /// Sends `node` the request, unless the node is absent, has answered, was asked too recently, or still
+    /// has the previous request in its queue. Returns whether it sent one.
     pub(crate) fn ask(
         &mut self,
         cx: &mut Context,
@@ -134,7 +141,7 @@ impl QuorumCall {
         }
     }
 
-    /// Puts off the first question to `node`.
+    /// Keeps `node` from being asked before `until`, unless it has been asked already.
     pub(crate) fn postpone(&mut self, node: NodeId, until: Time) {
         let entry = self.entry_mut(node);
         if entry.state == CallState::Unasked {
@@ -150,7 +157,7 @@ impl QuorumCall {
         }
     }
 
-    /// The same, but not before a while has passed.
+    /// Like [`Self::reopen`], but the replica is not asked before the resend interval has passed.
     pub(crate) fn reopen_later(&mut self, cx: &Context, node: NodeId) {
         let entry = self.entry_mut(node);
         if entry.state == CallState::Answered {
@@ -159,7 +166,8 @@ impl QuorumCall {
         }
     }
 
-    /// The reply's answer, if it counts in this round and `fits` the question.
+    /// Returns what `fits` makes of the reply, if that is the replica's answer to this call. A reply under
+    /// another epoch, or one that does not fit, counts as a refusal, and the replica is asked again later.
     pub(crate) fn accept<T>(
         &mut self,
         cx: &Context,
@@ -188,8 +196,8 @@ impl QuorumCall {
         self.replicas().is_every_replica(|node| self.has_answered(node))
     }
 
-    /// Work that needs every replica asks nobody until this holds. Otherwise each epoch of a reboot would
-    /// have all of it ask the other replicas again.
+    /// Whether every replica is `Up`. Background work that needs them all asks nobody until then, or it would
+    /// ask the running replicas again in each epoch of a reboot.
     pub(crate) fn all_are_up(&self, cx: &Context) -> bool {
         let is_up = |node| cx.view.member(node).is_some_and(|member| member.state == MemberState::Up);
         self.replicas().is_every_replica(is_up)
@@ -209,8 +217,8 @@ impl QuorumCall {
         matches!(self.state(node), CallState::Asked { request, .. } if tracker.status(request) == RequestStatus::Pending)
     }
 
-    /// When a replica may next be asked again. Only an overdue request needs a timer: the links wake
-    /// the operation when one becomes overdue, and most rounds are over before that.
+    /// When a replica may next be asked again. A pending request needs no timer: the tracker wakes the
+    /// operation if it becomes overdue, and most calls are over before that.
     pub(crate) fn wake_at(&self, now: Time, tracker: &ReplicaTracker) -> Option<Time> {
         let again_at = |entry: &ReplicaCall| match entry.state {
             CallState::Asked { request, again_at } if tracker.status(request) != RequestStatus::Pending => {
@@ -222,7 +230,8 @@ impl QuorumCall {
         self.entries.iter().filter_map(again_at).filter(|&at| at > now).min()
     }
 
-    /// Ends a round that wrote something: whoever has not stored it will get it late, or be told.
+    /// Leaves an acknowledged write to the tracker, so that each replica that has not stored it gets either
+    /// the write or a hint.
     pub(crate) fn hand_off_unanswered(&self, cx: &Context, tracker: &mut ReplicaTracker) {
         for entry in &self.entries {
             match entry.state {
@@ -235,6 +244,7 @@ impl QuorumCall {
         }
     }
 
+    /// Must be called before the call is dropped, or the tracker would go on pinging replicas for its sake.
     pub(crate) fn end(&self, tracker: &mut ReplicaTracker) {
         for entry in self.entries.iter().filter(|entry| entry.state == CallState::Waiting) {
             tracker.stop_waiting(entry.node, self.operation);

@@ -57,7 +57,7 @@ impl Comparison {
         }
     }
 
-    /// Asks whoever must be asked now. Says whether every replica has answered.
+    /// Sends whatever requests are needed now. Returns whether every replica has answered.
     pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> bool {
         if !self.call.all_are_up(cx) {
             return false;
@@ -117,7 +117,8 @@ impl Comparison {
     }
 }
 
-/// The same choice as a read makes that hears every replica, so that a repair changes nothing that it has returned.
+/// The copy that a read picks if it hears every replica, so that the reconciliation changes nothing that such
+/// a read has returned.
 fn winner<'a>(copies: &[BlockCopy<'a>]) -> BlockCopy<'a> {
     *copies.iter().max_by_key(|copy| (copy.version, copy.data)).expect("a slot has replicas")
 }

@@ -49,7 +49,8 @@ impl Health {
     }
 }
 
-/// A running estimate of how long replies take, kept the way TCP times its retransmissions.
+/// A running estimate of how long replies take: a moving mean plus four deviations, as TCP computes its
+/// retransmission timeout (RFC 6298).
 #[derive(Debug, Default)]
 pub(super) struct Latency {
     mean_nanos: u64,
@@ -68,7 +69,8 @@ impl Latency {
     }
 
     pub(super) fn hedge_delay(&self, cx: &Context) -> Duration {
-        // Whole microseconds, as `Time` has: a deadline that rounded down would come before its cause.
+        // Rounded to whole microseconds, which is the unit of `Time`. Otherwise a deadline could be rounded
+        // down to just before the request is overdue, and the gateway would spin.
         let usual = Duration::from_micros((self.mean_nanos + 4 * self.deviation_nanos) / 1000);
         usual.clamp(cx.tuning.hedge_min, cx.tuning.hedge_max)
     }

@@ -1,6 +1,7 @@
-//! A quorum's answer to which objects exist in one slot of a sealed layer.
+//! Lists the objects that exist in one slot of a sealed layer, so that a transfer reads only those.
 //!
-//! Every acknowledged write is on a write quorum, so the union of a quorum's lists misses no object.
+//! Every acknowledged write is on a write quorum, so the union of the lists of a read quorum misses no
+//! object.
 
 use std::collections::BTreeMap;
 
@@ -46,7 +47,8 @@ impl Listing {
         }
     }
 
-    /// Asks whoever must be asked now. `None` until enough replicas have answered.
+    /// Sends whatever requests are needed now, and returns one page of the list once enough replicas have
+    /// answered.
     pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<IndexPage> {
         if self.has_heard_enough(cx) {
             return Some(self.union());
@@ -64,9 +66,10 @@ impl Listing {
         None
     }
 
-    /// A replica that has not caught up may lack a write that it once acknowledged (catch-up rule), so it counts only when
-    /// no replica is left to hear. It must count then: a full replica may need this very coalesce to catch up.
-    /// An unverified copy counts only together with its verifiers (rejoin rule).
+    /// A replica that has not caught up may lack a write that it once acknowledged (catch-up rule), so its
+    /// list counts only when no other replica is left to hear. It must count then, because a full replica may
+    /// need the space that this very coalesce frees in order to catch up. An unverified replica counts only
+    /// together with its verifiers (rejoin rule).
     fn has_heard_enough(&self, cx: &Context) -> bool {
         let slot = self.call.slot;
         let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
@@ -89,7 +92,8 @@ impl Listing {
                     .is_every_replica(|node| self.answers.contains_key(&node) || is_gone(node)))
     }
 
-    /// The union is complete only as far as every page reaches.
+    /// The union of the replicas' pages, cut off where the shortest ends. Beyond that, one replica's objects
+    /// are unknown.
     fn union(&self) -> IndexPage {
         let next = self.answers.values().filter_map(|list| list.page.next).min();
         let listed = self.answers.values().flat_map(|list| list.page.objects.iter().copied());

@@ -1,7 +1,36 @@
-//! A quorum read of one lineage: whom to ask, and when to ask one more (quorum-read rule).
+//! A quorum read of some blocks of one object: whom to ask, and when enough have answered (quorum-read rule).
 //!
-//! It takes data from one replica and versions from a second. A replica that is late is not waited
-//! for: the read goes on as if it had never been asked, and takes whichever answer comes first.
+//! # The usual read
+//!
+//! The read asks one replica for the data and a second for the versions alone. Every acknowledged write is on
+//! two of the three replicas, so at least one of those two has it, and the higher version wins. Nearly always
+//! they agree, and the read ends after one round trip. If either is late, the read asks the third as well,
+//! and uses whichever two answer first (a hedged request).
+//!
+//! This module gathers the answers. The [`resolver`](super::resolver) picks each block's winner, and says
+//! what must be written before the winner may be returned. The [`operation`](crate::operation) does that
+//! write.
+//!
+//! # When two answers are not the end
+//!
+//! In the examples the replicas are A, B and C, v1 is a block's older version and v2 its newer one.
+//!
+//! - **The winner came without data.** A sent v1 with its data, and B reported v2. The read asks B for the
+//!   data.
+//! - **The winner is damaged.** A and B have v2, and both copies fail their checksums. The read waits for C,
+//!   even through a reboot, since C may have a good copy. It never returns v1.
+//! - **The disk is unclean.** A dead gateway may have left v2 on C alone. If a read returned v1 from A and B,
+//!   a later read from B and C would return v2, although nobody wrote in between. So the read asks all three,
+//!   and if C is not prompt it writes v1 again under a new stamp, which outranks v2. See [`ReadLevel`].
+//! - **A replica could not catch up** for lack of space, and says so. Its answer counts only once every other
+//!   replica has answered or is silent.
+//! - **A drive has rolled back.** The gateway saw A acknowledge v2 together with B, and A has come back
+//!   without it. A and C are a quorum, and would both say v1. So B and C must both be heard until the loss
+//!   has been made good. See [`rollbacks`](super::rollbacks).
+//! - **The layer has not been reconciled.** The read waits briefly for all three. See
+//!   [`QuorumRead::compare_all_until`].
+//!
+//! A read belongs to one epoch. When the epoch changes, its operation drops it and starts another.
 
 use paddock_membership::MemberState;
 use paddock_types::{BlockRange, Blocks, DiskId, Generation, NodeId, ObjectIndex, Time};
@@ -21,46 +50,59 @@ pub(crate) struct QuorumRead {
     pub call: QuorumCall,
     spec: ReadSpec,
     resolver: ReadResolver,
+    /// The replicas whose latest request asked for data, and not only for versions.
     asked_for_data: SmallVec<[NodeId; 2]>,
-    /// The replicas that have answered although they have had no room to catch up.
+    /// The replicas that have answered without having caught up on this object, because they have no space
+    /// for what they missed.
     unresynced: SmallVec<[NodeId; 2]>,
-    /// A replica that has answered has not resynced from both others since it returned or was filled.
+    /// Some replica that has answered has not resynced the slot from both others since it rejoined or was
+    /// backfilled. If its drive lost a write unnoticed, nothing has brought that write back yet.
     has_heard_uncompared: bool,
     /// Until then, the read waits for the data of every replica that is up.
     compare_until: Time,
 }
 
+/// What to read, and how carefully.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReadSpec {
-    /// The disk for whose sake it is asked.
+    /// The disk for which the read is made. The target may be a layer of another disk, if this one is a
+    /// clone.
     pub disk: DiskId,
     pub target: Target,
     pub index: ObjectIndex,
     pub range: BlockRange,
     pub with_data: bool,
     pub read_level: ReadLevel,
+    /// Whether the result may be the version beneath an orphan write. See [`OrphanUndo`].
     pub may_undo_orphans: bool,
-    /// The read decides whether zeroes need to be written.
+    /// The read decides whether a discard needs to write zeroes, so a stale answer would make the discard do
+    /// nothing.
     pub is_for_discard: bool,
-    /// Stamps of earlier generations than this are not written back.
+    /// Stamps of earlier generations than this belong to sealed layers, and get no read repair.
     pub sealed_before: Generation,
-    /// A block with no good copy is an answer like any other, to be stored as it is. That ends all hope for it,
-    /// so every replica must be heard first, even one that is `Out`.
+    /// A block with no good copy is a result like any other, which the caller will store as damaged. That
+    /// destroys any good copy that was not heard of, so every replica must answer first, even one that is
+    /// `Out`.
     pub copies_damage: bool,
 }
 
-/// What to do about a winner of an earlier generation (unclean-disk rule).
+/// How a read guards against an orphan write on a replica that it has not heard (unclean-disk rule). It
+/// matters only for a block whose winner is of an earlier generation, since a stamp of this one outranks any
+/// such orphan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReadLevel {
-    /// Nothing: the disk is clean, or the layer sealed.
+    /// A read quorum is enough: the disk is clean or the layer is sealed, so there are no orphans.
     Quorum,
-    /// Hear from every replica, or else rewrite it.
+    /// Hear every replica. Failing that, write the winner again under a new stamp.
     All,
+    /// Write the winner again under a new stamp in any case. The consistency check uses this on blocks that
+    /// differ.
     Restamp,
 }
 
 impl ReadSpec {
-    /// Who may read a clone's base can change between two tries of one read.
+    /// The target to name in a request. A gateway may lose the right to read a base's disk between two tries
+    /// of one read, and must then ask for the base in its clone's name.
     fn target_now(self, cx: &Context) -> Target {
         match self.target {
             Target::Sealed(layer) if cx.view.is_withheld(cx.me.gateway, layer) => {
@@ -84,8 +126,11 @@ impl QuorumRead {
         }
     }
 
-    /// The replicas of an unreconciled layer may disagree, and its reconciliation will keep the highest of them all.
-    /// A read that hears them all returns the same (reconciliation rule).
+    /// Makes the read wait, until then, for every replica that is up.
+    ///
+    /// The replicas of a layer that has not been reconciled may disagree if its writer lied, and the
+    /// reconciliation will keep the highest copy of all three. A read that hears all three returns that same
+    /// copy, so the snapshot does not appear to change (reconciliation rule).
     pub(crate) fn compare_all_until(&mut self, until: Time) {
         self.compare_until = until;
     }
@@ -95,6 +140,7 @@ impl QuorumRead {
         self.call.wake_at(now, tracker).into_iter().chain(gives_up_at).min()
     }
 
+    /// Records the reply if it answers this read. A replica that is asked twice replaces its earlier answer.
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         let range = self.spec.range;
         let is_not_resynced = matches!(reply.body, ReplyBody::NotResynced(_));
@@ -117,8 +163,10 @@ impl QuorumRead {
         }
     }
 
-    /// Asks whoever must be asked now. `None` until the read is decided. Damage counts only where it
-    /// shows through `above`.
+    /// Sends whatever requests are needed now, and returns the result once the read is decided.
+    ///
+    /// If this is a read of a clone's base, `above` is what the clone itself has. Damage in the base is
+    /// ignored where the clone has overwritten it.
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
@@ -128,7 +176,8 @@ impl QuorumRead {
         let awaits_more = cx.now < self.compare_until && self.ask_every_replica_that_is_up(cx, tracker);
         if !self.has_quorum(cx, tracker) {
             self.ask_for_quorum(cx, tracker);
-            // Asking is what shows that a replica has fallen silent.
+            // Trying to send is what marks a silent replica as down, and `has_quorum` no longer waits for
+            // such a one.
             if !self.has_quorum(cx, tracker) {
                 return None;
             }
@@ -144,7 +193,8 @@ impl QuorumRead {
                 if self.needs_good_copy() && shows_damage(above, &resolved.blocks) =>
             {
                 if self.has_heard_every_copy(cx) {
-                    // A clone's base may yet have what a read needs.
+                    // A guest's read does not fail here: if the block is a flattening's copy, the clone's
+                    // base may still have it intact.
                     return Some(if self.spec.copies_damage { Err(IoError::Damaged) } else { Ok(resolved) });
                 }
                 self.seek_good_copy(cx, tracker);
@@ -153,7 +203,9 @@ impl QuorumRead {
             Resolution::Decided(resolved) => return Some(Ok(resolved)),
             Resolution::NeedsData(replicas) => {
                 self.ask_for_data(cx, tracker, |node| replicas.contains(&node));
-                // A dead writer's write may be on one replica alone, which falls silent after naming it.
+                // Suppose that A reports an orphan v2 and then falls silent, while B and C have v1. Waiting
+                // for A's data would let one replica stall the read. B and C are a quorum, so the read goes
+                // on as if A had never answered. On an unclean disk it then restamps v1.
                 let all_late = replicas.iter().all(|&node| !self.call.expects(tracker, node));
                 let other = |node| self.resolver.has_heard(node) && !replicas.contains(&node);
                 if all_late && self.call.replicas().is_read_quorum(other) {
@@ -167,9 +219,12 @@ impl QuorumRead {
         None
     }
 
-    /// A replica that could not catch up (catch-up rule) may lack a write that it once acknowledged, if its disk was rolled
-    /// back too little to notice. So it counts only when there is nobody else left to hear, and if its
-    /// copy is unverified, only together with its verifiers (rejoin rule).
+    /// Whether the answers so far are sure to include every acknowledged write.
+    ///
+    /// A replica that could not catch up (catch-up rule) may lack a write that it once acknowledged, if its
+    /// drive was rolled back too little for anyone to notice. So its answer counts only when nobody else is
+    /// left to hear. If its copy is unverified, the answer counts only together with those of its verifiers
+    /// (rejoin rule).
     fn has_quorum(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
         let (slot, replicas) = (self.call.slot_id(), self.call.replicas());
         if self.missing_last_copy(cx).is_some() {
@@ -223,7 +278,8 @@ impl QuorumRead {
             |node| call.slot.assignment(node).is_none() || cx.rollbacks.is_replaced(id, &call.slot, node);
         let may_count =
             |node| call.has_answered(node) || (!tracker.has_failed(cx, node) && !call.is_untrusted(cx, node));
-        // This is a read that looks for a good copy of a damaged block.
+        // A read that everybody has answered, and that has not ended, waits for a good copy of a damaged
+        // block.
         let has_nobody_left =
             call.replicas().is_every_replica(|node| call.has_answered(node) || is_missing(node));
         has_nobody_left
@@ -238,10 +294,12 @@ impl QuorumRead {
         cx.view.is_verifier(node, slot) || cx.rollbacks.required(slot).any(|required| required == node)
     }
 
+    /// Whether the replica has answered, and had caught up on the object when it did.
     fn has_current_answer(&self, node: NodeId) -> bool {
         self.resolver.has_heard(node) && !self.unresynced.contains(&node)
     }
 
+    /// How to weigh the answers that have come so far.
     fn policy<'a>(&self, cx: &'a Context) -> ReadPolicy<'a> {
         let restamp_before = match (self.spec.target, self.spec.read_level) {
             (Target::Sealed(_) | Target::Layer(_) | Target::Base { .. }, _) | (_, ReadLevel::Quorum) => None,
@@ -263,26 +321,30 @@ impl QuorumRead {
         }
     }
 
-    /// Whether a replica may have lost an acknowledged write, of which one other has the last copy (rejoin rule).
+    /// Whether a replica may have lost an acknowledged write, of which one other replica has the last copy
+    /// (rejoin rule).
     ///
-    /// A stamp on just one replica may then be that write, or may have replaced it there. The value on the other two
-    /// would be older than the write in both cases, so the stamp must not be buried under it.
+    /// A version on one replica alone then need not be an orphan. Suppose that A and B acknowledged v2, and
+    /// that B's drive rolled back to v1, which C has too. Undoing what A has, whether that is v2 or a failed
+    /// write that has replaced it, would restore v1 and so lose an acknowledged write.
     fn suspects_rollback(&self, cx: &Context) -> bool {
         let slot = self.call.slot_id();
         self.unresynced.iter().any(|&node| !cx.view.is_verified(node, slot))
             || cx.rollbacks.required(slot).next().is_some()
     }
 
+    /// See [`ReadResult::may_be_stale`].
     fn may_be_stale(&self) -> bool {
         self.has_heard_uncompared && !self.has_heard_all()
     }
 
-    /// Whether to ask every replica, although a quorum would do, because its answer may save a write.
+    /// Whether to ask every replica although a quorum would do, because the last answer may save a write.
     fn wants_every_replica(&self) -> bool {
         self.spec.read_level != ReadLevel::Quorum || (self.spec.is_for_discard && self.has_heard_uncompared)
     }
 
-    /// Whether every replica not yet heard is about to answer, which may spare a rewrite.
+    /// Whether to wait a little longer: the result so far would need a write, all answers together might not,
+    /// and every replica that has not answered is about to.
     fn may_avoid_restamp(&self, cx: &Context, tracker: &ReplicaTracker, resolved: &ReadResult) -> bool {
         let imminent =
             |node| self.call.expects(tracker, node) && tracker.promptness(cx.now, node) == Promptness::Prompt;
@@ -294,6 +356,7 @@ impl QuorumRead {
             && self.call.replicas().is_every_replica(|node| self.resolver.has_heard(node) || imminent(node))
     }
 
+    /// Whether a damaged winner is a reason to go on looking.
     fn needs_good_copy(&self) -> bool {
         self.spec.with_data && !(self.spec.copies_damage && self.has_heard_all())
     }
@@ -302,6 +365,7 @@ impl QuorumRead {
         self.call.replicas().is_every_replica(|node| self.resolver.has_heard(node))
     }
 
+    /// Whether no replica that has yet to answer could have a good copy, now or after a reboot.
     fn has_heard_every_copy(&self, cx: &Context) -> bool {
         let gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
@@ -310,14 +374,15 @@ impl QuorumRead {
         self.call.replicas().is_every_replica(|node| self.resolver.has_heard(node) || gone(node))
     }
 
-    /// After an accepted loss, two replicas that had room only for the stamps may end their rebuilds before the
-    /// untrusted one that has the data. To fail the read then would give up a block that still exists.
+    /// Whether an untrusted replica may still have data that no other has. After an accepted loss, two
+    /// replicas that had space only for the stamps may end their rebuilds before the untrusted one that has
+    /// the data. Failing the read then would give up a block that still exists.
     fn may_have_last_data(&self, cx: &Context, node: NodeId) -> bool {
         let slot = self.call.slot_id();
         !cx.view.trusts(node, slot) && cx.view.loss_accepted_at(slot).is_some()
     }
 
-    /// Says whether any of them has yet to answer, and may.
+    /// Returns whether one of those replicas has yet to answer, and is worth waiting for.
     fn ask_every_replica_that_is_up(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> bool {
         let mut awaits_any = false;
         for node in self.call.slot.all_replicas() {
@@ -330,6 +395,9 @@ impl QuorumRead {
         awaits_any
     }
 
+    /// Asks further replicas, the best first, until those that have answered and those that are expected to
+    /// answer in time make a quorum. Only the first is asked for data, unless it is late. An overdue request
+    /// no longer counts as expected, which is all there is to hedging.
     fn ask_for_quorum(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) {
         let is_expected = |read: &Self, tracker: &ReplicaTracker, node| {
             read.has_current_answer(node) || read.call.expects(tracker, node)
@@ -351,7 +419,8 @@ impl QuorumRead {
         }
     }
 
-    /// Asks the replicas that have not answered, and now and then the others, whose copies may have been mended.
+    /// Asks the replicas that have not answered. Now and then it also asks the others again, because a resync
+    /// may have repaired their copies.
     fn seek_good_copy(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) {
         self.ask_for_data(cx, tracker, |_| false);
         for node in self.call.slot.all_replicas() {
@@ -359,13 +428,14 @@ impl QuorumRead {
                 self.call.reopen_later(cx, node);
                 self.ask(cx, tracker, node, true);
             } else if cx.view.is_present(node) && self.may_have_last_data(cx, node) {
-                // It refuses, but then ends its rebuild without waiting for room.
+                // The replica refuses the read, but then ends its rebuild without waiting for space.
                 self.ask(cx, tracker, node, true);
             }
         }
     }
 
-    /// Gets data on its way from a replica that `has_it`, or else from one that has not answered and may.
+    /// Makes sure that data is on its way: from a replica that `has_it`, or from one that has not answered
+    /// and may have it.
     fn ask_for_data(
         &mut self,
         cx: &mut Context,
@@ -389,6 +459,7 @@ impl QuorumRead {
         }
     }
 
+    /// Returns whether a request was sent.
     fn ask(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker, node: NodeId, with_data: bool) -> bool {
         if self.can_postpone(cx, tracker, node) {
             self.call.postpone(node, cx.now + cx.tuning.catch_up_delay);
@@ -405,8 +476,9 @@ impl QuorumRead {
         asked
     }
 
-    /// A replica that is catching up must resync the whole object before it answers, ahead of its pace (catch-up rule). That
-    /// work would make the others later still, so it is spared while they may yet suffice.
+    /// Whether to put off asking a replica that is catching up. It must resync the whole object from the
+    /// other two before it answers (catch-up rule). If it were asked whenever they are late, that work would
+    /// make them later still. So it is asked only after a delay, as long as they may suffice.
     fn can_postpone(&self, cx: &Context, tracker: &ReplicaTracker, node: NodeId) -> bool {
         let is = |node, state| cx.view.member(node).is_some_and(|member| member.state == state);
         let may_answer = |other| is(other, MemberState::Up) && tracker.may_answer(cx, other);

@@ -1,4 +1,21 @@
-//! Weighs the answers to a read: which version wins, and what must be written before it is returned (quorum-read and unclean-disk rules).
+//! Resolves the answers to a read: which version of each block wins, and what must be written before it is
+//! returned.
+//!
+//! The highest version wins. But once a guest has seen a version, no later read may return another unless
+//! somebody has written. So a winner that a later read could miss, or could find outranked, needs a
+//! [`ReadRepair`] first. With replicas A, B and C, where `-` is one that has not answered:
+//!
+//! | A | B | C | Disk | Returns | First writes |
+//! | --- | --- | --- | --- | --- | --- |
+//! | v1 | v1 | - | clean | v1 | nothing |
+//! | v2 | v1 | - | clean | v2 | v2 with its own stamp, or a read of B and C might return v1 |
+//! | v1 | v1 | - | unclean | v1 | v1 under a new stamp, in case C has an orphan v2 |
+//! | v1 | v1 | v1 | unclean | v1 | nothing |
+//! | v2 | v1 | v1 | unclean | v2 | v2 with its own stamp |
+//! | v2, damaged | v1 | v1 | unclean | v1 | v1 under a new stamp, which undoes the orphan |
+//!
+//! In the rows for an unclean disk, v1 and v2 are of earlier generations (quorum-read and unclean-disk
+//! rules).
 
 use std::collections::BTreeSet;
 use std::ptr;
@@ -7,7 +24,7 @@ use paddock_membership::ReplicaSet;
 use paddock_types::{Blocks, BlocksBuilder, Content, Generation, NodeId, Stamp, Version};
 use smallvec::SmallVec;
 
-/// What each replica has said of one range of blocks, all under one epoch.
+/// Each replica's answer for one range of blocks. All are from one epoch.
 #[derive(Debug, Default)]
 pub(crate) struct ReadResolver {
     answers: SmallVec<[(NodeId, Blocks); 3]>,
@@ -19,33 +36,37 @@ pub(crate) struct ReadResult {
     /// The winning version of each block, with its data if that was wanted. It is damaged if no replica
     /// that has answered has a good copy.
     pub blocks: Blocks,
-    /// One for each block, or none at all if every block is settled.
+    /// One for each block, or none at all if no block needs a repair.
     pub repairs: Vec<ReadRepair>,
-    /// The winners that were never acknowledged: every replica has caught up and answered, and only one has them.
+    /// The stamps of the winners that only one replica has, although every replica has caught up and
+    /// answered.
     pub orphans: Vec<Stamp>,
-    /// A replica that was not heard may have the last copy of a later write, if a drive lost the other unnoticed.
-    /// A read accepts that risk (promise 7). A discard does not, because that write would come back and undo it.
+    /// A replica that was not heard may have the last copy of a later write, if a drive lost the other copy
+    /// unnoticed. A read accepts that risk (promise 7). A discard does not: if it skipped blocks that look
+    /// like zeroes, that write would come back afterwards, and the discarded data with it.
     pub may_be_stale: bool,
 }
 
-/// What makes sure that no later read contradicts this one.
+/// What must be written for one block, so that no later read contradicts this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReadRepair {
     None,
-    /// Less than a write quorum has reported the winner (quorum-read rule).
+    /// Too few replicas have reported the winner, so it is written to the others with its own stamp
+    /// (quorum-read rule).
     WriteBack,
-    /// A replica that was not heard may have a higher stamp from a dead writer. A fresh one buries it (unclean-disk rule).
+    /// A replica that was not heard may have an orphan write with a higher stamp. The winner is written again
+    /// under a new stamp, which outranks that (unclean-disk rule).
     Restamp,
-    /// The same for a lone write that was heard of, and is worthless.
+    /// A replica has an orphan write that cannot be kept. The version before it is written under a new stamp.
     UndoOrphan,
 }
 
-/// What the answers are held against.
+/// What the resolver needs to know besides the answers.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ReadPolicy<'a> {
     pub replicas: ReplicaSet,
     pub with_data: bool,
-    /// A winner of an earlier generation than this must be rewritten.
+    /// A winner of an earlier generation than this must be restamped.
     pub restamp_before: Option<Generation>,
     /// A winner of an earlier generation than this was sealed, and so is on a write quorum already. Replicas
     /// refuse such a stamp from a gateway, and one that lacks it gets it by a resync.
@@ -54,15 +75,16 @@ pub(crate) struct ReadPolicy<'a> {
     pub all_are_current: bool,
     /// See [`ReadResult::may_be_stale`].
     pub may_be_stale: bool,
-    /// Only once every replica has answered, only for a read that may draw a stamp or settles nothing, and only if
-    /// no replica is suspected of a rollback.
+    /// Set only if every replica has answered, no replica is suspected of a rollback, and the read either
+    /// holds an exclusive lock or writes nothing.
     pub undo: Option<OrphanUndo<'a>>,
 }
 
-/// A winner that only one of all the replicas has can be buried under the value that it would have replaced.
+/// Permission to undo an orphan write, by restoring the version that it would have replaced.
 ///
-/// Keeping it is the safer choice, for its second copy may be on a disk that was rolled back too little to
-/// notice. So it is buried only if it is damaged, or is one of the writes that this gateway has `abandoned`.
+/// Keeping an orphan is the safer choice, because it may be an acknowledged write whose second copy was on a
+/// drive that rolled back too little to notice. So it is undone only if it cannot be kept: it is damaged, or
+/// this gateway has `abandoned` it for lack of space.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct OrphanUndo<'a> {
     pub abandoned: &'a BTreeSet<Stamp>,
@@ -106,7 +128,7 @@ impl ReadResolver {
         }
     }
 
-    /// The common case, which copies nothing.
+    /// The common case, which copies no data: all answers agree, and nothing is damaged or needs a new stamp.
     fn unanimous(&self, policy: ReadPolicy) -> Option<&Blocks> {
         let mut answers = self.answers.iter().map(|(_, blocks)| blocks);
         let chosen = answers.clone().find(|blocks| !policy.with_data || blocks.is_complete())?;
@@ -133,7 +155,9 @@ impl ReadResolver {
                 policy.undo.and_then(|undo| undo.version_to_restore(policy.replicas, highest, versions()));
             let (is_undone, winner) = (restored.is_some(), restored.unwrap_or(highest));
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
-            // Only a gateway that lies gives one stamp to different data. A reconciliation picks the same copy (reconciliation rule).
+            // Only a gateway that lies gives one stamp to different data. Taking the greatest makes the
+            // choice independent of the order of the answers, and a reconciliation picks the same copy
+            // (reconciliation rule).
             let data = agreeing().filter_map(|&(_, _, data)| data).max().filter(|_| policy.with_data);
             if policy.with_data && winner.has_data() && data.is_none() {
                 return Resolution::NeedsData(agreeing().map(|&(node, ..)| node).collect());
@@ -167,8 +191,8 @@ impl ReadResolver {
 }
 
 impl OrphanUndo<'_> {
-    /// The version under which to bury `highest`, if any. Good data is never given up for a damaged copy,
-    /// which may even be the second copy of the same write.
+    /// The version to restore if `highest` is an orphan that must be undone. A damaged version is never
+    /// restored: that would give up good data, and it may even be the second copy of the same write.
     fn version_to_restore(
         self,
         replicas: ReplicaSet,

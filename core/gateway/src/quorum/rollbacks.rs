@@ -1,11 +1,18 @@
-//! What a gateway has itself seen of drives that were rolled back (rejoin rule).
+//! This gateway's own evidence that a node's drive has rolled back, and what its reads do about that (rejoin
+//! rule).
 //!
-//! Every reply carries its node's watermark, so a gateway knows the watermark of each write that it has counted. The voters know
-//! only the watermark of the last heartbeat, or after a blackout the last one logged. If a node comes back behind a watermark
-//! that the gateway has seen, a write may be left on just one of the other two replicas. The gateway then reads its
-//! disks' slots from both of those, until another replica has resynced from each.
+//! The voters know a node's watermark as of its last heartbeat, or after a blackout only as of the last one
+//! that they logged. A drive that has lost less than that passes for intact. But every reply carries the
+//! node's watermark too, so the gateway knows the watermark of each write that it has counted.
 //!
-//! A gateway may lie, so the cluster takes no action on this evidence. It changes only this gateway's own reads.
+//! Suppose that A and B acknowledge a write that C misses, and that A then rejoins behind the watermark of
+//! its reply. The write may now be on B alone, and a read from A and C would miss it. The gateway does not
+//! know which writes are affected, nor which of B and C has them. So it makes both *required* for every read
+//! in the slots that A has of its disks. It keeps asking the replicas whom they have resynced from, and B
+//! stops being required once another replica has resynced the slot from B.
+//!
+//! A gateway may lie, so the cluster takes no action on this evidence. It changes only this gateway's own
+//! reads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -23,15 +30,18 @@ pub(crate) struct Rollbacks {
     seen: BTreeMap<NodeId, Seen>,
     /// The replicas that a read of the slot must hear, because each may have the only copy of a write.
     required: BTreeMap<(SlotId, NodeId), Rollback>,
-    /// An epoch in which each of those had its copy. A node that leaves the slot and is given it again starts empty.
+    /// For each required replica, an epoch in which it had the copy that matters. A node that leaves the slot
+    /// and is assigned it again starts empty, and its answers then prove nothing.
     held_at: BTreeMap<(SlotId, NodeId), Epoch>,
-    /// The slots in which this host's guests may have lost a write. The rest are those of disks that it had adopted.
+    /// The slots in which this host's guests may have lost a write. The other slots in `required` belong to
+    /// disks that were attached only in the background.
     guest_slots: BTreeSet<SlotId>,
+    /// When to ask the replicas again whom they have resynced from.
     ask_at: Time,
     has_lifted: bool,
 }
 
-/// The highest watermark in a node's replies since its latest return.
+/// The highest watermark in a node's replies since its latest rejoin.
 #[derive(Clone, Copy, Debug)]
 struct Seen {
     watermark: Watermark,
@@ -64,7 +74,8 @@ impl Rollbacks {
     ) -> Option<Rollback> {
         let latest = Seen { watermark: reply.watermark, next_request };
         let Some(seen) = cx.rollbacks.seen.get_mut(&node) else {
-            // An answer under any other return of the node is never counted, so nothing depends on it.
+            // An answer from before or after that rejoin is never counted, so nothing depends on its
+            // watermark.
             if cx.view.member(node).is_some_and(|member| member.rejoin_epoch == reply.watermark.boot) {
                 cx.rollbacks.seen.insert(node, latest);
             }
@@ -82,7 +93,8 @@ impl Rollbacks {
         None
     }
 
-    /// Compares the watermarks that nodes have returned with to those that were seen. Call this in each new epoch.
+    /// Finds the nodes that have rejoined behind a watermark that this gateway has seen. Call this in each
+    /// new epoch.
     pub(crate) fn install(cx: &mut Context) -> Vec<Rollback> {
         let (view, mut found) = (&cx.view, Vec::new());
         cx.rollbacks.seen.retain(|&node, seen| {
@@ -108,8 +120,9 @@ impl Rollbacks {
             .retain(|&slot| required.range((slot, NodeId(0))..=(slot, NodeId(u32::MAX))).next().is_some());
     }
 
-    /// Drops the slots that this gateway protected only as a caretaker, unless one of these disks still uses them.
-    /// No guest of this host wrote there, and after a move the gateway could report the rollback for ever.
+    /// Drops the slots that were protected only for a background attachment, unless one of these disks still
+    /// uses them. No guest of this host wrote there, and after a move the gateway could go on reporting the
+    /// rollback for ever.
     pub(crate) fn forget_background_slots(cx: &mut Context, disks: impl Iterator<Item = DiskId>) {
         if cx.rollbacks.required.is_empty() {
             return;
@@ -121,7 +134,7 @@ impl Rollbacks {
         Self::forget_obsolete(cx);
     }
 
-    /// Protects the slots of these disks from the rollback.
+    /// Makes the other replicas required, in each slot of these disks that the rolled-back node had.
     pub(crate) fn protect(cx: &mut Context, rollback: Rollback, disks: impl Iterator<Item = DiskId>) {
         let Rollback { since, node } = rollback;
         let disks = disks.filter_map(|disk| cx.view.disk(disk));
@@ -137,8 +150,9 @@ impl Rollbacks {
                     cx.rollbacks.guest_slots.insert(id);
                 }
                 for other in slot.old_replicas().into_iter().filter(|&other| other != node) {
-                    // No resync makes up for an earlier rollback once this replica has been filled anew. The report
-                    // must go on naming that one, or an operator would wait for resyncs that cannot end the stall.
+                    // Once this replica has been backfilled anew, no resync can make up for an earlier
+                    // rollback. The gateway's report must go on naming the node of that rollback, or an
+                    // operator would wait for resyncs that cannot end the stall.
                     let node = match cx.rollbacks.required.get(&(id, other)) {
                         Some(earlier) if cx.rollbacks.is_replaced(id, &slot, other) => earlier.node,
                         _ => node,
@@ -171,7 +185,7 @@ impl Rollbacks {
         if self.required.is_empty() { Time::NEVER } else { self.ask_at }
     }
 
-    /// The questions that are due, each with the replica to put it to.
+    /// The queries that are due, each with the replica to send it to.
     pub(crate) fn due_queries(cx: &mut Context) -> Vec<(NodeId, ResyncQuery, RequestBody)> {
         if cx.now < cx.rollbacks.deadline() {
             return Vec::new();
@@ -194,7 +208,8 @@ impl Rollbacks {
         wanted.into_iter().map(request).collect()
     }
 
-    /// `node` has all that the source had of these slots. Any quorum finds that, if both remain replicas.
+    /// Takes in that `node` has resynced these slots from the query's source. The source's writes are then on
+    /// two replicas, where any read quorum finds them, provided that both nodes remain replicas.
     pub(crate) fn resynced(
         cx: &mut Context,
         node: NodeId,
@@ -206,7 +221,8 @@ impl Rollbacks {
             let (Some(slot), Some(&rollback)) = (view.slot(id), rollbacks.required.get(&(id, source))) else {
                 continue;
             };
-            // The incoming replica may have been filled from two stale replicas, so the handover would leave one copy again.
+            // The incoming replica may have been backfilled from the two stale replicas, so the handover
+            // would leave one copy again.
             let loses_a_copy =
                 slot.moving.is_some_and(|moving| [node, source].contains(&moving.outgoing_replica));
             if rollback.since > since || loses_a_copy || !slot.is_old_replica(node) {

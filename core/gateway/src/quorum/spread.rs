@@ -9,10 +9,10 @@ use paddock_placement::{STRIPE_WIDTH, slot_of};
 use paddock_types::{BlockRange, LayerId, NodeId, ObjectIndex};
 use smallvec::SmallVec;
 
-/// The blocks of a slot are dealt into so many parts, which can each leave out another replica.
+/// The blocks of a slot are divided into this many parts, each of which can leave out a different replica.
 const PARTS: u32 = 3;
 
-/// Whom a read of a sealed layer should not ask, if it can help it.
+/// The replica that a read of a sealed layer should leave out if it can.
 pub(crate) fn left_out(
     state: &State,
     layer: LayerId,

@@ -1,7 +1,10 @@
-//! What the gateway knows of each replica: what it owes, how prompt and how full it is, and what it has missed.
+//! Tracks each replica: its unanswered requests, how promptly it answers, whether it has space, and which
+//! writes it has missed.
 //!
-//! A slow or absent replica never holds up the guest and never grows the gateway's memory. Past a
-//! bound its share of the writes is dropped, and it is later told in which slots to look for them.
+//! A slow or absent replica must neither hold up the guest nor grow the gateway's memory. So each has a
+//! *window* of unanswered bytes. While that is full, or the replica is down, it is sent nothing but pings. A
+//! write that is acknowledged without it is then reduced to a *hint*, which later tells the replica which
+//! slot to resync.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -17,9 +20,10 @@ use crate::quorum::rollbacks::{ResyncQuery, Rollbacks};
 
 /// What a request costs beyond its data, so that small ones fill a window too.
 const REQUEST_BYTES: usize = 512;
-/// A node that was late once is likely to be late again, for a few times as long.
+/// A node that was late is likely to be late again, so reads avoid it for this many times as long as its
+/// answer took.
 const AVOID_FACTOR: u32 = 4;
-/// For so many times as long, it is not given reads that were planned for another.
+/// For this many times as long, the node is not given reads that the plan for an image meant for another.
 const RECENTLY_LATE_FACTOR: u32 = 64;
 const HINTS_PER_REQUEST: usize = 4096;
 /// How many lost requests are remembered, in case they were only late.
@@ -30,40 +34,44 @@ pub(crate) struct ReplicaTracker {
     replicas: BTreeMap<NodeId, TrackedReplica>,
     /// Unanswered requests. Ids rise with time, so the oldest comes first.
     sent: Numbered<Sent>,
-    /// Requests that no longer count against a window. Their answers still count, or a replica whose queue is
-    /// longer than the gateway's patience would never complete an operation.
+    /// Requests that were taken for lost, and no longer count against a window. Their answers are still
+    /// accepted. Otherwise a replica whose queue is longer than the timeout would never complete an
+    /// operation.
     lost: BTreeMap<RequestId, Lost>,
     next_id: RequestId,
     /// Every request before this one is known to be overdue.
     prompt_from: RequestId,
     latency: Latency,
-    /// Links that need a ping or have hints to deliver.
+    /// The replicas that need a ping or have hints to be sent, and when to see to them.
     needs_service: BTreeSet<NodeId>,
     service_at: Option<Time>,
-    /// Operations that have a reason to look at their round again. They are taken in order: otherwise
-    /// new requests would keep passing an old one that waits for room in a window.
+    /// Operations that should look at their calls again. They are woken in order, or new requests would keep
+    /// overtaking an old one that waits for a window to open.
     pub woken: VecDeque<OperationId>,
 }
 
 #[derive(Debug, Default)]
 struct TrackedReplica {
+    /// The node's latest rejoin that the tracker has taken note of.
     rejoin_epoch: Epoch,
     unanswered_bytes: usize,
-    /// When it last answered, or was asked something after owing nothing.
+    /// The start of the present silence: the replica's latest answer, or the first request after it had
+    /// answered everything.
     heard_at: Time,
-    /// All that is asked at one time leaves in one batch.
+    /// When the latest request was sent. All requests of one instant leave in one batch.
     asked_at: Time,
     health: Health,
     backlog: Option<Backlog>,
     avoid_until: Time,
     recently_late_until: Time,
-    /// Its last word was that it has plenty of room, and this is the epoch under which it said so.
+    /// The epoch under which the replica said that it has ample space, unless it has said otherwise since.
     ample_space_under: Option<Epoch>,
-    /// Hints wait until then, in case it is limping.
+    /// Hints are not sent before this time, because the replica has been slow.
     hints_after: Time,
-    /// Operations that found the link closed to them.
+    /// Operations that could not send their request, because the replica was down or its window was full.
     waiting: BTreeSet<OperationId>,
     hints: BTreeSet<SlotId>,
+    /// When the oldest of the hints was added.
     hinted_at: Time,
     /// The epoch in which the latest of the hints was added.
     hinted_under: Epoch,
@@ -89,7 +97,7 @@ struct Lost {
 /// What a replica's latest slow answer says of its queue.
 #[derive(Clone, Copy, Debug)]
 struct Backlog {
-    /// When the request that it answered was sent.
+    /// When the request that the replica answered slowly was sent. Its queue has come that far.
     reached: Time,
     /// Without another slow answer by then, the queue is taken to be empty.
     until: Time,
@@ -141,7 +149,8 @@ pub(crate) enum RequestStatus {
 }
 
 impl ReplicaTracker {
-    /// Sends a request for `operation`, unless the link is closed: then `operation` is woken when it opens.
+    /// Sends a request for `operation`, unless the replica is down or its window is full. In that case
+    /// `operation` is woken when it can try again.
     pub(crate) fn send(
         &mut self,
         cx: &mut Context,
@@ -201,7 +210,8 @@ impl ReplicaTracker {
         let sent = self.take(reply.id)?;
         let replica = self.replicas.entry(node).or_default();
         let (took, hedge) = (cx.now - sent.at, self.latency.hedge_delay(cx));
-        // A pause must not teach us that pauses are normal, but a lasting slowdown must.
+        // The sample is capped, so that one long pause does not raise the hedge delay much, while a lasting
+        // slowdown still does.
         self.latency.observe(took.min(hedge * 2));
         if took > hedge {
             let for_at_most = |limit| cx.now + (took * AVOID_FACTOR).min(limit);
@@ -228,7 +238,8 @@ impl ReplicaTracker {
         }
         match sent.purpose {
             RequestPurpose::Operation(operation) => return Some(operation),
-            // Requests that the transport dropped would otherwise keep the window shut until they are forgotten.
+            // Requests from before an answered ping were dropped by the transport. They would keep the window
+            // shut until their timeout.
             RequestPurpose::Ping if reply.body.is_done() => self.lose_before(cx, node, reply.id),
             RequestPurpose::ResyncQuery(query) => {
                 if let ReplyBody::Resynced(slots) = &reply.body {
@@ -247,7 +258,7 @@ impl ReplicaTracker {
         }
         let Lost { at, operation, .. } = self.lost.remove(&reply.id)?;
         self.replicas.entry(node).or_default().hear(cx, at, reply);
-        // A refusal would only put off the request that has been sent in this one's place.
+        // A late refusal is ignored: it would only delay the request that has been sent in this one's place.
         operation.filter(|_| !reply.body.is_refusal())
     }
 
@@ -263,7 +274,7 @@ impl ReplicaTracker {
     pub(crate) fn disconnect(&mut self, cx: &Context, node: NodeId) {
         let Some(replica) = self.replicas.get_mut(&node) else { return };
         replica.backlog = None;
-        // A link that was closed for being idle says nothing about its node.
+        // A connection that was closed for being idle says nothing about its node.
         if replica.unanswered_bytes > 0 {
             replica.health.mark_down();
             self.schedule_service(cx, node);
@@ -271,14 +282,15 @@ impl ReplicaTracker {
         }
     }
 
-    /// A node that has returned deserves a fresh start, and catches up without being told where.
+    /// Takes in a new epoch. A node that has rejoined gets a clean record, and needs no hints, since its
+    /// catch-up covers all its slots.
     pub(crate) fn install(&mut self, Context { now, view, .. }: &Context) {
         for (&node, replica) in &mut self.replicas {
             let rejoin_epoch = view.member(node).map(|member| member.rejoin_epoch).unwrap_or_default();
             if replica.ample_space_under.is_some_and(|epoch| epoch < rejoin_epoch) {
                 replica.ample_space_under = None;
             }
-            // It may have restarted too quickly to be reported gone.
+            // The node may have restarted so quickly that no epoch showed it as absent.
             if replica.hinted_under < rejoin_epoch {
                 replica.hints.clear();
             }
@@ -339,7 +351,8 @@ impl ReplicaTracker {
         }
     }
 
-    /// A write to `slot` was acknowledged without `node`. Unless `request` still gets there, the node is told.
+    /// Takes over a write to `slot` that was acknowledged without `node`. Unless the node still stores
+    /// `request`, it gets a hint.
     pub(crate) fn hand_off(&mut self, cx: &Context, node: NodeId, slot: SlotId, request: Option<RequestId>) {
         match request.and_then(|id| self.sent.get_mut(id.0)) {
             Some(sent) => sent.purpose = RequestPurpose::Straggler(slot),
@@ -368,7 +381,8 @@ impl ReplicaTracker {
         while let Some((id, sent)) = self.sent.first()
             && sent.at + cx.tuning.forget <= cx.now
         {
-            // Without this, a node that never answers would get a new window's worth every time.
+            // Otherwise a node that never answers would be sent a whole new window each time that its
+            // requests time out.
             let replica = self.replicas.entry(sent.node).or_default();
             if replica.health != Health::Responsive {
                 replica.health.mark_down();
@@ -376,7 +390,7 @@ impl ReplicaTracker {
             self.lose(cx, RequestId(id));
         }
         for (node, query, ask) in Rollbacks::due_queries(cx) {
-            // A replica that is silent must not have its window filled with these.
+            // A silent replica must not be sent these queries without bound.
             if self
                 .replicas
                 .get(&node)
@@ -403,7 +417,7 @@ impl ReplicaTracker {
         [overdue, forgotten, self.service_at].into_iter().flatten().fold(cx.rollbacks.deadline(), Time::min)
     }
 
-    /// How many slots of present nodes may lack a write without their knowing.
+    /// Roughly how many slots of present nodes may lack a write that those nodes have not been told of.
     pub(crate) fn hints_owed(&self, cx: &Context) -> usize {
         let told = self
             .replicas
@@ -419,7 +433,7 @@ impl ReplicaTracker {
         told + silent.filter(is_owed).count()
     }
 
-    /// Whether every node that is listening has got all that is meant for it.
+    /// Whether every responsive node has answered all its requests and been sent all its hints.
     pub(crate) fn is_quiet(&self) -> bool {
         self.replicas.values().all(|replica| {
             replica.health != Health::Responsive
@@ -427,6 +441,7 @@ impl ReplicaTracker {
         })
     }
 
+    /// Pings a replica that operations wait for, or sends a replica its hints when they are due.
     fn service(&mut self, cx: &mut Context, node: NodeId) {
         let replica = self.replicas.entry(node).or_default();
         let closed = replica.health.is_down() || !replica.waiting.is_empty();
@@ -434,7 +449,8 @@ impl ReplicaTracker {
             return;
         }
         let gathered = cx.now - replica.hinted_at;
-        // A node that is limping would only fall behind again, and copy the same hot blocks each time.
+        // Hints wait while the node is slow. It would only fall behind again, and resync the same hot blocks
+        // each time.
         let settled = (replica.health == Health::Responsive && replica.hints_after <= cx.now)
             || gathered >= cx.tuning.hint_max;
         if closed {
@@ -469,7 +485,8 @@ impl ReplicaTracker {
     fn lose_before(&mut self, cx: &Context, node: NodeId, end: RequestId) {
         let earlier = self.sent.iter().take_while(|&(id, _)| id < end.0);
         let own = earlier.filter(|(_, sent)| sent.node == node).map(|(id, _)| RequestId(id));
-        // A replica answers a ping ahead of its queue.
+        // A replica answers a ping ahead of its queue, so requests that seem to be in that queue are not
+        // lost.
         let lost: Vec<_> = own.filter(|&id| self.queued_until(cx, id).is_none()).collect();
         for id in lost {
             self.lose(cx, id);
@@ -497,7 +514,7 @@ impl ReplicaTracker {
 
     fn take(&mut self, id: RequestId) -> Option<Sent> {
         let sent = self.sent.remove(id.0)?;
-        // Otherwise every look at the deadline would step over all that were answered since one was overdue.
+        // Skips the answered requests now. Otherwise every call of `deadline` would have to step over them.
         self.prompt_from =
             self.sent.iter_from(self.prompt_from.0).next().map_or(self.next_id, |(id, _)| RequestId(id));
         let replica = self.replicas.entry(sent.node).or_default();
@@ -508,11 +525,12 @@ impl ReplicaTracker {
         Some(sent)
     }
 
+    /// Follows up a request that was refused or lost.
     fn fail(&mut self, cx: &Context, Sent { node, epoch, purpose, .. }: Sent) {
         let has_rejoined = cx.view.member(node).is_some_and(|member| epoch < member.rejoin_epoch);
         match purpose {
             RequestPurpose::Operation(operation) => self.woken.push_back(operation),
-            // The node's catch-up covers every write that was acknowledged before its return.
+            // The node's catch-up covers every write that was acknowledged before it rejoined.
             RequestPurpose::Straggler(_) | RequestPurpose::Hints(_) if has_rejoined => {}
             RequestPurpose::Straggler(slot) => self.hint(cx, node, [slot]),
             RequestPurpose::Hints(slots) => self.hint(cx, node, slots),

@@ -1,8 +1,10 @@
-//! A quorum write, and the room for it (quorum-write rule).
+//! A quorum write, and the space reservation before it (quorum-write rule).
 //!
-//! No data leaves before a write quorum has room for it, so a full cluster refuses a write whole, and
-//! leaves nothing on a minority that a later read would need space to settle. Nearly always the replicas
-//! have said, with their last answers, that they have plenty. Only otherwise are they asked first.
+//! The write goes to every replica, and ends when a write quorum has stored it. No data is sent before a
+//! write quorum has space for it. Otherwise a full cluster would be left with writes on one replica, which a
+//! later read could repair only with space that is not there. Nearly always the replicas have said, with
+//! their latest answers, that they have ample space. Only otherwise are they asked to reserve some first,
+//! which costs a round trip.
 
 use bytes::Bytes;
 use paddock_membership::MemberState;
@@ -34,40 +36,47 @@ pub(crate) struct Write {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WriteCause {
     Guest,
-    /// A read cannot end without it, so it may have this much if there is no ordinary room.
+    /// A read repair without which the read cannot end. If there is no ordinary space, it may take this much
+    /// of the reserve.
     RequiredRepair(ReserveAccess),
-    /// A read brings an acknowledged write to a replica that missed it. It can end without that.
+    /// A read repair that brings an acknowledged write to a replica that missed it. A quorum has that write
+    /// already, so the read ends even if this is refused.
     OptionalRepair,
+    /// A transfer copies blocks into this layer.
     Transfer(LayerId),
 }
 
 #[derive(Debug)]
 enum Stage {
-    /// Nothing has been sent but the versions.
+    /// The replicas are asked to reserve space. They have been sent the versions, and no data.
     Reserving(ReserveAccess),
-    /// The replicas that had room are held to it, even if that takes some of their reserve.
+    /// The data is being sent. A replica that had space must store it, even if that now takes some of its
+    /// reserve.
     Storing { had_space: SmallVec<[NodeId; 4]> },
 }
 
+/// How a write ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Written {
     OnQuorum,
-    /// There is no room.
+    /// There is no space, and no data was sent.
     Nowhere,
-    /// There was less room than it seemed, as when something else fills a store's file system.
+    /// Data was sent, and then too many replicas were full after all, as when another program fills their
+    /// file systems.
     PerhapsOnMinority,
 }
 
 impl QuorumWrite {
     pub(crate) fn new(call: QuorumCall, write: Write) -> Self {
-        // Zeroes ask for room too, because their stamps may need a new record or page of a table.
+        // Zeroes need a reservation too, because their stamps may need a new record or a new page of a table.
         Self { call, write, stage: Stage::Reserving(ReserveAccess::Ordinary) }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
-        // A read can end without its repair, so it does not wait until a replica has space.
-        // Nor does it wait for room to settle blocks, because it may use the reserve, or find them settled when it
-        // starts again. A store cannot tell the zeroes of such a write from a discard, which does wait.
+        // A replica that awaits space would keep the write waiting, and a read must not wait for that. An
+        // optional repair can be skipped. A required one may use the reserve, or turn out to be needless when
+        // the read starts again. The gateway has to make this distinction: to a store, a repair of zeroes
+        // looks like a discard, which does wait.
         let is_reserving =
             matches!((self.write.cause, &self.stage), (WriteCause::RequiredRepair(_), Stage::Reserving(_)));
         if (self.write.cause == WriteCause::OptionalRepair || is_reserving)
@@ -78,7 +87,7 @@ impl QuorumWrite {
         self.call.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
     }
 
-    /// Asks whoever must be asked now. `None` until the write is decided.
+    /// Sends whatever requests are needed now, and returns the outcome once the write is decided.
     pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Written> {
         match self.stage {
             Stage::Reserving(reserve_access) => self.reserve_space(cx, tracker, reserve_access),
@@ -99,7 +108,8 @@ impl QuorumWrite {
         tracker: &mut ReplicaTracker,
         reserve_access: ReserveAccess,
     ) -> Option<Written> {
-        // A read does not wait for a replica that has room and is silent.
+        // For a guest's write, a silent replica's earlier word is good enough. A read repair does not count
+        // on such a replica, or the read would wait for it although the third could use its reserve.
         let is_awaited = |node| self.write.cause == WriteCause::Guest || tracker.may_answer(cx, node);
         let has_space = |&node: &NodeId| {
             (tracker.has_ample_space(node) && is_awaited(node)) || self.call.has_answered(node)
@@ -135,8 +145,9 @@ impl QuorumWrite {
             return Some(Written::PerhapsOnMinority);
         }
         let Write { token, index, ref blocks, cause } = self.write;
-        // If a replica that had room has fallen silent since, a remedy needs another to take its place. So does a
-        // guest's write in a slot that is nearly full, where it would have been refused had that been known.
+        // If a replica that had space has fallen silent since, a required repair needs another to take its
+        // place, even out of the reserve. So does a guest's write in a slot that is nearly full: it would
+        // have been refused had the silence been known, and can no longer be.
         let needs_other_replicas = (matches!(cause, WriteCause::RequiredRepair(_))
             || (cause == WriteCause::Guest && self.is_nearly_full(tracker)))
             && !self
@@ -159,17 +170,18 @@ impl QuorumWrite {
         None
     }
 
-    /// The most that the write may ask for, once there is no ordinary room.
+    /// How much of the reserve the write may ask for, once there is no ordinary space.
     fn max_allowance(&self) -> ReserveAccess {
         match self.write.cause {
             WriteCause::Guest | WriteCause::OptionalRepair => ReserveAccess::Ordinary,
             WriteCause::RequiredRepair(most) if self.call.slot.moving.is_none() => most,
-            // In a move, every block may be short of a quorum.
+            // In a move every block that is read may need a repair, and so many must not use up the whole
+            // reserve.
             WriteCause::RequiredRepair(_) | WriteCause::Transfer(_) => ReserveAccess::HalfReserve,
         }
     }
 
-    /// Whether no replica of the slot is known to have plenty of room.
+    /// Whether no replica of the slot is known to have ample space.
     fn is_nearly_full(&self, tracker: &ReplicaTracker) -> bool {
         !self.call.slot.all_replicas().any(|node| tracker.has_ample_space(node))
     }
@@ -178,7 +190,7 @@ impl QuorumWrite {
         matches!(&self.stage, Stage::Storing { had_space } if had_space.contains(&node))
     }
 
-    /// Whether the full replicas leave no quorum that is worth waiting for.
+    /// Whether so many replicas are full that no write quorum is left among those worth waiting for.
     fn is_refused(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
         let call = &self.call;
         let is_awaited = |node| match (self.write.cause, &self.stage) {
@@ -190,7 +202,7 @@ impl QuorumWrite {
             (WriteCause::Guest, Stage::Reserving(_)) if self.is_nearly_full(tracker) => {
                 tracker.may_answer(cx, node)
             }
-            // A replica that may yet return is waited for, because a reboot must cause no error.
+            // A replica that may yet rejoin is waited for, because a reboot must cause no I/O error.
             _ => cx.view.member(node).is_some_and(|member| member.state != MemberState::Out),
         };
         call.slot.all_replicas().any(|node| call.is_full(node))
