@@ -55,8 +55,9 @@ pub enum Io {
         offset: u64,
         length: u32,
     },
-    /// Which parts are unchanged since the snapshot with this [`sealed`](paddock_membership::Snapshot::sealed)
-    /// generation, which must be one that the export descends from. Answered like a status.
+    /// Which parts are unchanged since the snapshot with this
+    /// [`sealed`](paddock_membership::Snapshot::sealed) generation, which must be one that the export
+    /// descends from. Answered like a status.
     Changes {
         offset: u64,
         length: u32,

@@ -1,4 +1,5 @@
-//! Why a guest's request has not ended yet: the values that [`Gateway::waits`](crate::Gateway::waits) returns.
+//! Why a guest's request has not ended yet: the values that [`Gateway::waits`](crate::Gateway::waits)
+//! returns.
 
 use paddock_membership::State;
 use paddock_types::{NodeId, SlotId, Time};
@@ -41,7 +42,8 @@ pub enum WaitReason {
     Replicas { need: Need, slot: SlotId, replicas: Vec<(NodeId, CallStatus)> },
     /// The read has found no space for its read repair, and will try again.
     Space,
-    /// A write has run out of space after it was sent, so the disk must be attached anew before the request can end.
+    /// A write has run out of space after it was sent, so the disk must be attached anew before the request
+    /// can end.
     NewGeneration,
 }
 

@@ -1,11 +1,13 @@
 //! Quorum arithmetic: the only place that knows that a slot has three replicas, and that two of them decide.
 //!
-//! Every acknowledged write is on two of the three replicas, and any two sets of two share a replica. So whoever
-//! hears two replicas sees every acknowledged write (Gifford, "Weighted voting for replicated data", 1979).
+//! Every acknowledged write is on two of the three replicas, and any two sets of two share a replica. So
+//! whoever hears two replicas sees every acknowledged write (Gifford, "Weighted voting for replicated data",
+//! 1979).
 //!
 //! Several questions below have the same answer today. They have separate names because callers ask them for
-//! different reasons, and a replica that is not a full copy would count for some and not for others. Ask the question
-//! that states your reason. Whether a node is present, trusted or verified is the caller's to decide, in the predicate.
+//! different reasons, and a replica that is not a full copy would count for some and not for others. Ask the
+//! question that states your reason. Whether a node is present, trusted or verified is the caller's to
+//! decide, in the predicate.
 
 use paddock_types::NodeId;
 
@@ -42,39 +44,40 @@ impl ReplicaSet {
 
     /// Whether a write may be acknowledged once these nodes have stored it (quorum-write rule).
     ///
-    /// In a move that takes a majority of the replicas both before and after the handover (joint-quorum rule).
-    /// If D replaces A, a write on only A and B would be left on B alone when A deletes its copy.
+    /// In a move that takes a majority of the replicas both before and after the handover (joint-quorum
+    /// rule). If D replaces A, a write on only A and B would be left on B alone when A deletes its copy.
     pub fn is_write_quorum(self, has_stored: impl Fn(NodeId) -> bool) -> bool {
         self.is_joint_majority(has_stored)
     }
 
-    /// Whether the answers of these nodes are enough to decide a read or a listing (quorum-read rule): one of them
-    /// has each acknowledged write, and one of them would have refused a gateway that is behind or fenced.
+    /// Whether the answers of these nodes are enough to decide a read or a listing (quorum-read rule): one of
+    /// them has each acknowledged write, and one of them would have refused a gateway that is behind or
+    /// fenced.
     pub fn is_read_quorum(self, has_answered: impl Fn(NodeId) -> bool) -> bool {
         self.is_joint_majority(has_answered)
     }
 
-    /// Whether a read must write a version back before returning it, given the nodes that have reported the version.
-    /// Otherwise a later read could miss all of them, and return the version before.
+    /// Whether a read must write a version back before returning it, given the nodes that have reported the
+    /// version. Otherwise a later read could miss all of them, and return the version before.
     pub fn needs_read_repair(self, has_reported: impl Fn(NodeId) -> bool) -> bool {
         !self.is_joint_majority(has_reported)
     }
 
-    /// Whether the copies on these nodes hold every acknowledged write between them, so that the slot is neither
-    /// stalled nor lost (no-silent-loss rule). An incoming replica is not a copy until the handover.
+    /// Whether the copies on these nodes hold every acknowledged write between them, so that the slot is
+    /// neither stalled nor lost (no-silent-loss rule). An incoming replica is not a copy until the handover.
     pub fn has_enough_copies(self, has_copy: impl Fn(NodeId) -> bool) -> bool {
         is_majority(self.current, has_copy)
     }
 
     /// Whether a replica that missed writes but kept its data may serve after resyncing from these sources
-    /// (catch-up rule). A write that it missed is on both other replicas, so one source is enough, even one that has
-    /// left the slot since.
+    /// (catch-up rule). A write that it missed is on both other replicas, so one source is enough, even one
+    /// that has left the slot since.
     pub fn can_catch_up_from(self, sources: &[NodeId]) -> bool {
         !sources.is_empty()
     }
 
-    /// Whether `replica`, which has lost data, is whole again after resyncing from these sources (rejoin rule).
-    /// A write that it acknowledged and lost may be on either other replica alone, so it needs both.
+    /// Whether `replica`, which has lost data, is whole again after resyncing from these sources (rejoin
+    /// rule). A write that it acknowledged and lost may be on either other replica alone, so it needs both.
     pub fn can_rebuild_from(self, replica: NodeId, is_source: impl Fn(NodeId) -> bool) -> bool {
         self.can_backfill_from(|node| node != replica && is_source(node))
     }
@@ -85,19 +88,22 @@ impl ReplicaSet {
         is_majority(self.current, is_source)
     }
 
-    /// Every node that a write is sent to, and so every node that may have a write that was never acknowledged.
+    /// Every node that a write is sent to, and so every node that may have a write that was never
+    /// acknowledged.
     pub fn every_replica(self) -> impl Iterator<Item = NodeId> {
         self.current.into_iter().chain(self.replacement.map(|replacement| replacement.incoming))
     }
 
-    /// Whether these nodes include [every replica](Self::every_replica). Only their answers can show that no write
-    /// of a dead gateway is hidden anywhere (unclean-disk rule), or that no good copy of a block is left.
+    /// Whether these nodes include [every replica](Self::every_replica). Only their answers can show that no
+    /// write of a dead gateway is hidden anywhere (unclean-disk rule), or that no good copy of a block is
+    /// left.
     pub fn is_every_replica(self, is_included: impl Fn(NodeId) -> bool) -> bool {
         self.every_replica().all(is_included)
     }
 
-    /// Whether a write cannot have been acknowledged, given how many replicas may ever have stored it. The caller
-    /// must count each replica that it has not heard, or that may have lost data, as one that may have.
+    /// Whether a write cannot have been acknowledged, given how many replicas may ever have stored it. The
+    /// caller must count each replica that it has not heard, or that may have lost data, as one that may
+    /// have.
     pub fn was_never_acknowledged(self, possible_copies: usize) -> bool {
         possible_copies < MAJORITY
     }

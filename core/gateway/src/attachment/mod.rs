@@ -202,7 +202,7 @@ impl DiskAttachment {
         }
         let has_changed = self.io_target() != earlier;
         if has_changed {
-            tracing::debug!(disk = self.name, stage = ?self.stage, "the disk's generation or attachment has changed");
+            tracing::debug!(disk = self.name, stage = ?self.stage, "the attachment has changed");
             self.probed = None;
             // An attachment that was logged before the host's claim was refused. It can succeed now, and need
             // not wait for its timer.

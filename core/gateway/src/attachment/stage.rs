@@ -29,8 +29,7 @@ pub(super) enum Stage {
     /// The gateway has reported this generation as quiesced, for a snapshot, and so must write nothing more
     /// in it.
     Sealing(FencingToken),
-    /// The gateway has proposed to detach the disk, which leaves it clean, and so must write nothing more
-    /// either.
+    /// The gateway has proposed to detach the disk, which also reports it as quiesced.
     Detaching(FencingToken),
 }
 

@@ -31,8 +31,8 @@ pub(crate) struct Claimant {
     awaited: BTreeSet<ClientIdentity>,
     /// Clients whose process is known to have ended.
     exited: BTreeSet<ClientIdentity>,
-    /// The clients that were awaited when a successor began to write. Writes wait until they are barred.
-    /// One that loses its connection later is not among them, or the successor could be barred by its own write.
+    /// The clients that were awaited when a successor began to write. Writes wait until they are barred. One
+    /// that loses its connection later is not among them, or the successor could be barred by its own write.
     replacing: BTreeSet<ClientIdentity>,
     /// The serial of the latest connection.
     serial: u64,
@@ -305,9 +305,10 @@ impl Claimant {
             .collect()
     }
 
-    /// A barred client stays so for as long as it could reconnect, which a client with several connections can do
-    /// while one of them is still open. But if an admin is migrating the disk back here, a process that opens it
-    /// beside its fenced connection is the intended destination, as a storage daemon for several VMs would be.
+    /// A barred client stays so for as long as it could reconnect, which a client with several connections
+    /// can do while one of them is still open. But if an admin is migrating the disk back here, a process
+    /// that opens it beside its fenced connection is the intended target, as a storage daemon for several VMs
+    /// would be.
     fn stays_barred(&self, cx: &Context, client: ClientIdentity) -> bool {
         let is_destination =
             cx.view.disk_named(&self.name).is_some_and(|it| it.ownership.is_destination(cx.me.gateway));

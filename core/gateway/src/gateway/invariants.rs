@@ -1,4 +1,5 @@
-//! What must hold between the gateway's parts whenever it has nothing left to do. Each part checks its own fields.
+//! What must hold between the gateway's parts whenever it has nothing left to do. Each part checks its own
+//! fields.
 
 use paddock_types::Time;
 
@@ -7,8 +8,8 @@ use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
 
 impl Gateway {
-    /// Panics if the gateway's state contradicts itself. Call this only once [`poll`](Self::poll) has returned
-    /// `None`. It goes through all outstanding work, and so is for tests.
+    /// Panics if the gateway's state contradicts itself. Call this only once [`poll`](Self::poll) has
+    /// returned `None`. It goes through all outstanding work, and so is for tests.
     pub fn check_invariants(&self) {
         self.tracker.check_invariants(&self.cx);
         self.operations.check_invariants(&self.cx);
@@ -34,7 +35,8 @@ impl Gateway {
         }
     }
 
-    /// A piece that is lost would hang its request, and a weight that is lost would narrow its disk's window for good.
+    /// A piece that is lost would hang its request, and a weight that is lost would narrow its disk's window
+    /// for good.
     fn check_requests(&self) {
         let is_guests = |requester: &Requester| matches!(requester, Requester::Guest { .. });
         let running = self.operations.iter().map(|(_, requester)| requester);
@@ -72,7 +74,10 @@ impl Gateway {
             }
         }
         for (number, copier) in self.copiers.values() {
-            let is_its_step = |(_, requester): &(_, Requester)| matches!(*requester, Requester::Copier { copier, .. } if copier == *number);
+            let is_its_step = |&(_, requester): &(_, Requester)| match requester {
+                Requester::Copier { copier, .. } => copier == *number,
+                _ => false,
+            };
             assert_eq!(
                 copier.running(),
                 self.operations.iter().filter(is_its_step).count(),

@@ -236,7 +236,8 @@ impl Gateway {
         timers.fold(self.tracker.deadline(&self.cx).min(self.operations.deadline()), Time::min)
     }
 
-    /// Says that the gateway is about to stop, so that it need not report each connection that it hangs up on.
+    /// Says that the gateway is about to stop, so that it need not report each connection that it hangs up
+    /// on.
     pub fn prepare_to_stop(&mut self) {
         self.cx.is_stopping = true;
     }
@@ -264,8 +265,7 @@ impl Gateway {
         self.gave_way
     }
 
-    /// Does one thing that is due, and returns whether there was one. Timers come last, so that an answer
-    /// that has arrived is never taken for overdue.
+    /// Does one thing that is due, and returns whether there was one.
     fn work(&mut self) -> bool {
         if let Some(event) = self.operations.events.pop_front() {
             self.handle_event(event);

@@ -12,14 +12,15 @@ use crate::{ClientId, Ending, Export, OpenError};
 #[derive(Debug)]
 pub(super) struct Client {
     pub(super) export: String,
-    /// The disk, or snapshot of it, that the client's requests go to. `None` before it is admitted, and once it is fenced.
+    /// The disk, or snapshot of it, that the client's requests go to. `None` before it is admitted, and once
+    /// it is fenced.
     pub(super) target: Option<ExportId>,
     pub(super) guard: ReconnectGuard,
 }
 
 impl Gateway {
-    /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`, and answers with [`Output::Opened`]. Opening a disk claims it
-    /// for this host. A client must have the same `identity` whenever it reconnects.
+    /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`, and answers with [`Output::Opened`]. Opening a disk
+    /// claims it for this host. A client must have the same `identity` whenever it reconnects.
     pub fn open(&mut self, now: Time, client: ClientId, export: &str, identity: ClientIdentity) {
         self.cx.now = now;
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));

@@ -1,8 +1,8 @@
 //! A dead connection's writes never land after its client has reconnected.
 //!
 //! A client that reconnects sends its unanswered writes again, and then newer data. Meanwhile the old
-//! connection may still have writes in its socket, and the gateway may not have seen it close. If one of those
-//! were started now, it would get a higher stamp than the newer data.
+//! connection may still have writes in its socket, and the gateway may not have seen it close. If one of
+//! those were started now, it would get a higher stamp than the newer data.
 //!
 //! So the first request of each new connection puts every other connection to that disk in doubt. The writes
 //! of a connection in doubt are withheld until the front end shows that its client was still there *after*
@@ -46,7 +46,8 @@ struct WithheldWrite {
 }
 
 impl Gateway {
-    /// Answers an [`Output::Doubt`]: the client has shown a sign of life since then. Its withheld writes start.
+    /// Answers an [`Output::Doubt`]: the client has shown a sign of life since then. Its withheld writes
+    /// start.
     pub fn confirm_alive(&mut self, now: Time, client: ClientId, raised_by: ClientId) {
         let Some(record) = self.clients.get_mut(&client) else { return };
         if let Some(doubt) = record.guard.doubt.take_if(|doubt| doubt.raised_by == raised_by) {

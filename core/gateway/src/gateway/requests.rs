@@ -46,7 +46,8 @@ impl Gateway {
         self.scheduler.flow_of(client).is_none_or(|flow| self.scheduler.admit_no_op(now, flow))
     }
 
-    /// Whether a busy disk of this gateway gives way to a quiet one, with which it shares the caller's thread.
+    /// Whether a busy disk of this gateway gives way to a quiet one, with which it shares the caller's
+    /// thread.
     pub fn is_giving_way(&self) -> bool {
         self.scheduler.is_giving_way(self.cx.now)
     }
@@ -66,7 +67,8 @@ impl Gateway {
         }
     }
 
-    /// Starts all that waits for the client's disk, whatever its limits, so that stopping does not wait for them.
+    /// Starts all that waits for the client's disk, whatever its limits, so that stopping does not wait for
+    /// them.
     pub fn hurry(&mut self, now: Time, client: ClientId) {
         self.cx.now = now;
         if let Some(flow) = self.scheduler.flow_of(client) {

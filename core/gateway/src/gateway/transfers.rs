@@ -34,7 +34,7 @@ impl Gateway {
 
     pub(super) fn advance_transfer(&mut self, disk: DiskId) {
         let Some((number, copier)) = self.copiers.get_mut(&disk) else { return };
-        // More copying would keep the links from falling quiet, which a stop waits for.
+        // A stop waits until the replicas have answered everything, which more copying would put off.
         if self.cx.is_stopping {
             return;
         }

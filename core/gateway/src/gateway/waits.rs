@@ -1,7 +1,7 @@
 //! Works out what each unanswered request waits for, and warns of those that have waited long.
 //!
-//! The reason is derived from the gateway's state when somebody asks. A request on its way records only when it
-//! was submitted, so the explanation costs nothing while all is well, and cannot disagree with the state.
+//! The reason is derived from the gateway's state when somebody asks. A request on its way records only when
+//! it was submitted, so the explanation costs nothing while all is well, and cannot disagree with the state.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,8 @@ use super::Gateway;
 use crate::operation::table::Requester;
 use crate::{Wait, WaitReason};
 
-/// After a warning, the next comes no sooner than this many times [`Tuning::slow_request`](crate::Tuning::slow_request).
+/// After a warning, the next comes no sooner than this many times
+/// [`Tuning::slow_request`](crate::Tuning::slow_request).
 const WARNING_INTERVAL_FACTOR: u32 = 6;
 /// An outage stalls every disk for the same few reasons, so one round of warnings names only this many.
 const MAX_WARNED_DISKS: usize = 4;
@@ -63,7 +64,8 @@ impl Gateway {
         }
     }
 
-    /// Logs the oldest slow request of each of a few disks. The oldest is the one that the others tend to wait behind.
+    /// Logs the oldest slow request of each of a few disks. The oldest is the one that the others tend to
+    /// wait behind.
     pub(super) fn warn_of_slow_requests(&mut self) {
         self.warn_at = Time::NEVER;
         let scheduled = self.requests.first().map(|(_, request)| request.submitted_at);

@@ -3,11 +3,12 @@
 //!
 //! Only the gateway inside a node does this, because a transfer writes into layers that snapshots show.
 //!
-//! Blocks keep their stamps, so a copy never changes what any read returns. It needs no lock and no attachment,
-//! and may be given up at any point. A block with no good copy is copied as that: a stamp, marked as damaged.
+//! Blocks keep their stamps, so a copy never changes what any read returns. It needs no lock and no
+//! attachment, and may be given up at any point. A block with no good copy is copied as that: a stamp, marked
+//! as damaged.
 //!
-//! The work goes from coarse to fine, so that its cost follows the data that is stored: it lists the objects in
-//! each slot, finds the written blocks of each object, and copies those.
+//! The work goes from coarse to fine, so that its cost follows the data that is stored: it lists the objects
+//! in each slot, finds the written blocks of each object, and copies those.
 
 use std::collections::BTreeSet;
 use std::iter;
@@ -30,8 +31,8 @@ const MIN_STEP_BYTES: u32 = 32 << 10;
 /// Reconciliations may run this far ahead of their rate, so that a small one never waits for a timer.
 const BURST: Duration = Duration::from_millis(10);
 
-/// The rate that all reconciliations of a gateway share. Every snapshot begins one, and a nightly job that takes
-/// thousands must not slow the guests down.
+/// The rate that all reconciliations of a gateway share. Every snapshot begins one, and a nightly job that
+/// takes thousands must not slow the guests down.
 #[derive(Debug, Default)]
 pub(crate) struct ReconciliationPace {
     /// When the steps begun so far will have been paid for.
@@ -153,7 +154,8 @@ impl Copier {
         }
     }
 
-    /// A reconciliation skips the blocks that an earlier one has compared, as when a layer was reopened since.
+    /// A reconciliation skips the blocks that an earlier one has compared, as when a layer was reopened
+    /// since.
     fn oldest_generation(&self, state: &State) -> Generation {
         match self.transfer.from {
             TransferSource::Replicas(layer) => state.unreconciled_since([layer]).unwrap_or_default(),

@@ -12,7 +12,8 @@ use paddock_types::{
 use crate::quorum::resolver::{ReadRepair, ReadResult};
 use crate::quorum::write::WriteCause;
 
-/// Whether a clone's base shows through: the block is unwritten, or is a flattening's copy that has been damaged.
+/// Whether a clone's base shows through: the block is unwritten, or is a flattening's copy that has been
+/// damaged.
 fn shows_through(above: Version, below: Version) -> bool {
     above == Version::UNWRITTEN || (above.content == Content::Damaged && above.stamp == below.stamp)
 }

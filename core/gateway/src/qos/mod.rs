@@ -216,8 +216,8 @@ impl<T> Scheduler<T> {
         self.waiting_jobs += 1;
     }
 
-    /// The flow's next piece, if it may start. If not, only an [`end`](Self::end) or a [`stall`](Self::stall) of the flow's own
-    /// or its being [`due`](Self::due) can change that.
+    /// The flow's next piece, if it may start. If not, only an [`end`](Self::end) or a [`stall`](Self::stall)
+    /// of the flow's own or its being [`due`](Self::due) can change that.
     pub(crate) fn pop(&mut self, now: Time, id: FlowId) -> Option<T> {
         let charged_bytes = self.flows.get(id.0)?.waiting.front()?.charged_bytes;
         if self.is_window_full(now, id) {
@@ -230,8 +230,8 @@ impl<T> Scheduler<T> {
         self.pop_at_once(now, id)
     }
 
-    /// Whether the flow has as much work under way as it may. The piece that would start next is not counted, or a
-    /// piece that is larger than the window would never start.
+    /// Whether the flow has as much work under way as it may. The piece that would start next is not counted,
+    /// or a piece that is larger than the window would never start.
     pub(crate) fn is_window_full(&self, now: Time, id: FlowId) -> bool {
         let flow = &self.flows[id.0];
         let Some(borrowed) = flow.under_way.checked_sub(self.fairness.window) else { return false };
@@ -279,7 +279,8 @@ impl<T> Scheduler<T> {
         self.forget_if_unused(id);
     }
 
-    /// Takes a piece that is under way out of the window. It must end with [`end_stalled`](Self::end_stalled).
+    /// Takes a piece that is under way out of the window. It must end with
+    /// [`end_stalled`](Self::end_stalled).
     pub(crate) fn stall(&mut self, now: Time, id: FlowId, weight: u64) {
         self.set_load(now, id, self.flows[id.0].load - weight);
         self.flows[id.0].under_way -= weight;

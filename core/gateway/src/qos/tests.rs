@@ -1,4 +1,4 @@
-//! The scheduler before one server that works in order of arrival, as links and nodes do.
+//! Tests the scheduler in front of one server that works in order of arrival, as connections and nodes do.
 
 use super::*;
 
@@ -115,7 +115,7 @@ fn a_quiet_disk_whose_requests_pile_up_behind_its_neighbours_is_still_given_way_
     let piles_up = |micros| if micros < SECOND * 9 / 10 { 1 } else { 40 };
     let mut guests: Vec<Guest> = vec![(&|_| 200, 8); 50];
     guests.push((&piles_up, 1));
-    // The spare would come on top of the neighbours' windows.
+    // The shared window would come on top of the neighbours' windows.
     let Fairness { window, shared_window, .. } = Fairness::default();
     assert!(run(&guests)[50].work > 30 * SECOND / SERVICE_MICROS / (50 * window + shared_window / 2));
 }

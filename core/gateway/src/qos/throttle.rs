@@ -67,7 +67,7 @@ impl Throttle {
     }
 
     /// New limits start with a full bucket, so that raising a tiny limit frees the disk at once.
-    /// Says whether they are new.
+    /// Returns whether the limits are new.
     pub(super) fn set(&mut self, limits: Limits) -> bool {
         let is_new = limits != self.limits;
         if is_new {

@@ -3,7 +3,7 @@
 //!
 //! A call belongs to one epoch, and its operation starts a new one when the next epoch is installed. So a
 //! quorum is never made of answers from different epochs (quorum-write rule). Otherwise a write could count a
-//! replica that answered and was then wiped, together with one that answered after the first had been rebuilt
+//! replica that answered and was then wiped, together with one that stored it only after the first had been rebuilt
 //! from it.
 //!
 //! The call does not decide whom to ask, nor when enough have answered. It only keeps requests from being
@@ -214,7 +214,8 @@ impl QuorumCall {
 
     /// Whether an answer from `node` is on its way, and not yet late.
     pub(crate) fn expects(&self, tracker: &ReplicaTracker, node: NodeId) -> bool {
-        matches!(self.state(node), CallState::Asked { request, .. } if tracker.status(request) == RequestStatus::Pending)
+        let CallState::Asked { request, .. } = self.state(node) else { return false };
+        tracker.status(request) == RequestStatus::Pending
     }
 
     /// When a replica may next be asked again. A pending request needs no timer: the tracker wakes the

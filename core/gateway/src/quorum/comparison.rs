@@ -1,8 +1,10 @@
-//! Compares every replica's copy of some blocks of a sealed layer, for its reconciliation (reconciliation rule).
+//! Compares every replica's copy of some blocks of a sealed layer, for its reconciliation (reconciliation
+//! rule).
 //!
-//! A layer is sealed on a gateway's word that all its writes were acknowledged. A gateway that lies can leave a
-//! write on one replica alone, or give two replicas different data under one stamp. Reads of the snapshot would then
-//! depend on which replicas answer. This finds such blocks, and says what to write so that every quorum agrees.
+//! A layer is sealed on a gateway's word that all its writes were acknowledged. A gateway that lies can leave
+//! a write on one replica alone, or give two replicas different data under one stamp. Reads of the snapshot
+//! would then depend on which replicas answer. This finds such blocks, and says what to write so that every
+//! quorum agrees.
 
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, Content, LayerId, NodeId, ObjectIndex, Stamp, Version,
@@ -92,8 +94,8 @@ impl Comparison {
                 copy.version.content != Content::Damaged && (copy.version, copy.data) != (version, data)
             };
             if tied().any(differs) {
-                // Resyncs compare only stamps, so nothing but a higher one replaces the other data. It is of the
-                // same generation, and so stays below every stamp in the layers above.
+                // Resyncs compare only stamps, so nothing but a higher one replaces the other data. It is of
+                // the same generation, and so stays below every stamp in the layers above.
                 let stamp = Stamp { sequence: version.stamp.sequence + 1, ..version.stamp };
                 write.push(Version { stamp, ..version }, data);
             } else if !self.call.replicas().has_enough_copies(|node| tied().any(|copy| copy.replica == node))

@@ -1,4 +1,5 @@
-//! The gateway's own opinion of a replica, formed from its answers long before the cluster's failure detector has one.
+//! The gateway's own opinion of a replica, formed from its answers long before the cluster's failure detector
+//! has one.
 //!
 //! This opinion only steers requests. A wrong one costs time, and never changes what counts as a quorum.
 
@@ -6,7 +7,8 @@ use std::time::Duration;
 
 use crate::context::Context;
 
-/// How a replica has been answering. Any answer makes it `Responsive` again, except a refusal to serve at all.
+/// How a replica has been answering. Any answer makes it `Responsive` again, except a refusal to serve at
+/// all.
 ///
 /// ```text
 /// Responsive ─► Overdue ─► PingOverdue
@@ -16,12 +18,13 @@ use crate::context::Context;
 pub(super) enum Health {
     #[default]
     Responsive,
-    /// A request has passed the hedge delay, and nothing has been answered since. Reads prefer other replicas.
+    /// A request has passed the hedge delay, and nothing has been answered since. Reads prefer other
+    /// replicas.
     Overdue,
     /// The same is true of a ping.
     PingOverdue,
-    /// The replica has been silent for long, or its connection broke. It is sent only pings. One dropped request
-    /// can cause this, so operations that need the replica do not count as stalled yet.
+    /// The replica has been silent for long, or its connection broke. It is sent only pings. One dropped
+    /// request can cause this, so operations that need the replica do not count as stalled yet.
     Down,
     /// The replica is down and has not served a ping either, or says that it is not serving.
     Failed,

@@ -1,4 +1,5 @@
-//! The order in which a read asks the replicas. It affects only speed and load: any read quorum gives the same answer.
+//! The order in which a read asks the replicas. It affects only speed and load: any read quorum gives the
+//! same answer.
 
 use paddock_membership::{MemberState, ReplicaSet};
 use paddock_types::NodeId;
@@ -11,10 +12,12 @@ use crate::quorum::read::ReadSpec;
 use crate::quorum::spread;
 use crate::quorum::tracker::{Promptness, ReplicaTracker};
 
-/// Waking a node costs more than a read of this many blocks, so such a read goes to nodes that are being asked anyway.
+/// Waking a node costs more than a read of this many blocks, so such a read goes to nodes that are being
+/// asked anyway.
 const SMALL_BLOCKS: u16 = 4;
 
-/// A replica that a read may ask. The least is the best, and the fields are compared in the order of their declaration.
+/// A replica that a read may ask. The least is the best, and the fields are compared in the order of their
+/// declaration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Candidate {
     pub promptness: Promptness,
@@ -24,8 +27,8 @@ pub(super) struct Candidate {
     /// Without this, the read is small and leaves in a batch that is being sent to the node anyway.
     needs_own_batch: bool,
     unanswered_bytes: usize,
-    /// Among equals, the choice rotates from object to object. That spreads the load, and yet the reads of one
-    /// object keep to the same nodes, whose caches have its stamps.
+    /// Among equals, the choice rotates from object to object. That spreads the load, and yet the reads of
+    /// one object keep to the same nodes, whose caches have its stamps.
     rotation: usize,
     pub node: NodeId,
 }
@@ -59,8 +62,9 @@ pub(super) fn best_first(
         };
         let mut promptness = tracker.promptness(cx.now, node);
         let is_left_out = left_out == Some(node);
-        // When hundreds of clones boot at once, every replica is late now and then. If reads turned to the replica
-        // that is left out whenever another was late, they would undo the plan, so it must have a clean record.
+        // When hundreds of clones boot at once, every replica is late now and then. If reads turned to the
+        // replica that is left out whenever another was late, they would undo the plan, so it must have a
+        // clean record.
         if member.state == MemberState::CatchingUp || (is_left_out && tracker.was_late_lately(cx.now, node)) {
             promptness = promptness.max(Promptness::Avoided);
         }

@@ -242,8 +242,8 @@ impl QuorumRead {
             && replicas.is_every_replica(|node| has_heard(node) || is_silent(node))
     }
 
-    /// A replica that may have the last copy of a write, by this gateway's evidence of a rollback, and that has not
-    /// answered from that copy. One that has been backfilled anew since never will.
+    /// A replica that may have the last copy of a write, by this gateway's evidence of a rollback, and that
+    /// has not answered from that copy. One that has been backfilled anew since never will.
     fn missing_last_copy(&self, cx: &Context) -> Option<NodeId> {
         let slot = self.call.slot_id();
         cx.rollbacks.required(slot).find(|&node| {
@@ -489,8 +489,8 @@ impl QuorumRead {
     }
 
     fn best_first(&self, cx: &Context, tracker: &ReplicaTracker) -> SmallVec<[Candidate; 4]> {
-        // An untrusted replica refuses reads. One that must be heard is asked all the same, because that tells it that
-        // reads wait for its rebuild, which then no longer waits for space.
+        // An untrusted replica refuses reads. One that must be heard is asked all the same, because that
+        // tells it that reads wait for its rebuild, which then no longer waits for space.
         let is_eligible = |node| !self.call.is_untrusted(cx, node) || self.must_hear(cx, node);
         ranking::best_first(cx, tracker, &self.call, self.spec, is_eligible)
     }

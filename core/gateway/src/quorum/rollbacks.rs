@@ -45,7 +45,8 @@ pub(crate) struct Rollbacks {
 #[derive(Clone, Copy, Debug)]
 struct Seen {
     watermark: Watermark,
-    /// Requests from this one on were sent after the watermark was seen, so their replies cannot have a lower one.
+    /// Requests from this one on were sent after the watermark was seen, so their replies cannot have a lower
+    /// one.
     next_request: RequestId,
 }
 
@@ -65,7 +66,8 @@ pub(crate) struct ResyncQuery {
 }
 
 impl Rollbacks {
-    /// Notes the reply's watermark. A watermark that falls within one process shows a host that was reverted with its memory.
+    /// Notes the reply's watermark. A watermark that falls within one process shows a host that was reverted
+    /// with its memory.
     pub(crate) fn hear(
         cx: &mut Context,
         node: NodeId,
@@ -107,8 +109,8 @@ impl Rollbacks {
         found
     }
 
-    /// Drops the slots that are no longer in use, or whose loss was accepted. Call this for each new view, because
-    /// removing a disk makes no epoch, and no replica would ever report a resync of its slots.
+    /// Drops the slots that are no longer in use, or whose loss was accepted. Call this for each new view,
+    /// because removing a disk makes no epoch, and no replica would ever report a resync of its slots.
     pub(crate) fn forget_obsolete(cx: &mut Context) {
         let view = &cx.view;
         cx.rollbacks.required.retain(|&(slot, _), rollback| {
@@ -168,7 +170,8 @@ impl Rollbacks {
         self.required.range((slot, NodeId(0))..=(slot, NodeId(u32::MAX))).map(|(&(_, node), _)| node)
     }
 
-    /// Whether a required replica has been given the slot anew, so that its copy says nothing about the lost writes.
+    /// Whether a required replica has been given the slot anew, so that its copy says nothing about the lost
+    /// writes.
     pub(crate) fn is_replaced(&self, id: SlotId, slot: &Slot, node: NodeId) -> bool {
         self.held_at
             .get(&(id, node))
@@ -235,8 +238,9 @@ impl Rollbacks {
             rollbacks.held_at.remove(&(id, source));
             rollbacks.has_lifted = true;
             if !slot.is_old_replica(source) {
-                // The source's copy is deleted, so `node` may have the only one. It stopped resyncing from the source
-                // when it installed the handover, so a resync from it that begins in this epoch finds everything.
+                // The source's copy is deleted, so `node` may have the only one. It stopped resyncing from
+                // the source when it installed the handover, so a resync from it that begins in this epoch
+                // finds everything.
                 let inherited = Rollback { since: view.epoch(), ..rollback };
                 let required = rollbacks.required.entry((id, node)).or_insert(inherited);
                 *required = inherited.max(*required);

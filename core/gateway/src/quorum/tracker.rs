@@ -112,8 +112,8 @@ impl TrackedReplica {
         }
     }
 
-    /// Until when a request that was sent at `sent_at` is taken to be in the replica's queue. Replicas answer a
-    /// little out of order, so the queue has passed a request only once a much later one is answered.
+    /// Until when a request that was sent at `sent_at` is taken to be in the replica's queue. Replicas answer
+    /// a little out of order, so the queue has passed a request only once a much later one is answered.
     fn queued_until(&self, cx: &Context, sent_at: Time) -> Option<Time> {
         let Backlog { reached, until } = self.backlog?;
         (cx.now < until && reached <= sent_at + cx.tuning.resend).then_some(until)
@@ -262,7 +262,8 @@ impl ReplicaTracker {
         operation.filter(|_| !reply.body.is_refusal())
     }
 
-    /// Until when the request is taken to be in its replica's queue. To send it again would lengthen that queue.
+    /// Until when the request is taken to be in its replica's queue. To send it again would lengthen that
+    /// queue.
     pub(crate) fn queued_until(&self, cx: &Context, id: RequestId) -> Option<Time> {
         let (node, at) = match self.sent.get(id.0) {
             Some(sent) => (sent.node, sent.at),

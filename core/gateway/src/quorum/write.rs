@@ -198,7 +198,8 @@ impl QuorumWrite {
             | (WriteCause::RequiredRepair(_) | WriteCause::Transfer(_), Stage::Reserving(_)) => {
                 tracker.may_answer(cx, node)
             }
-            // The absent replica is probably full too, and the write would hold up reads of its blocks for nothing.
+            // The absent replica is probably full too, and the write would hold up reads of its blocks for
+            // nothing.
             (WriteCause::Guest, Stage::Reserving(_)) if self.is_nearly_full(tracker) => {
                 tracker.may_answer(cx, node)
             }
