@@ -13,25 +13,27 @@ use crate::rng::Rng;
 #[derive(Clone, Debug)]
 pub(crate) struct Media {
     pub(crate) device: MemoryDevice,
-    pub(crate) file: Vec<u8>,
-    /// A change to the file that is not durable yet.
+    /// The durable contents of the log's file.
+    pub(crate) log: Vec<u8>,
+    /// A write to that file which is not durable yet.
     pub(crate) writing: Option<Write>,
 }
 
 impl Media {
     pub(crate) fn blank(rng: &mut Rng) -> Self {
-        Self { device: MemoryDevice::new(rng.bits()), file: Vec::new(), writing: None }
+        Self { device: MemoryDevice::new(rng.bits()), log: Vec::new(), writing: None }
     }
 
     pub(crate) fn finish_writing(&mut self) {
         let Some(write) = self.writing.take() else { return };
         if write.replaces_file() {
-            self.file.clear();
+            self.log.clear();
         }
-        self.file.extend(write.to_bytes());
+        self.log.extend(write.to_bytes());
     }
 
-    /// The change happens whole or not at all, or else an append stops short, perhaps on a hole.
+    /// Ends the outstanding write as a crash would. It happens completely or not at all, except that an append may also be
+    /// torn: only a prefix reaches the file, perhaps followed by zeroes.
     pub(crate) fn interrupt_writing(&mut self, rng: &mut Rng) {
         match self.writing.as_ref().filter(|_| !rng.one_in(3)) {
             Some(write) if !write.replaces_file() && rng.one_in(2) => {
@@ -39,7 +41,7 @@ impl Media {
                 let (length, kept) = (bytes.len(), rng.below(bytes.len() + 1));
                 bytes.truncate(kept);
                 bytes.resize(if rng.one_in(2) { length } else { kept }, 0);
-                self.file.extend(bytes);
+                self.log.extend(bytes);
             }
             Some(_) => self.finish_writing(),
             None => {}
@@ -54,7 +56,7 @@ impl Media {
         copy
     }
 
-    /// Every block that would have a stamp after that, in any layer. `None` if some stamps cannot be read.
+    /// Every block that would have a stamp after a loss of power, in any layer. `None` if some stamps cannot be read.
     pub(crate) fn blocks(&self) -> Option<Vec<(ObjectId, InspectedBlock)>> {
         let mut store = paddock_store::Inspection::open(self.after_power_loss().device).ok()?;
         let mut found = Vec::new();
@@ -66,7 +68,7 @@ impl Media {
     }
 }
 
-/// A store as a loss of power would leave it now, recovered on the side. The real one is not touched.
+/// A copy of a store, recovered as if the power had failed now. The original is not touched.
 pub(crate) struct Inspection {
     device: MemoryDevice,
     pub(crate) store: Store,

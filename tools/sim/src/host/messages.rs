@@ -1,4 +1,4 @@
-//! What goes into the threads of a process, and what comes out.
+//! The inputs of the simulated threads, their effects, and the packets that hosts exchange.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -92,18 +92,18 @@ impl Input {
 
 #[derive(Debug)]
 pub(crate) enum Effect {
-    /// For another thread of the same process.
-    Hand(Input),
+    /// An input for another thread of the same process.
+    Enqueue(Input),
     Send(Peer, Packet),
     Contact(String, Message),
-    /// The replica has taken in a request, with this epoch installed.
-    Took {
+    /// The replica has received a request of the epoch `tagged`, while it had the epoch `installed`.
+    Received {
         link: Link,
         request: paddock_wire::RequestId,
         tagged: Epoch,
         installed: Epoch,
     },
-    Answer(Link, Reply),
+    Reply(Link, Reply),
     /// A replica of these slots has refused a request for lack of space, and its store is indeed full.
     RefusedAsFull(Vec<SlotId>),
     Persist(Write),
@@ -118,7 +118,7 @@ pub(crate) enum Effect {
         client: ClientId,
         raised_by: ClientId,
     },
-    /// A request under limits has succeeded.
+    /// A request to a disk with limits has succeeded. The flag says whether the gateway enforced them.
     Metered {
         tag: u64,
         kept_to_limits: bool,
@@ -133,7 +133,7 @@ pub(crate) enum Packet {
     Liveness(LivenessMessage),
     Request(Link, Request),
     Reply(Link, Reply),
-    /// The sender's process has ended, or there was none to take the call.
+    /// The sender's process has ended, or its host refused a dial because no process runs there.
     Closed(Lane),
 }
 
@@ -147,29 +147,29 @@ impl Packet {
         }
     }
 
-    /// The packet as its receiver would decode it. Those of consensus are counted in `control_bytes`.
+    /// Encodes and decodes the packet, as a real link would. Consensus messages and heartbeats add to `control_bytes`.
     pub(crate) fn through_encoding(self, control_bytes: &mut usize) -> Self {
-        const SOUND: &str = "whatever a core sends must decode";
+        const MUST_DECODE: &str = "whatever a core sends must decode";
         let mut head = Vec::new();
         match self {
             Self::Message(message) => {
                 message.encode(&mut head);
                 assert!(head.len() <= paddock_consensus::MAX_MESSAGE_BYTES, "a message is too long");
                 *control_bytes += head.len();
-                Self::Message(Message::decode(&head).expect(SOUND))
+                Self::Message(Message::decode(&head).expect(MUST_DECODE))
             }
             Self::Liveness(message) => {
                 message.encode(&mut head);
                 *control_bytes += head.len();
-                Self::Liveness(LivenessMessage::decode(&head).expect(SOUND))
+                Self::Liveness(LivenessMessage::decode(&head).expect(MUST_DECODE))
             }
             Self::Request(link, request) => {
                 let payload = request.encode(&mut head);
-                Self::Request(link, Request::decode(frame(head, &payload)).expect(SOUND))
+                Self::Request(link, Request::decode(frame(head, &payload)).expect(MUST_DECODE))
             }
             Self::Reply(link, reply) => {
                 let payload = reply.encode(&mut head);
-                Self::Reply(link, Reply::decode(frame(head, &payload)).expect(SOUND))
+                Self::Reply(link, Reply::decode(frame(head, &payload)).expect(MUST_DECODE))
             }
             Self::Closed(_) => self,
         }
@@ -182,7 +182,7 @@ fn frame(mut head: Vec<u8>, payload: &[u8]) -> Bytes {
     head.into()
 }
 
-/// A connection of the data protocol, named by who dialled it. It ends with that process.
+/// A connection of the data protocol, identified by the process that dialled it. It ends with that process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Link {
     pub(crate) host: HostId,
@@ -193,6 +193,7 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    /// Packs the link into the number by which a replica knows it. [`Self::numbered`] is the inverse.
     pub(crate) fn number(self) -> u64 {
         let dialler = (self.worker as u64) << 56 | (self.host.0 as u64) << 32 | (self.life as u64) << 1;
         dialler | u64::from(self.lane == Lane::Resync)

@@ -1,4 +1,7 @@
-//! A machine, and the Paddock process on it, wired as the daemon wires it.
+//! A simulated machine, and the Paddock process on it.
+//!
+//! The process drives the tasks of `paddock_process`, as the daemon does, so the routing between the cores is that of
+//! production. Only the threads, links, drives and clock are simulated.
 
 mod media;
 mod messages;
@@ -18,19 +21,20 @@ pub(crate) use self::process::{Admission, Process};
 pub struct HostId(pub(crate) usize);
 
 pub(crate) struct Host {
-    /// Also its address.
+    /// The name also serves as the network address.
     pub(crate) name: String,
     pub(crate) role: Role,
     pub(crate) peer: Peer,
     pub(crate) media: Media,
     /// Whether its configuration lists contacts. In production that of a cluster's first node does not.
     pub(crate) has_contacts: bool,
-    /// Kept outside the data folder, so that restoring `media` leaves them.
+    /// The voters' addresses that a node without contacts saved. They lie outside the data folder, so restoring `media`
+    /// leaves them.
     pub(crate) seed_peers: Vec<String>,
     pub(crate) process: Option<Box<Process>>,
     /// A machine that has power but no process refuses connections. One without power is silent.
     pub(crate) powered: bool,
-    /// One for each process that has run here.
+    /// The session of each process that has run here, oldest first.
     pub(crate) sessions: Vec<Session>,
     /// The bytes of consensus messages and heartbeats that those processes have sent, in a world that encodes messages.
     pub(crate) control_bytes: usize,
@@ -67,7 +71,8 @@ impl Host {
         GatewayId::of(&self.name)
     }
 
-    /// Counts the processes that have run here, and so names the latest.
+    /// How many processes have run here. The number identifies the latest one, so that what was meant for an earlier
+    /// process can be dropped.
     pub(crate) fn life(&self) -> usize {
         self.sessions.len()
     }

@@ -1,4 +1,6 @@
-//! One process: the production cores, each on a thread of its own that takes turns.
+//! One simulated process: the production tasks, each on a simulated thread, and what the checks record about them.
+//!
+//! *True time* is the simulator's own. The process's clock may differ from it in origin and in pace.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -51,23 +53,24 @@ pub(crate) struct Process {
     worker_of_client: BTreeMap<ClientId, usize>,
     pub(crate) gateway_view: Option<Arc<View>>,
     meters: Meters,
-    /// The generation in which the gateway last took each disk. Attaching anew to fail a write does not count.
+    /// The generation in which the gateway last gained each disk. A new attachment made to fail a write does not count.
     pub(crate) generations: BTreeMap<DiskId, Generation>,
     /// The latest claim that this process has had on each disk.
     pub(crate) admissions: BTreeMap<DiskId, Admission>,
-    /// By the process's own clock.
+    /// When the latest lease ends, by the process's own clock.
     pub(crate) lease: Time,
     /// When the process last had no lease, in true time.
-    pub(crate) unleased_at: Time,
-    /// The watermarks of recent heartbeats, each with when it was read, by this clock and in true time.
+    pub(crate) last_without_lease: Time,
+    /// The watermarks that recent heartbeats carried. Each has the time when it was read, first by the process's clock
+    /// and then in true time.
     watermarks_sent: VecDeque<(Time, Time, Watermark)>,
-    /// The latest of those that a majority of voters have heard, as a lease proves.
-    pub(crate) heard: Option<(Time, Watermark)>,
-    /// The highest watermark in each node's answers to the gateway, of those under the gateway's own epoch.
+    /// The latest of those watermarks that a majority of voters have heard, as a lease proves, with its true time.
+    pub(crate) watermark_heard: Option<(Time, Watermark)>,
+    /// The highest watermark in each node's replies to the gateway, among the replies of the gateway's own epoch.
     pub(crate) watermarks_seen: BTreeMap<NodeId, Watermark>,
     /// The device finishes nothing before this true time.
-    pub(crate) disk_hung_until: Time,
-    /// It has been asked to stop, and has yet to.
+    pub(crate) drive_hung_until: Time,
+    /// The process has been asked to stop, and is still running.
     pub(crate) is_leaving: bool,
     /// Peers with an open link for consensus or heartbeats, which need no address.
     pub(crate) linked: BTreeSet<(Peer, Lane)>,
@@ -82,12 +85,12 @@ pub(crate) struct Admission {
     pub(crate) seen_at: Position,
 }
 
-/// When a thread runs, in true time.
+/// A thread's inbox, and when the thread next runs, in true time.
 #[derive(Debug)]
 pub(crate) struct Schedule {
     pub(crate) inbox: VecDeque<Input>,
     pub(crate) wakes_at: Time,
-    pub(crate) held_until: Time,
+    pub(crate) suspended_until: Time,
 }
 
 impl Process {
@@ -99,7 +102,8 @@ impl Process {
         now: Time,
         store: Option<Store>,
     ) -> Self {
-        let idle = |_| Schedule { inbox: VecDeque::new(), wakes_at: Time::NEVER, held_until: Time::ZERO };
+        let idle =
+            |_| Schedule { inbox: VecDeque::new(), wakes_at: Time::NEVER, suspended_until: Time::ZERO };
         Self {
             host: id,
             life: host.life(),
@@ -113,7 +117,7 @@ impl Process {
             liveness: LivenessTask::new(&config, Format::default(), clock.read(now)),
             control: ControlTask::recover(
                 config,
-                &host.media.file,
+                &host.media.log,
                 || host.seed_peers.clone(),
                 clock.read(now),
             )
@@ -129,18 +133,18 @@ impl Process {
             generations: BTreeMap::new(),
             admissions: BTreeMap::new(),
             lease: Time::ZERO,
-            unleased_at: now,
+            last_without_lease: now,
             watermarks_sent: VecDeque::new(),
-            heard: None,
+            watermark_heard: None,
             watermarks_seen: BTreeMap::new(),
-            disk_hung_until: Time::ZERO,
+            drive_hung_until: Time::ZERO,
             is_leaving: false,
             linked: BTreeSet::new(),
         }
     }
 
     /// Whether the disk is attached to this process, and has been without a break since that generation.
-    pub(crate) fn holds(&self, disk: &Disk, since: Option<Generation>) -> bool {
+    pub(crate) fn is_attached_since(&self, disk: &Disk, since: Option<Generation>) -> bool {
         disk.attachment == Some(self.attachment) && self.generations.get(&disk.id).copied() == since
     }
 
@@ -154,7 +158,7 @@ impl Process {
         self.replica.as_ref().map(ReplicaTask::machine)
     }
 
-    /// A node that a gateway worker has seen lose writes, while that holds up some of its reads.
+    /// A node that a gateway worker has seen lose writes, while that is_attached_since up some of its reads.
     pub(crate) fn rolled_back(&self) -> Option<NodeId> {
         self.gateways.iter().find_map(|gateway| gateway.report().rolled_back)
     }
@@ -163,7 +167,7 @@ impl Process {
         &mut self.threads[thread as usize]
     }
 
-    /// Gives a thread its inbox and lets it work until it has nothing to do. Returns when it next has.
+    /// Gives a thread its inbox and lets it work until it is idle. Returns the true time at which it next has work.
     pub(crate) fn turn(
         &mut self,
         thread: Thread,
@@ -171,33 +175,33 @@ impl Process {
         device: &mut MemoryDevice,
         out: &mut Vec<Effect>,
     ) -> Time {
-        let reading = self.clock.read(now);
+        let local_now = self.clock.read(now);
         if thread == Thread::Liveness {
-            self.report(now, reading);
+            self.begin_liveness_turn(now, local_now);
         }
         while let Some(input) = self.schedule(thread).inbox.pop_front() {
             match input {
-                Input::Control(input) => self.tell_control(reading, input),
-                Input::NodeControl(input) => self.control.handle_node_input(reading, input),
+                Input::Control(input) => self.handle_control(local_now, input),
+                Input::NodeControl(input) => self.control.handle_node_input(local_now, input),
                 Input::ReplicaProposal(event) => {
-                    self.tell_control(reading, ToControl::Request(ControlRequest::Propose(event)));
+                    self.handle_control(local_now, ToControl::Request(ControlRequest::Propose(event)));
                 }
-                Input::Liveness(input) => self.liveness.handle(reading, input),
-                Input::Data(input) => self.tell_replica(reading, input, out),
-                Input::Gateway(input) => self.tell_gateway(reading, input),
+                Input::Liveness(input) => self.liveness.handle(local_now, input),
+                Input::Data(input) => self.handle_data(local_now, input, out),
+                Input::Gateway(input) => self.handle_gateway(local_now, input),
             }
         }
         let (deadline, device_deadline) = match thread {
-            Thread::Control => (self.poll_control(reading, out), Time::NEVER),
-            Thread::Liveness => (self.poll_liveness(reading, out), Time::NEVER),
+            Thread::Control => (self.poll_control(local_now, out), Time::NEVER),
+            Thread::Liveness => (self.poll_liveness(local_now, out), Time::NEVER),
             Thread::Data => self.poll_replica(now, device, out),
-            Thread::Gateway => (self.poll_gateways(reading, out), Time::NEVER),
+            Thread::Gateway => (self.poll_gateways(local_now, out), Time::NEVER),
         };
-        assert!(deadline > reading, "the {thread:?} thread would spin: it has nothing to do, yet is due");
+        assert!(deadline > local_now, "the {thread:?} thread would spin: it has nothing to do, yet is due");
         self.clock.reaches(deadline).min(device_deadline)
     }
 
-    fn tell_control(&mut self, now: Time, input: ToControl) {
+    fn handle_control(&mut self, now: Time, input: ToControl) {
         self.control.handle(now, input, || self.reports.store());
     }
 
@@ -208,16 +212,16 @@ impl Process {
                 ControlEffect::Contact { address, message } => Effect::Contact(address, message),
                 ControlEffect::Storage(StorageEffect::Persist(write)) => Effect::Persist(write),
                 ControlEffect::Storage(StorageEffect::Encode(snapshot)) => {
-                    Effect::Hand(Input::NodeControl(ToNodeControl::Encoded(snapshot.encode())))
+                    Effect::Enqueue(Input::NodeControl(ToNodeControl::Encoded(snapshot.encode())))
                 }
                 ControlEffect::Install(view) => Effect::Install(view),
                 ControlEffect::SaveSeedPeers(addresses) => Effect::SaveSeedPeers(addresses),
                 ControlEffect::Committed { .. } => continue,
                 ControlEffect::Rejoined { epoch, forfeited } => {
-                    Effect::Hand(Input::replica(ToReplica::Rejoined { epoch, forfeited }))
+                    Effect::Enqueue(Input::replica(ToReplica::Rejoined { epoch, forfeited }))
                 }
                 ControlEffect::QuorumStatus(status) => Effect::QuorumStatus(status),
-                ControlEffect::ToLiveness(input) => Effect::Hand(Input::Liveness(input)),
+                ControlEffect::ToLiveness(input) => Effect::Enqueue(Input::Liveness(input)),
                 ControlEffect::Stop(stop) => {
                     out.push(Effect::Stop(stop));
                     return Time::NEVER;
@@ -230,41 +234,42 @@ impl Process {
         self.control.deadline()
     }
 
-    fn report(&mut self, now: Time, reading: Time) {
+    fn begin_liveness_turn(&mut self, now: Time, local_now: Time) {
         for (worker, gateway) in self.gateways.iter().enumerate() {
             self.reports.set_gateway(worker, gateway.report());
         }
         if let Some(store) = self.reports.store()
             && self.watermarks_sent.back().is_none_or(|&(.., last)| last != store.watermark)
         {
-            self.watermarks_sent.push_back((reading, now, store.watermark));
+            self.watermarks_sent.push_back((local_now, now, store.watermark));
         }
         // A hang is noticed at once here, whether or not the drive has work.
-        let stalled_for = if now < self.disk_hung_until { Duration::MAX } else { Duration::ZERO };
+        let stalled_for = if now < self.drive_hung_until { Duration::MAX } else { Duration::ZERO };
         let view = self.control.machine().view().map(Arc::as_ref);
-        self.liveness.begin_turn(reading, &self.reports, stalled_for, view);
-        if reading >= self.lease {
-            self.unleased_at = now;
+        self.liveness.begin_turn(local_now, &self.reports, stalled_for, view);
+        if local_now >= self.lease {
+            self.last_without_lease = now;
         }
     }
 
-    fn poll_liveness(&mut self, reading: Time, out: &mut Vec<Effect>) -> Time {
-        while let Some(effect) = self.liveness.poll(reading) {
+    fn poll_liveness(&mut self, local_now: Time, out: &mut Vec<Effect>) -> Time {
+        while let Some(effect) = self.liveness.poll(local_now) {
             out.push(match effect {
                 LivenessEffect::Send { to, message } => Effect::Send(to, Packet::Liveness(message)),
                 LivenessEffect::Probe(node) => Effect::Probe(node),
                 LivenessEffect::Lease(until) => {
-                    self.renew(until);
-                    Effect::Hand(Input::Data(ToData::Lease(until)))
+                    self.record_lease(until);
+                    Effect::Enqueue(Input::Data(ToData::Lease(until)))
                 }
-                LivenessEffect::ToControl(input) => Effect::Hand(Input::Control(input)),
+                LivenessEffect::ToControl(input) => Effect::Enqueue(Input::Control(input)),
             });
         }
         self.liveness.machine().check_invariants();
         self.liveness.deadline()
     }
 
-    fn renew(&mut self, until: Time) {
+    /// A lease runs from when a heartbeat was sent, so it shows which watermarks a majority of voters have heard.
+    fn record_lease(&mut self, until: Time) {
         self.lease = until;
         let Some(lease) = self.replica.as_ref().map(|replica| replica.view().settings().lease) else {
             return;
@@ -272,12 +277,12 @@ impl Process {
         while let Some((_, at, watermark)) =
             self.watermarks_sent.pop_front_if(|(sent, ..)| *sent + lease <= until)
         {
-            self.heard = Some((at, watermark));
+            self.watermark_heard = Some((at, watermark));
         }
     }
 
     /// Hands the replica `first`, and the inputs that follow it in the inbox as far as the next view or lease.
-    fn tell_replica(&mut self, now: Time, first: ToData, out: &mut Vec<Effect>) {
+    fn handle_data(&mut self, now: Time, first: ToData, out: &mut Vec<Effect>) {
         let (mut new_view, mut inputs) = (None, Vec::new());
         match first {
             ToData::Install(view) => new_view = Some(view),
@@ -302,7 +307,7 @@ impl Process {
         for input in &inputs {
             if let ToReplica::Request(caller, request) = input {
                 let link = Link::numbered(caller.link);
-                out.push(Effect::Took { link, request: request.id, tagged: request.epoch, installed });
+                out.push(Effect::Received { link, request: request.id, tagged: request.epoch, installed });
             }
         }
         replica.handle(now, self.replica_lease, new_view, inputs);
@@ -311,11 +316,11 @@ impl Process {
     /// Returns the replica's deadline, and the device's in true time.
     fn poll_replica(&mut self, now: Time, device: &mut MemoryDevice, out: &mut Vec<Effect>) -> (Time, Time) {
         let Some(replica) = &mut self.replica else { return (Time::NEVER, Time::NEVER) };
-        let (reading, link) =
+        let (local_now, link) =
             (self.clock.read(now), Link { host: self.host, life: self.life, lane: Lane::Resync, worker: 0 });
         let mut unsent = Unsent::default();
         let deadlines = loop {
-            while let Some(effect) = replica.poll(reading) {
+            while let Some(effect) = replica.poll(local_now) {
                 let store = replica.machine().store();
                 if let ReplicaEffect::Reply { reply, .. } = &effect
                     && reply.body == ReplyBody::Refused(Refusal::Full)
@@ -324,20 +329,20 @@ impl Process {
                     unsent.push(Effect::RefusedAsFull(store.slots().map(|(slot, _)| slot).collect()));
                 }
                 unsent.push(match effect {
-                    ReplicaEffect::Reply { link, reply } => Effect::Answer(Link::numbered(link), reply),
+                    ReplicaEffect::Reply { link, reply } => Effect::Reply(Link::numbered(link), reply),
                     ReplicaEffect::Request { to, request } => {
                         Effect::Send(Peer::Node(to), Packet::Request(link, request))
                     }
                     ReplicaEffect::ToControl(ControlRequest::Propose(event)) => {
-                        Effect::Hand(Input::ReplicaProposal(event))
+                        Effect::Enqueue(Input::ReplicaProposal(event))
                     }
                     ReplicaEffect::ToControl(request) => {
-                        Effect::Hand(Input::Control(ToControl::Request(request)))
+                        Effect::Enqueue(Input::Control(ToControl::Request(request)))
                     }
                 });
             }
-            if now < self.disk_hung_until {
-                break (replica.deadline(), self.disk_hung_until);
+            if now < self.drive_hung_until {
+                break (replica.deadline(), self.drive_hung_until);
             }
             match device.step(now, replica.store_mut()) {
                 Ok(true) => {}
@@ -354,7 +359,7 @@ impl Process {
         deadlines
     }
 
-    fn tell_gateway(&mut self, now: Time, input: ToGateway) {
+    fn handle_gateway(&mut self, now: Time, input: ToGateway) {
         if let ToGateway::Install(view) = &input {
             self.record_claims(view);
             self.gateway_view = Some(Arc::clone(view));
@@ -456,7 +461,7 @@ impl Process {
                     Effect::Send(Peer::Node(to), Packet::Request(link, request))
                 }
                 GatewayEffect::ToControl(request) => {
-                    Effect::Hand(Input::Control(ToControl::Request(request)))
+                    Effect::Enqueue(Input::Control(ToControl::Request(request)))
                 }
                 GatewayEffect::Doubt { client, raised_by } => Effect::Doubt { client, raised_by },
                 GatewayEffect::Opened { client, result } => Effect::Opened(client, result),

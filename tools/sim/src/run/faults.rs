@@ -306,7 +306,7 @@ impl Nemesis {
             world.head().member(world.host(host).node()?).is_some() && !world.retired.contains(&host);
         // The founder commits the addition of the other voters alone. Until one of them has written that down, the
         // founder's drive has the only copy of the log.
-        let knows_of_voters = |other| matches!(paddock_consensus::recorded_view(&world.host(other).media.file), Ok(Some(view)) if view.voters().len() >= 3);
+        let knows_of_voters = |other| matches!(paddock_consensus::recorded_view(&world.host(other).media.log), Ok(Some(view)) if view.voters().len() >= 3);
         let may_take_log = !world.has_lost_a_log()
             && world.head().voters().len() >= 3
             && world.all().any(|other| other != host && knows_of_voters(other));

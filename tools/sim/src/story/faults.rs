@@ -167,8 +167,8 @@ impl Cluster {
     /// The first node's data folder, with the log as `paddock init` left it.
     pub fn back_up_as_founded(&self) -> Backup {
         let first = self.nodes()[0];
-        let file = paddock_consensus::genesis(self.world.setup.settings.clone(), self.id(first));
-        Backup(Media { file, ..self.back_up(first).0 })
+        let log = paddock_consensus::genesis(self.world.setup.settings.clone(), self.id(first));
+        Backup(Media { log, ..self.back_up(first).0 })
     }
 
     pub fn back_up(&self, node: HostId) -> Backup {

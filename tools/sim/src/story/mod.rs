@@ -217,7 +217,7 @@ impl Cluster {
 
     /// The size of the node's consensus log file.
     pub fn log_bytes(&self, node: HostId) -> usize {
-        self.world.host(node).media.file.len()
+        self.world.host(node).media.log.len()
     }
 
     pub fn disk(&self, block: Block) -> &Disk {

@@ -26,17 +26,17 @@ impl World {
             self.write_log.succeed(self.queue.now(), tag);
         }
         match effect {
-            Effect::Hand(input) => self.enqueue_unless_intercepted(host, input),
+            Effect::Enqueue(input) => self.enqueue_unless_intercepted(host, input),
             Effect::Send(peer, packet) => self.send(host, peer, packet),
             Effect::Contact(address, message) => {
                 let to = self.all().find(|&to| self.host(to).name == address).expect("contacts are hosts");
                 self.transmit(host, to, Packet::Message(message));
             }
-            Effect::Took { link, request, tagged, installed } if tagged >= installed => {
+            Effect::Received { link, request, tagged, installed } if tagged >= installed => {
                 self.stale_requests.admit(host, link, request, tagged);
             }
-            Effect::Took { .. } => self.totals.add_work(Work::StaleRequests, 1),
-            Effect::Answer(link, reply) => {
+            Effect::Received { .. } => self.totals.add_work(Work::StaleRequests, 1),
+            Effect::Reply(link, reply) => {
                 if !self.stale_requests.allows(host, link, &reply) {
                     return Err(Violation::StaleService {
                         host: self.host(host).name.clone(),
@@ -148,7 +148,7 @@ impl World {
             && member.state == MemberState::Away
             && member.rejoin_epoch == rejoin_epoch;
         let left = process.lease - process.clock.read(self.now());
-        let never_ran_out = !left.is_zero() && process.unleased_at < self.log.began(rejoin_epoch);
+        let never_ran_out = !left.is_zero() && process.last_without_lease < self.log.began(rejoin_epoch);
         if took_effect
             && host.sessions.last() == Some(&member.session)
             && never_ran_out

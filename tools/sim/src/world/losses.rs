@@ -176,7 +176,7 @@ impl World {
         let media = &mut self.hosts[host.0].media;
         media.device = older.device;
         if whole {
-            media.file = older.file;
+            media.log = older.log;
         }
         // An old drive brings back the corruption that it had.
         for loss in self.losses.iter_mut().filter(|loss| loss.host == host) {
@@ -271,7 +271,7 @@ impl World {
     /// Stops the node, and flips a bit of its consensus log.
     pub(crate) fn corrupt_log_file(&mut self, host: HostId) {
         self.stop(host, Ending::PowerLoss);
-        let file = &mut self.hosts[host.0].media.file;
+        let file = &mut self.hosts[host.0].media.log;
         // The first byte names the format, and a node rightly refuses a file of a format unknown to it.
         let at = 1 + self.rng.below(file.len().max(1));
         if let Some(byte) = file.get_mut(at) {
@@ -530,7 +530,7 @@ impl World {
     /// `None` unless the node is a member.
     fn erasure(&self, host: HostId, found: Watermark) -> Option<LossKind> {
         let &Member { watermark: logged, rejoin_epoch, .. } = self.head().member(self.host(host).node()?)?;
-        let heard = self.host(host).process.as_ref().and_then(|process| process.heard);
+        let heard = self.host(host).process.as_ref().and_then(|process| process.watermark_heard);
         match heard {
             _ if !found.covers(logged) => Some(LossKind::Erasure),
             Some((at, watermark))

@@ -173,8 +173,7 @@ impl World {
         for number in 1..=world.setup.gateways {
             world.add_host(format!("g{number}"), Role::Gateway);
         }
-        world.hosts[0].media.file =
-            paddock_consensus::genesis(world.setup.settings.clone(), NodeId::of("n1"));
+        world.hosts[0].media.log = paddock_consensus::genesis(world.setup.settings.clone(), NodeId::of("n1"));
         for host in world.all() {
             world.start(host)?;
         }
@@ -264,7 +263,7 @@ impl World {
     pub(crate) fn takes_guests(&self, host: HostId) -> bool {
         self.host(host).process.as_ref().is_some_and(|process| {
             !process.gateways.is_empty()
-                && process.threads[Thread::Gateway as usize].held_until != Time::NEVER
+                && process.threads[Thread::Gateway as usize].suspended_until != Time::NEVER
         })
     }
 
@@ -318,14 +317,14 @@ impl World {
         for &thread in threads {
             let Some(process) = &mut self.hosts[host.0].process else { return };
             let schedule = process.schedule(thread);
-            (schedule.held_until, schedule.wakes_at) = (until, Time::NEVER);
+            (schedule.suspended_until, schedule.wakes_at) = (until, Time::NEVER);
             self.wake(host, thread, until);
         }
     }
 
     pub(crate) fn hang_drive(&mut self, host: HostId, until: Time) {
         if let Some(process) = &mut self.hosts[host.0].process {
-            process.disk_hung_until = until;
+            process.drive_hung_until = until;
             self.wake(host, Thread::Data, self.now());
         }
     }
@@ -345,7 +344,7 @@ impl World {
     fn wake(&mut self, host: HostId, thread: Thread, at: Time) {
         let Some(process) = &mut self.hosts[host.0].process else { return };
         let schedule = process.schedule(thread);
-        let at = at.max(schedule.held_until).max(self.queue.now());
+        let at = at.max(schedule.suspended_until).max(self.queue.now());
         if at < schedule.wakes_at {
             schedule.wakes_at = at;
             self.queue.at(at, Scheduled::Turn(host, thread));

@@ -72,7 +72,7 @@ impl World {
             if process.watermarks_seen.get(&node).is_some_and(|&seen| !found.covers(seen)) {
                 for disk in head.disks().filter(|disk| disk.ownership.is_owned_by(process.attachment)) {
                     let generation = process.generations.get(&disk.id).copied();
-                    if process.holds(disk, generation) {
+                    if process.is_attached_since(disk, generation) {
                         guarded.insert(disk.id, (gateway, generation));
                     }
                 }
@@ -352,7 +352,8 @@ impl World {
     /// the last copy has lost that too, nor against a coalesce, which the nodes carry out without that gateway.
     fn is_guarded(&self, exposure: &Exposure, disk: &Disk, state: &State) -> bool {
         let Some(&(host, generation)) = exposure.guarded.get(&disk.id) else { return false };
-        let keeps_disk = self.host(host).process.as_ref().is_some_and(|it| it.holds(disk, generation));
+        let keeps_disk =
+            self.host(host).process.as_ref().is_some_and(|it| it.is_attached_since(disk, generation));
         let mut lost = exposure.blocks.iter().flat_map(BTreeMap::keys);
         let was_coalesced = lost.any(|(object, _)| {
             disk.slot_of(object.index) == object.slot && state.layer(object.layer).is_none()

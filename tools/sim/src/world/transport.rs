@@ -118,7 +118,7 @@ impl World {
         if matches!(lane, Lane::Control | Lane::Liveness) {
             process.linked.insert((from, lane));
         }
-        if busy || process.schedule(thread).held_until > now {
+        if busy || process.schedule(thread).suspended_until > now {
             self.enqueue(host, input);
             return Ok(());
         }
