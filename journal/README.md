@@ -59,6 +59,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The simulator's earlier samples](earlier-samples.md) | How many seeds failed at each earlier commit? |
 | [Stalls after the faults had stopped](stalls-after-faults.md) | Why did some fresh seeds never finish? |
 | [Seeds on which the simulator was wrong](wrong-checks.md) | Which checks failed a sound cluster, and what replaced them? |
+| [One wiring for the daemon and the simulator](process-core.md) | Where do the rules that span several cores live, so that the simulator reaches them? |
 | [Fuzzing](fuzzing.md) | How do made-up messages get past the first check, and what did they find? |
 | [The audit's guests reconnect](audit-reconnection.md) | Why did the audit miss a fenced host that came back? |
 | [Waits beside a hung replica](hung-replica-trials.md) | Why did I/O wait although two replicas were running? |
