@@ -62,10 +62,10 @@ fn report_outages(gateway: &mut Loop) -> Result<()> {
 
 fn start_node(listener: Listener, endpoint: Arc<Endpoint>) -> Result<()> {
     let mut node = Loop::new(endpoint.clone())?;
-    let (door, accepted) = mpsc::channel();
-    let doors = Arc::new(OneThread(door, Waker::new(node.poll.registry(), Token(0))?));
+    let (sender, accepted) = mpsc::channel();
+    let dispatcher = Arc::new(OneThread(sender, Waker::new(node.poll.registry(), Token(0))?));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    thread::spawn(move || runtime.block_on(listener.serve(endpoint, doors)));
+    thread::spawn(move || runtime.block_on(listener.serve(endpoint, dispatcher)));
     thread::spawn(move || -> Result<()> {
         loop {
             for event in node.turn(None)? {

@@ -1,4 +1,4 @@
-//! What the cores rely on: whole frames in order, and prompt news when a link fails.
+//! What the cores rely on: whole frames in order, and a prompt event when a link fails.
 
 use std::net::TcpListener;
 use std::sync::atomic::Ordering;

@@ -17,7 +17,7 @@ use paddock_types::NodeId;
 use rustls::{ClientConnection, StreamOwned};
 use tokio::sync::oneshot;
 
-pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct Cluster {
     authority: Authority,
@@ -199,7 +199,7 @@ impl Echo {
         config.alpn_protocols = vec![protocol.to_vec()];
         let session = ClientConnection::new(Arc::new(config), NODE_HOST_NAME.try_into().unwrap()).unwrap();
         let socket = TcpStream::connect(self.address).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         StreamOwned::new(session, socket)
     }
 }
@@ -227,7 +227,7 @@ impl Drop for Echo {
 }
 
 pub(crate) fn wait_until(what: &str, mut done: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + WAIT_TIMEOUT;
     while !done() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         thread::yield_now();

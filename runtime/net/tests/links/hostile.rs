@@ -9,7 +9,7 @@ use std::time::Duration;
 use paddock_credentials::Role;
 use paddock_net::{Lane, enrolment};
 
-use crate::harness::{Cluster, PATIENCE, hang_up, wait_until};
+use crate::harness::{Cluster, WAIT_TIMEOUT, hang_up, wait_until};
 
 #[test]
 fn each_role_gets_through_its_own_lanes_and_no_others() {
@@ -98,7 +98,7 @@ fn a_flood_of_stalled_handshakes_keeps_nobody_out_and_is_not_kept() {
     let node = cluster.node("n1");
     let stall = |_| {
         let mut stream = TcpStream::connect(node.address).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         stream.write_all(&[22, 3, 1, 2, 0, 1]).unwrap();
         stream
     };
