@@ -35,6 +35,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Wake-ups](wake-ups.md) | When does it pay to poll, or to wait for a fuller batch? |
 | [The NBD server](nbd-server.md) | How does a guest's request reach the gateway? |
 | [vhost-user-blk](vhost-user.md) | What does shared memory save over a socket? |
+| [The client library](client-library.md) | Where is the boundary between a front end and the workers that serve disks? |
 | [Fairness](fairness.md) | How does a quiet disk fare beside a busy one? |
 | [Hostile guests](hostile-guests.md) | What can one VM do to its neighbours, and to its own limits? |
 | [The slowest requests](slowest-requests.md) | What makes the tail, in a reboot wave and outside one? |

@@ -6,6 +6,7 @@ mod bench;
 mod cleanup;
 mod dev;
 mod documents;
+mod embedded;
 mod faults;
 mod guest;
 mod hosts;
