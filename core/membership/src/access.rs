@@ -1,4 +1,7 @@
-//! Which gateways may use a disk. The replicas ask this too, so it binds a gateway that keeps no rule.
+//! Which gateways an operator allows to use a disk.
+//!
+//! The replicas check this too, so it binds even a gateway that has been broken into. Which of the allowed
+//! hosts has the disk at the moment is a separate matter, its [`Ownership`](crate::Ownership).
 
 use std::iter;
 
@@ -7,12 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Claim, Disk, State};
 
+/// The operator's setting for one disk, made with `paddock disk attach` and `detach`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {
-    /// Opening the disk attaches it, and closing it lets it go.
+    /// Any host may open the disk while no other host owns it.
     #[default]
     Anyone,
-    /// An operator attached the disk to this gateway. That outlasts its clients and its restarts.
+    /// An operator attached the disk to this gateway. The setting outlasts the gateway's clients and
+    /// restarts.
     Only(GatewayId),
     /// An operator detached the disk.
     Nobody,
@@ -23,11 +28,13 @@ impl Access {
         self == Self::Anyone || self == Self::Only(gateway)
     }
 
-    /// What is left when the disk is taken from its gateway, and what a clone of it begins with.
+    /// The access that a disk has after it is taken from its gateway, and that a clone of it begins with. A
+    /// restricted disk never becomes open to all by that.
     pub(crate) fn detached(self) -> Self {
         if self == Self::Anyone { self } else { Self::Nobody }
     }
 
+    /// The access that a disk has after a migration to `gateway`.
     pub(crate) fn moved_to(self, gateway: GatewayId) -> Self {
         if self == Self::Anyone { self } else { Self::Only(gateway) }
     }
@@ -42,21 +49,23 @@ impl Disk {
         }
     }
 
+    /// Whether the operator allows this gateway to use the disk, if only as a migration's destination.
     pub fn is_open_to(&self, gateway: GatewayId) -> bool {
         self.access.allows(gateway) || self.ownership.is_destination(gateway)
     }
 }
 
 impl State {
-    /// Whether the peer has a gateway's credential under a node's name, as it can if it enrolled before that node
-    /// joined. Its id is then that of the node's own gateway, whose rights it must not get, so it gets none.
+    /// Whether the peer has a gateway's credential under a node's name, which happens if it enrolled before
+    /// that node joined. Its id is then the id of the node's own gateway, which may read every disk. So such
+    /// a peer is given no rights at all.
     pub fn poses_as_node(&self, peer: Peer) -> bool {
         let Peer::Gateway(gateway) = peer else { return false };
         self.gateway(gateway).is_some_and(|gateway| self.member_named(&gateway.name).is_some())
     }
 
-    /// Whether the gateway may read the disk's layers. A node's own always may: nodes have the blocks
-    /// anyway, do the background jobs, and are where a backup of any disk can be taken.
+    /// Whether the gateway may read the disk's layers. A node's own gateway always may: nodes have the blocks
+    /// anyway, run the background jobs, and are where a backup of any disk can be taken.
     pub fn may_read(&self, gateway: GatewayId, disk: &Disk) -> bool {
         disk.is_open_to(gateway)
             || self.gateway(gateway).is_some_and(|gateway| self.member_named(&gateway.name).is_some())
@@ -68,7 +77,8 @@ impl State {
         disk.is_some_and(|disk| !self.may_read(gateway, disk))
     }
 
-    /// Whoever may read a clone may read the snapshots that show through it, and no others of their disks.
+    /// Whether the gateway may read `layer` because it shows through `clone`. Whoever may read a clone may
+    /// read the snapshots under it, but no other snapshot of their disks.
     pub fn may_read_base(&self, gateway: GatewayId, clone: DiskId, layer: LayerId) -> bool {
         self.disk(clone).filter(|clone| self.may_read(gateway, clone)).is_some_and(|clone| {
             iter::successors(self.base(clone.top), |&base| self.base(base)).any(|base| base == layer)

@@ -1,4 +1,4 @@
-//! The layers that a read looks through.
+//! Queries about chains of layers: which layers a read looks through, and which node runs a disk's transfer.
 
 use std::iter;
 
@@ -24,7 +24,8 @@ impl State {
         iter::successors(Some(top), |&layer| self.layer(layer)?.parent)
     }
 
-    /// The earliest generation of which any of these layers has blocks whose replicas no node has compared (reconciliation rule).
+    /// The earliest generation of which any of these layers has blocks that are not reconciled yet, so that
+    /// their replicas may disagree (reconciliation rule).
     pub fn unreconciled_since(&self, layers: impl IntoIterator<Item = LayerId>) -> Option<Generation> {
         layers.into_iter().filter_map(|layer| self.layer(layer)?.unreconciled_since).min()
     }
@@ -34,8 +35,9 @@ impl State {
         self.unreconciled_since(self.all_layers_under(layer)).is_none()
     }
 
-    /// Whether a sealed layer's chain has an unreconciled layer. Every read of a snapshot asks this, so the chain
-    /// is walked only if its disk has a transfer, as it does for as long as it has such a layer.
+    /// Whether a sealed layer's chain has an unreconciled layer. Every read of a snapshot asks this, so it
+    /// must be cheap. A disk with such a layer always has a transfer, so the chain is walked only if there is
+    /// one.
     pub fn has_unreconciled_chain(&self, top: LayerId) -> bool {
         let disk = self.layer(top).and_then(|layer| self.disk_of(layer.lineage));
         disk.is_some_and(|disk| disk.history.transfer.is_some())
@@ -56,10 +58,11 @@ impl State {
         disks.filter(move |disk| self.transfer_node(disk) == Some(node))
     }
 
-    /// The node that carries out the disk's transfer, if it has one. Safety does not depend on there being only one.
+    /// The node that carries out the disk's transfer, if there is a transfer. It is safe, though wasteful, if
+    /// two nodes briefly both do.
     ///
-    /// It is the replica of the disk's first slot that has been present longest. A replica that returns
-    /// therefore never takes the work from one that is part of the way through it.
+    /// Of the replicas of the disk's first slot, it is the one that has been present longest. A replica that
+    /// rejoins therefore never takes the work from one that is part of the way through it.
     pub fn transfer_node(&self, disk: &Disk) -> Option<NodeId> {
         disk.history.transfer?;
         let replicas = self.slot(disk.slot_of(ObjectIndex(0)))?.old_replicas();
@@ -72,13 +75,14 @@ impl State {
         self.layers.clones_of(layer).filter_map(|above| self.disk_of(self.layer(above)?.lineage))
     }
 
-    /// The disk that began a lineage. The two are given one number.
+    /// The disk that began a lineage. A disk and its lineage have the same number.
     pub fn disk_of(&self, lineage: Lineage) -> Option<&Disk> {
         self.disk(DiskId(lineage.0))
     }
 
-    /// The generation from which the stamps of `export`, a disk or a snapshot, differ from those of that
-    /// disk's snapshot `since`. `None` unless it descends from that snapshot, as after a rollback it may not.
+    /// For an incremental backup: the blocks of `export` (a disk or a snapshot) that changed after that
+    /// disk's snapshot `since` are those with stamps of the returned generation or later. `None` if `export`
+    /// does not descend from that snapshot, which can happen after the disk was rolled back.
     pub fn changes_since(&self, export: &str, since: &str) -> Option<Generation> {
         let snapshot = self.snapshot_named(export).map(|(disk, snapshot)| (disk, snapshot.layer));
         let (disk, top) = snapshot.or_else(|| self.disk_named(export).map(|disk| (disk, disk.top)))?;

@@ -1,3 +1,5 @@
+//! Operators' commands. Each goes through the log as an [`Event::Command`](crate::Event::Command).
+
 use std::time::Duration;
 
 use paddock_types::{DiskId, GatewayId, NodeId, SlotId};
@@ -26,7 +28,8 @@ pub enum Command {
     TakeOver {
         disk: DiskId,
     },
-    /// Drains a node, removes it, or puts it back in service. A node that is being removed has no grace.
+    /// Drains a node, removes it, or puts it back in service. A node that is being removed gets no grace
+    /// period.
     SetIntent {
         node: NodeId,
         intent: Intent,
@@ -53,7 +56,8 @@ pub enum Command {
         subject: String,
         through: u64,
     },
-    /// Checks that the nodes are safe to stop and reserves them, in one step. See [`crate::MaintenanceReservation`].
+    /// Checks that the nodes are safe to stop and reserves them, in one step. See
+    /// [`MaintenanceReservation`](crate::MaintenanceReservation).
     BeginMaintenance {
         nodes: Vec<NodeId>,
         lasts: Duration,
@@ -62,17 +66,19 @@ pub enum Command {
     EndMaintenance {
         nodes: Vec<NodeId>,
     },
-    /// Taken at once if the disk is detached and clean. Otherwise it is pending until its gateway has drained.
+    /// Takes a snapshot: at once if the disk is detached and clean, and otherwise once its gateway has
+    /// quiesced it.
     Snapshot {
         disk: DiskId,
         name: String,
     },
-    /// Also withdraws a pending snapshot. Refused while a clone lies on it.
+    /// Removes a snapshot, or withdraws a pending one. Refused while a clone depends on it.
     RemoveSnapshot {
         disk: DiskId,
         name: String,
     },
-    /// Discards what was written since. Later snapshots stay. Refused while a claim protects the disk.
+    /// Rolls the disk back to a snapshot, which discards what was written since. Later snapshots stay.
+    /// Refused while a claim protects the disk.
     RollBack {
         disk: DiskId,
         snapshot: String,
@@ -82,11 +88,11 @@ pub enum Command {
         snapshot: String,
         name: String,
     },
-    /// Copies into a clone what it shows of its base, in the background.
+    /// Copies the blocks that a clone reads from its base into the clone, in the background.
     Flatten {
         disk: DiskId,
     },
-    /// Names the gateway that may open the disk beside its owner, or calls that off.
+    /// Begins a migration, which lets `to` open the disk beside its owner. `None` cancels the migration.
     Migrate {
         disk: DiskId,
         to: Option<GatewayId>,
@@ -110,7 +116,7 @@ pub enum Command {
     EnrolGateway {
         name: String,
     },
-    /// Takes over every disk of the host.
+    /// Takes every disk of the host from it, and bars the host from those disks.
     Evict {
         host: GatewayId,
     },

@@ -5,12 +5,13 @@ use paddock_types::GatewayId;
 
 use crate::{Command, Event, State, TransferSource};
 
-/// A rough weight: starting or ending the hold on one disk changes several trees, and a slot is one counter.
+/// The cost of starting or ending the hold on one disk, in slots. It is a rough figure: a hold changes
+/// several trees, whereas a slot is one counter.
 const SLOTS_PER_CLAIM: usize = 32;
 
 impl State {
-    /// About how many slots applying the event visits. Every process applies an entry on its control
-    /// thread, and a voter orders nothing meanwhile.
+    /// About how many slots applying the event visits. Every process applies entries on its control thread,
+    /// which does nothing else meanwhile, so an entry with too much work would stall the whole cluster.
     pub fn work_of(&self, event: &Event) -> usize {
         let work_of_claims = |host| SLOTS_PER_CLAIM * self.claims.of_host(host).count();
         match *event {
@@ -24,7 +25,7 @@ impl State {
     fn work_of_command(&self, command: &Command) -> usize {
         match *command {
             Command::CreateDisk { size, .. } => max_slots(size),
-            // It lists the slots of both sizes.
+            // Growing computes the slots of both the old size and the new.
             Command::GrowDisk { size, .. } => 2 * max_slots(size),
             Command::Clone { disk, .. } | Command::RemoveDisk { disk, .. } => {
                 self.disk(disk).map_or(0, |disk| max_slots(disk.size))

@@ -1,5 +1,9 @@
-//! Which process may attach a disk, and so draw its stamps: the owner's gateway, the destination of a
-//! migration at its first write, or a node that runs the disk's background jobs.
+//! Which process may attach a disk, and so become the only one that assigns its stamps.
+//!
+//! There are three cases: the owner's gateway; a migration's destination, at its first write; and a node's
+//! own gateway, which makes a *background attachment* to run jobs on a disk that has no guest.
+//! [`Ownership`](crate::Ownership) decides which host has the right, and this module which process exercises
+//! it.
 
 use std::collections::BTreeSet;
 
@@ -14,8 +18,9 @@ impl State {
         self.gateway(owner.host())
     }
 
-    /// Whether a migration's destination has a write waiting, so that the source must drain and detach.
-    /// The request lasts only as long as the process that made it has a client connected.
+    /// Whether a migration's destination has a write waiting, so that the source must quiesce and detach the
+    /// disk. The request lasts only while the process that made it is running and has a client connected.
+    /// Otherwise a destination that died would keep the source from its disk.
     pub fn is_switching_over(&self, disk: &Disk) -> bool {
         let Some(migration) = disk.ownership.migration() else { return false };
         migration.destination.as_ref().is_some_and(|destination| {
@@ -23,7 +28,8 @@ impl State {
         })
     }
 
-    /// Whether attaching this process would complete a migration.
+    /// Whether attaching this process would complete a migration. While the source's gateway is running and
+    /// still attached, the destination waits for it to detach, so that the disk stays clean.
     pub(crate) fn may_switch_over(&self, disk: &Disk, to: Attachment) -> bool {
         let source_is_draining = disk
             .attachment
@@ -33,19 +39,21 @@ impl State {
             && !source_is_draining
     }
 
-    /// A process may always replace its own attachment, which is how it gives up a write (quorum-write rule).
+    /// Whether the process may attach the disk for a guest. A process may always replace its own attachment,
+    /// because that is how it fences a write that it must fail (quorum-write rule).
     pub fn may_attach(&self, disk: &Disk, to: Attachment) -> bool {
         disk.attachment == Some(to)
             || (disk.ownership.is_owned_by(to) && !self.is_switching_over(disk))
             || self.may_switch_over(disk, to)
     }
 
-    /// Whether the disk needs background jobs and has no gateway to do it.
+    /// Whether the disk has background work, and no running gateway that would do it.
     ///
-    /// An owner that was reported gone may be only cut off. It keeps its claim, and attaches again when it is back.
+    /// An owner that was reported gone may be only cut off. A background attachment leaves its claim alone,
+    /// so the owner attaches the disk again when it is back.
     pub fn needs_background_attachment(&self, disk: &Disk) -> bool {
         let abandoned = |held: Attachment| self.live_process(held).is_none();
-        // Replacing an attachment that did not drain leaves the disk unclean.
+        // Replacing an attachment that was not quiesced leaves the disk unclean.
         let will_be_clean = disk.unclean || disk.attachment.is_some();
         (disk.history.needs_seal() || (will_be_clean && self.has_damaged_top(disk)))
             && !self.is_switching_over(disk)
@@ -53,13 +61,16 @@ impl State {
             && disk.attachment.is_none_or(abandoned)
     }
 
-    /// Whether a node that has adopted the disk has work left. A dead writer's write that only one replica has cannot
-    /// be repaired if it is damaged. Only a consistency check removes it, and without one it would be reported for as long as the disk is closed.
+    /// Whether a background attachment of the disk has work left: a seal, or a consistency check because of
+    /// damage.
+    ///
+    /// An orphan write that is damaged has no good copy from which to repair it. Only a consistency check
+    /// undoes it. Without one, the damage would be reported for as long as no guest opens the disk.
     pub fn has_background_work(&self, disk: &Disk) -> bool {
         disk.history.needs_seal() || (disk.unclean && self.has_damaged_top(disk))
     }
 
-    /// The disks that this node's own gateway should adopt now.
+    /// The disks that this node's own gateway should attach in the background now.
     pub fn disks_to_attach_at(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
         let mut damaged = BTreeSet::from_iter(self.damaged_disks().map(|disk| disk.id));
         damaged.retain(|disk| !self.background_jobs.contains(disk));
@@ -67,13 +78,14 @@ impl State {
         disks.filter(move |disk| self.needs_background_attachment(disk) && self.caretaker(disk) == Some(node))
     }
 
-    /// Whether the disk is one of those, for the node that this gateway is part of.
+    /// Whether the disk is among [`State::disks_to_attach_at`] the node of which this gateway is a part.
     pub fn is_to_attach_at(&self, disk: &Disk, gateway: GatewayId) -> bool {
         let is_its_node = |node| GatewayId::of(&self.name_of(node)) == gateway;
         self.needs_background_attachment(disk) && self.caretaker(disk).is_some_and(is_its_node)
     }
 
-    /// Any rule would do that all nodes agree on and that spreads the work.
+    /// The node that makes the disk's background attachment. Any choice would do on which all nodes agree and
+    /// that spreads the work.
     fn caretaker(&self, disk: &Disk) -> Option<NodeId> {
         self.slot(disk.slot_of(ObjectIndex(0)))?
             .old_replicas()
@@ -81,6 +93,7 @@ impl State {
             .find(|&node| self.is_present(node))
     }
 
+    /// The gateway, if this very process of it is thought to be running.
     pub(crate) fn live_process(&self, Attachment { gateway, session }: Attachment) -> Option<&GatewayMember> {
         self.gateway(gateway).filter(|owner| owner.live && owner.session == session)
     }

@@ -1,4 +1,5 @@
-//! The blocks that nodes report as damaged. They are shown to the operator and can start a consistency check, but no read depends on them.
+//! The blocks that nodes report as damaged. They are shown to the operator and can start a consistency check,
+//! but no read depends on them.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,7 @@ pub struct BlockId {
 }
 
 impl BlockId {
-    /// The most that one node lists. It keeps the state small, however badly a device fails.
+    /// The most blocks that one node lists. It keeps the state small, however badly a drive fails.
     pub const MAX_LISTED: usize = 64;
 
     pub fn offset(self) -> u64 {
@@ -37,13 +38,14 @@ impl State {
             .filter_map(|block| self.disk_of(self.layer(block.object.layer)?.lineage))
     }
 
-    /// Whether a node lists a block of the disk's top layer, which is the only one that can hold a dead writer's write.
+    /// Whether a node lists a block of the disk's top layer, which is the only layer that can have an orphan
+    /// write.
     pub(crate) fn has_damaged_top(&self, disk: &Disk) -> bool {
         self.damage.values().flatten().any(|block| block.object.layer == disk.top)
     }
 
-    /// Whether a replica that has this stamp as its newest in the layer must have an acknowledged write, and neither a
-    /// dead writer's nor one that is under way (unclean-disk rule).
+    /// Whether a stamp that is a replica's newest in the layer must be that of an acknowledged write. If not,
+    /// it could be an orphan write, or a write that is still under way (unclean-disk rule).
     pub fn is_acknowledged(&self, layer: LayerId, stamp: Stamp) -> bool {
         let Some(disk) = self.layer(layer).and_then(|layer| self.disk_of(layer.lineage)) else {
             return false;
@@ -52,8 +54,8 @@ impl State {
         disk.history.transfer.is_none() && (layer != disk.top || has_drained && !disk.unclean)
     }
 
-    /// The blocks that are damaged on every running replica. It takes two, because a damaged stamp that only
-    /// one replica has may never have been acknowledged.
+    /// The blocks that are damaged on every running replica. At least two replicas must list a block, because
+    /// a damaged stamp that only one has may be an orphan write, whose loss harms nobody.
     pub fn lost_blocks(&self) -> impl Iterator<Item = (&Disk, BlockId)> {
         let mut listed_by: BTreeMap<BlockId, Vec<NodeId>> = BTreeMap::new();
         for (&node, blocks) in &self.damage {

@@ -1,3 +1,5 @@
+//! The records of disks, layers and gateways.
+
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Access, History, LazyBox, OwnerChange, Ownership, StaticDefault};
 
+/// A VM's virtual disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
     pub id: DiskId,
@@ -19,14 +22,16 @@ pub struct Disk {
     pub generation: Generation,
     /// The process that may write: the owner's gateway, or a node that runs the disk's background jobs.
     pub attachment: Option<Attachment>,
-    /// An attachment ended without draining, and no consistency check has finished since (unclean-disk rule).
+    /// An attachment ended without quiescing, and no consistency check has finished since. The disk may
+    /// therefore have orphan writes (unclean-disk rule).
     pub unclean: bool,
     /// How often a gateway has asked for the disk while it was attached.
     pub probes: u64,
-    /// How many of those probes the replica has answered by keeping the disk.
+    /// How many of those probes the owner has answered by confirming that it still has a client.
     pub probes_answered: u64,
     pub ownership: Ownership,
-    /// When the ownership or the access last changed.
+    /// When the ownership or the access last changed. A [`ClientList`](crate::ClientList) must name this
+    /// version.
     pub ownership_changed: Position,
     pub last_owner_change: OwnerChange,
     pub history: LazyBox<History>,
@@ -39,7 +44,8 @@ pub struct Disk {
 pub struct Limits {
     pub operations_per_second: Option<NonZeroU64>,
     pub bytes_per_second: Option<NonZeroU64>,
-    /// A disk saves what it does not use, up to this much time's worth, and may spend it at full speed.
+    /// The size of the token bucket: a disk saves what it does not use, up to this much time's worth, and may
+    /// spend that at full speed.
     pub burst: Duration,
 }
 
@@ -77,8 +83,8 @@ pub struct Layer {
     /// The generation in which the layer last became its disk's top layer. Every stamp in the layers below it,
     /// and in a clone's base, is of an earlier generation.
     pub writable_since: Generation,
-    /// Blocks of this generation and later were sealed on a gateway's word that the replicas agree on them,
-    /// and no node has compared the replicas yet (reconciliation rule).
+    /// Blocks of this generation and later were sealed because a gateway said that the replicas agree on
+    /// them. A gateway may lie, and no node has compared the replicas yet (reconciliation rule).
     pub unreconciled_since: Option<Generation>,
 }
 
@@ -88,14 +94,15 @@ impl Layer {
     }
 }
 
-/// One gateway process.
+/// One gateway process: its host, and which start of the program on that host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {
     pub gateway: GatewayId,
     pub session: Session,
 }
 
-/// Drawn at random at each start of a process, so that it never mistakes a predecessor's work for its own.
+/// Identifies one run of a process. It is drawn at random at each start, so that a process never mistakes an
+/// event of its predecessor for its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Session(pub u64);
 
@@ -103,10 +110,11 @@ pub struct Session(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayMember {
     pub name: String,
-    /// When it stops being live, the holds on its disks begin. That fences nothing by itself.
+    /// Whether the gateway is thought to be running. When it stops being live, the holds on its disks begin,
+    /// but nothing is fenced: the gateway may be only cut off.
     pub live: bool,
-    /// Its latest process.
+    /// The gateway's latest process.
     pub session: Session,
-    /// The position of its latest hello, or of its node's return.
+    /// The position of its latest hello, or of its node's latest rejoin.
     pub since: Position,
 }

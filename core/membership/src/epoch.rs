@@ -1,3 +1,5 @@
+//! The record of why each epoch began, which `paddock epochs` shows.
+
 use std::collections::BTreeMap;
 
 use paddock_types::Epoch;
@@ -5,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::words::{count, list};
 
-/// What a node can show of an epoch, to be compared with any other node's.
+/// A summary of one epoch. Comparing two nodes' records shows whether they have derived the same state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EpochRecord {
     pub epoch: Epoch,
@@ -23,10 +25,12 @@ pub(crate) struct Causes {
 }
 
 impl Causes {
+    /// Records that something happened to a named thing, as in "n1 joined".
     pub(crate) fn name(&mut self, name: String, deed: &'static str) {
         self.named.entry(deed).or_default().push(name);
     }
 
+    /// Records that something happened to one more of many things, as in "12 moves opened".
     pub(crate) fn count(&mut self, noun: &'static str, deed: &'static str) {
         *self.counted.entry((noun, deed)).or_default() += 1;
     }

@@ -1,3 +1,5 @@
+//! The events that change the cluster's state, the log entries that carry them, and who may propose which.
+
 use std::time::Duration;
 
 use paddock_types::{
@@ -9,11 +11,11 @@ use crate::{
     Attachment, BlockId, ClientIdentity, ClientList, Command, Disk, Format, Session, State, Transfer,
 };
 
-/// The events that were ordered together. They make at most one epoch.
+/// One entry of the log: a batch of events that are applied together, and make at most one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub position: Position,
-    /// The Raft term in which it was ordered. The state does not depend on it.
+    /// The Raft term in which the entry was appended. The state does not depend on it.
     pub term: u64,
     pub proposals: Vec<Proposal>,
 }
@@ -31,38 +33,45 @@ pub struct Proposal {
     pub event: Event,
 }
 
-/// Lets a proposer recognise its event when the order hands it back.
+/// Lets a proposer recognise its own event in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ProposalId(pub u128);
 
-/// An event may be ordered late or twice, so each names the state that it was meant for.
+/// A change to the cluster's state.
+///
+/// A proposer repeats an event until it sees it in the log, so an event may be committed late or twice. Each
+/// therefore names the state that it was meant for, such as a `rejoin_epoch` or a `generation`, and is
+/// refused as stale if that state has passed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
-    /// A returned node has resynced every slot that is not stalled (catch-up rule).
+    /// A node that has rejoined has resynced every slot that is not stalled (catch-up rule).
     CaughtUp {
         node: NodeId,
         rejoin_epoch: Epoch,
     },
-    /// A node has resynced these slots from two sources if it was not trusted, or else from their verifiers (rejoin rule).
+    /// A node has resynced these slots: from both other replicas if it was not trusted, and otherwise from
+    /// its verifiers (rejoin rule).
     Rebuilt {
         node: NodeId,
         rejoin_epoch: Epoch,
         slots: Vec<SlotId>,
     },
-    /// An incoming replica has resynced from two sources; each move is named by its slot and epoch (joint-quorum rule).
+    /// An incoming replica has copied these slots from two sources. Each move is named by its slot and the
+    /// epoch in which it was opened (joint-quorum rule).
     Backfilled {
         node: NodeId,
         rejoin_epoch: Epoch,
         moves: Vec<(SlotId, Epoch)>,
     },
-    /// Starts a generation, unless `replaces` is no longer the disk's latest, or the process may not
-    /// attach the disk. If the disk was still attached, to whomever, it becomes unclean (quorum-write and unclean-disk rules).
+    /// Makes a process the disk's writer, under a new generation. It is refused if `replaces` is no longer
+    /// the disk's generation, or if the process may not attach the disk. If the disk was still attached, even
+    /// to the same process, it becomes unclean (quorum-write and unclean-disk rules).
     Attach {
         disk: DiskId,
         to: Attachment,
         replaces: Generation,
     },
-    /// The attachment has drained: every write of this generation was acknowledged.
+    /// Ends an attachment that has quiesced: every write of this generation was acknowledged.
     Detach {
         disk: DiskId,
         generation: Generation,
@@ -78,15 +87,16 @@ pub enum Event {
         generation: Generation,
         probes: u64,
     },
-    /// Every replica agreed on the whole disk under this generation (unclean-disk rule).
+    /// A consistency check under this generation found that all replicas agree on the whole disk
+    /// (unclean-disk rule).
     MarkedClean {
         disk: DiskId,
         generation: Generation,
     },
-    /// A node joins, or returns (rejoin rule).
+    /// A node joins, or rejoins (rejoin rule).
     Arrive(Box<Arrival>),
-    /// A node is reported gone, or says goodbye (lease rule). `watermark` is the highest that was heard from it, or `None`
-    /// if the leader does not remember its last heartbeats.
+    /// A node is reported gone, or says goodbye (lease rule). `watermark` is the highest that was heard from
+    /// the node, or `None` if the leader does not remember its last heartbeats.
     Leave {
         node: NodeId,
         rejoin_epoch: Epoch,
@@ -95,17 +105,19 @@ pub enum Event {
     },
     /// Watermarks that heartbeats carried, logged so that they survive a cold start (rejoin rule).
     Watermarks(Vec<(NodeId, Watermark)>),
-    /// How much of their grace these nodes have used. One that has used it all goes `Out`.
+    /// How much of these nodes' grace periods has passed. A node whose grace period is over goes `Out`.
     GraceElapsed(Vec<Elapsed<Epoch>>),
-    /// How long these reservations have lasted. One that has had its time ends.
+    /// How long these maintenance reservations have lasted. One that has had its time ends.
     MaintenanceElapsed(Vec<Elapsed<Position>>),
-    /// Steps towards the slots' targets (joint-quorum rule). Each is checked by itself, and skipped if it is stale.
+    /// Steps towards the slots' targets (joint-quorum rule). Each step is checked by itself, and skipped if
+    /// stale.
     Rebalance(Rebalance),
-    /// A node that is being removed holds nothing any more, and goes `Out`.
+    /// A node that is being removed has handed over its last slot, and goes `Out`.
     Retire {
         node: NodeId,
     },
-    /// A gateway that runs alone has started, or is heard again. A node's own is live with the node.
+    /// A standalone gateway has started, or is heard again. A node's own gateway needs no hello: it is live
+    /// whenever the node is present.
     GatewayHello {
         name: String,
         session: Session,
@@ -115,11 +127,13 @@ pub enum Event {
         gateway: GatewayId,
         since: Position,
     },
-    /// An operator's wish. Ordered twice, it takes effect once and has the same outcome both times.
+    /// An operator's command. If it is committed twice, it takes effect once and has the same outcome both
+    /// times.
     Command(Command),
-    /// Changes nothing. Whoever sees it ordered has applied everything that was ordered before it was proposed.
+    /// Changes nothing. A proposer that has applied its barrier has applied everything that was committed
+    /// before it proposed the barrier, so its view is at least that fresh.
     Barrier,
-    /// The node takes part in ordering every later entry. Only the leading voter proposes this.
+    /// The node is a voter for every later entry. Only the leader proposes this.
     AddVoter(NodeId),
     RemoveVoter(NodeId),
     /// Every process that follows the log has said that it understands this format.
@@ -130,7 +144,7 @@ pub enum Event {
         to: Attachment,
         replaces: Generation,
     },
-    /// The owner has drained so that the top layer can be sealed, and keeps the disk.
+    /// The gateway has quiesced the disk so that its top layer can be sealed, and stays attached.
     Quiesced {
         disk: DiskId,
         generation: Generation,
@@ -146,7 +160,7 @@ pub enum Event {
         by: Attachment,
         since: Position,
     },
-    /// The node's blocks that repairs have left damaged. This replaces its last list.
+    /// The node's blocks that are damaged and could not be repaired. This replaces its previous list.
     Damaged {
         node: NodeId,
         blocks: Vec<BlockId>,
@@ -162,15 +176,17 @@ pub enum Event {
     },
     /// How long these holds have lasted. One that has had its time expires.
     HoldsElapsed(Vec<HoldElapsed>),
-    /// An untrusted node has resynced every version of these slots from both other replicas, but had no room for
-    /// the data. Its copies are then trusted, and unverified until it says `Rebuilt` (rejoin rule).
+    /// An untrusted node has resynced every version of these slots from both other replicas, but had no space
+    /// for the data. Its copies are then trusted, and unverified until it says `Rebuilt` (rejoin rule).
     RebuiltStamps {
         node: NodeId,
         rejoin_epoch: Epoch,
         slots: Vec<SlotId>,
     },
-    /// The node's watermark covers every write that it has acknowledged under an epoch before `epoch`. So a replica that had
-    /// returned without its data by then need not verify the node's drive after a blackout (rejoin rule).
+    /// The node's watermark covers every write that it acknowledged before `epoch`. A node proposes this as
+    /// soon as another replica of its slots has lost data, because it may now have the only copy of some
+    /// writes. With the watermark in the log, its drive can be checked after a blackout without that replica
+    /// (rejoin rule).
     WatermarkAfterLoss {
         node: NodeId,
         watermark: Watermark,
@@ -179,7 +195,8 @@ pub enum Event {
 }
 
 impl Event {
-    /// Whether the peer's role allows it to propose this. A gateway may speak only of attachments.
+    /// Whether the peer's role allows it to propose this. A gateway is not trusted, so it may propose only
+    /// events about itself, its clients and attachments.
     pub fn is_allowed_from(&self, peer: Peer) -> bool {
         let Peer::Gateway(proposer) = peer else {
             return !matches!(self, Self::AddVoter(_) | Self::RemoveVoter(_));
@@ -205,9 +222,12 @@ impl Event {
         }
     }
 
-    /// Whether a gateway is saying what only another could know: that a disk is drained, clean or in use.
-    /// Asking for a disk that is not open to it counts too.
-    /// A generation that `state` has not reached counts as another's. Its true replica will try again.
+    /// Whether a gateway says what only the disk's attached gateway can know: that the disk is quiesced,
+    /// clean or in use. A probe for a disk that is not open to the gateway counts too. The voters drop such
+    /// events.
+    ///
+    /// A generation that `state` has not reached yet counts as another gateway's, because the voter cannot
+    /// tell whose it is. An honest gateway proposes the event again.
     pub fn speaks_for_another(&self, peer: Peer, state: &State) -> bool {
         let Peer::Gateway(proposer) = peer else { return false };
         // The owner answers each probe with an event, so a stranger could use up the owner's quota.
@@ -221,7 +241,8 @@ impl Event {
         else {
             return false;
         };
-        // With no owner it may be a late word of the last one, unless the disk is not for this gateway at all.
+        // With no attachment, this may be a late event of the last attached gateway, so it is let through
+        // unless the disk is closed to this gateway. Applying it changes nothing.
         let is_another_s = |disk: &Disk| match disk.attachment {
             Some(owner) => owner.gateway != proposer,
             None => !disk.is_open_to(proposer),
@@ -257,8 +278,8 @@ impl Event {
     }
 }
 
-/// What a node says when it joins or returns. It is in once its member names this `session` and a
-/// return epoch later than `follows`.
+/// What a node says when it joins or rejoins. The node knows that it is in once its member record has this
+/// `session`, and a rejoin epoch later than `previous_rejoin`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arrival {
     pub name: String,
@@ -267,25 +288,32 @@ pub struct Arrival {
     pub weight: u32,
     pub address: String,
     pub session: Session,
-    /// The node's latest return epoch, or `None` if it has never joined. The arrival is void after another.
+    /// The node's latest rejoin epoch, or `None` if it has never joined. The arrival is stale after any later
+    /// rejoin.
     pub previous_rejoin: Option<Epoch>,
-    /// The watermark on its disk, before any write.
+    /// The watermark that the node found on its drive, before any write.
     pub drive_watermark: Watermark,
-    /// The highest watermark in the answers of a majority of voters.
+    /// The highest watermark of the node that a majority of the voters say they have heard.
     pub heard_watermark: Option<Watermark>,
+    /// The slots in which the store itself has noticed that stamps are lost.
     pub losses: Losses,
-    /// One of those voters must have heard the process that last served from this drive for as long as it held a lease.
+    /// Whether those voters are sure to have heard the last process that served from this drive for as long
+    /// as it had a lease. If not, as after a blackout, `heard_watermark` may be too low to reveal a rollback
+    /// of the drive.
     pub is_remembered: bool,
 }
 
+/// How a node left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Departure {
     /// A majority of voters have not heard it for longer than its lease.
     Gone,
+    /// The node announced that it was stopping.
     Goodbye,
 }
 
-/// A reading of the balancer's clock for one node. `since` keeps it from counting against a later wait.
+/// How long a node's absence or maintenance reservation has lasted, by the leader's clock. `since` says when
+/// that began, so that a late reading does not count against a later absence or reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Elapsed<Since> {
     pub node: NodeId,
@@ -293,14 +321,15 @@ pub struct Elapsed<Since> {
     pub elapsed: Duration,
 }
 
-/// A reading of the leader's clock for the holds that began at `since`.
+/// How long the holds that began at `since` have lasted, by the leader's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HoldElapsed {
     pub since: Position,
     pub elapsed: Duration,
 }
 
-/// Applied in the order of its fields, so a slot can be handed over and move again in one epoch.
+/// A batch of the balancer's steps. They are applied in the order of the fields, so a slot can be handed over
+/// and move again in one epoch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rebalance {
     /// Moves, each named by its slot and epoch.

@@ -1,8 +1,8 @@
-//! What a name that clients open means to one host: a disk, or a snapshot of one.
+//! Exports: the names that clients open, `DISK` or `DISK@SNAPSHOT`, and how each stands for one host.
 //!
-//! Any number of hosts may read a snapshot, and their claims protect nothing. They are recorded so that the
-//! readers of a removed snapshot can be barred: otherwise one could reconnect to the next snapshot of that
-//! name, and a backup would silently be made of two different moments.
+//! Any number of hosts may read a snapshot, and their claims protect nothing. The claims are recorded only so
+//! that the readers of a removed snapshot can be barred. Otherwise a reader could reconnect to the next
+//! snapshot of the same name, and a backup would silently mix two different moments.
 
 use imbl::OrdMap;
 use paddock_types::{GatewayId, Position};
@@ -13,12 +13,14 @@ use crate::{Attachment, Bar, Claim, ClientIdentity, Disk, Obstacle, SnapshotId, 
 /// Bounds the state that one host can add.
 const MAX_SNAPSHOTS_OPEN: usize = 4096;
 
+/// All that a gateway needs to decide whether to admit a client to an export.
 #[derive(Clone, Copy, Debug)]
 pub struct ExportStatus<'a> {
     pub disk: &'a Disk,
     pub snapshot: Option<SnapshotId>,
     /// What the host's next [`ClientList`](crate::ClientList) must name as the version that it replaces.
     pub version: Position,
+    /// The host's present claim on the export.
     pub claim: Option<&'a Claim>,
     pub obstacle: Option<Obstacle<'a>>,
 }
@@ -44,12 +46,13 @@ pub(crate) struct SnapshotClaim {
 pub struct AbsentClient {
     pub export: String,
     pub client: ClientIdentity,
-    /// It is in a claim on a disk, and not in a bar or a claim on a snapshot.
+    /// Whether the client is in a claim on a disk, and not in a bar or in a claim on a snapshot.
     pub protects_disk: bool,
 }
 
 impl State {
-    /// The clients of this process's host, except those that are sure to be connected to it.
+    /// The clients that the state lists for this process's host, except those that are sure to be connected
+    /// to the process. The gateway watches for their end, so that it can release their claims and bars.
     pub fn perhaps_absent_clients(&self, process: Attachment) -> Vec<AbsentClient> {
         let (host, mut absent) = (process.gateway, Vec::new());
         let is_connected =

@@ -1,8 +1,9 @@
-//! Which kinds of event the cluster may use, so that its programs can be replaced one at a time.
+//! The format gate: which kinds of event the cluster may use, so that its programs can be replaced one at a
+//! time.
 //!
-//! A program that meets an event it cannot decode can neither skip it (in-order-log rule) nor go on. So every kind
-//! of event names the format that brought it, the state holds the cluster's format, and no voter lets
-//! an event of a later one into the log. The format only rises, and only once every process that
+//! A program that meets an event that it cannot decode can neither skip it (in-order-log rule) nor go on. So
+//! every kind of event names the format that it needs, the state holds the cluster's format, and no voter
+//! lets an event of a later format into the log. The format only rises, and only once every process that
 //! follows the log has said that it understands the new one.
 
 use std::fmt;
@@ -45,14 +46,16 @@ impl State {
         self.settings.format
     }
 
-    /// The format only rises, so what an old state admits is safe to order at any later time.
+    /// Whether the event may enter the log. The format only rises, so an event that an old state admits is
+    /// safe to commit at any later time.
     pub fn admits(&self, event: &Event) -> Result<(), Refusal> {
         let (needed, current) = (event.format(), self.format());
         if needed <= current { Ok(()) } else { Err(Refusal::NeedsFormat { needed, current }) }
     }
 
-    /// Every process that follows the log, or is expected back at it, with what it understands.
-    /// One that is away may come back with any program, so it counts for no more than the cluster has.
+    /// Every process that follows the log or is expected back, with the latest format that it understands. A
+    /// node that is away may come back with the old program, so it counts as understanding only the present
+    /// format.
     pub(crate) fn log_readers<'a>(&'a self, reports: &'a Reports) -> impl Iterator<Item = (&'a str, Format)> {
         let said = move |peer| reports.get(&peer).map_or(self.format(), |heard| heard.report.format);
         // A node that is out, but whose slots have not been replaced yet, may have the only copies left.

@@ -11,13 +11,15 @@ use crate::StaticDefault;
 pub struct History {
     /// Oldest first.
     pub snapshots: Vec<Snapshot>,
-    /// The layers of the disk's lineage, but for the top. One that no snapshot names is hidden.
+    /// The layers of the disk's lineage, except the top one. A layer that no snapshot names is *hidden*, and
+    /// will be coalesced with its neighbour or deleted.
     pub sealed: Vec<LayerId>,
-    /// The name of a snapshot that waits for the disk to be drained and clean (unclean-disk rule).
+    /// The name of a snapshot that waits for the disk to be quiesced and clean (unclean-disk rule).
     pub pending: Option<String>,
     /// The disk is to stop depending on the snapshot that it was cloned from.
     pub flattening: bool,
-    /// The top layer lies on a hidden one, and is to swap places with it before the two are coalesced.
+    /// The top layer lies on a hidden one. Only a sealed layer can be coalesced, so the two first swap
+    /// places: the hidden layer becomes the top again, and the old top is sealed and copied into it.
     pub reopening: bool,
     pub transfer: Option<Transfer>,
 }
@@ -26,7 +28,8 @@ pub struct History {
 pub struct Snapshot {
     pub id: SnapshotId,
     pub name: String,
-    /// Changes when layers are coalesced. What it shows never does.
+    /// The snapshot's layer. It changes when layers are coalesced, but the data that the snapshot shows never
+    /// does.
     pub layer: LayerId,
     pub size: u64,
     /// Every stamp in the snapshot is of an earlier generation, and every later write of this one or a later.
@@ -36,9 +39,10 @@ pub struct Snapshot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SnapshotId(pub u64);
 
-/// Blocks that a node is to copy, stamps and all, so that the layer they come from can be let go.
+/// A background job in which a node copies blocks, with their stamps, into a layer: a coalesce, a flattening
+/// or a reconciliation.
 ///
-/// A read takes the highest stamp in a chain, so no reader can tell how far a transfer has got.
+/// A read takes the highest stamp in a chain, so no reader can tell how far a transfer has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
     pub from: TransferSource,
@@ -48,20 +52,23 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// The generation that the transfer's writes name. They do not depend on who has the disk attached,
-    /// so the disk's own generation would only interrupt them. No stamp that they copy is later.
+    /// The generation in the fencing token of the transfer's writes. A transfer does not depend on who has
+    /// the disk attached, so the disk's own generation would only interrupt it. No stamp that it copies is
+    /// later than this.
     pub fn generation(self) -> Generation {
         Generation(self.since.0)
     }
 }
 
+/// What a transfer copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransferSource {
     /// A coalesce: one layer of the same lineage, by itself.
     Layer(LayerId),
     /// A flattening: all that the snapshot under a clone shows.
     Base(LayerId),
-    /// A reconciliation: the layer's own replicas, which are compared and made to agree (reconciliation rule). Nothing is let go.
+    /// A reconciliation: the layer's own replicas, which are compared and made to agree (reconciliation
+    /// rule).
     Replicas(LayerId),
 }
 
@@ -81,7 +88,7 @@ impl History {
         self.snapshots.iter().find(|snapshot| snapshot.name == name)
     }
 
-    /// Whether the top layer is to be sealed, as soon as the disk is drained and clean.
+    /// Whether the top layer is to be sealed, as soon as the disk is quiesced and clean.
     pub fn needs_seal(&self) -> bool {
         self.pending.is_some() || self.reopening
     }

@@ -1,20 +1,23 @@
-//! A part that most disks never use, and that costs them only a pointer. Every node holds every disk.
+//! A box that is allocated only when its value differs from the default.
+//!
+//! Every process has the record of every disk, and most disks have neither snapshots nor limits. Such parts
+//! then cost only a pointer.
 
 use std::ops::{Deref, DerefMut};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// Reads, compares and encodes as the `T` inside, which takes memory only once it is changed.
+/// Reads, compares and encodes as the `T` inside. It allocates on the first mutable access.
 #[derive(Clone, Debug, Default)]
 pub struct LazyBox<T>(Option<Box<T>>);
 
-/// A type with one value that nearly all its instances have.
+/// A type whose default value can be borrowed without allocating.
 pub trait StaticDefault: Clone + PartialEq + 'static {
     fn static_default() -> &'static Self;
 }
 
 impl<T: StaticDefault> LazyBox<T> {
-    /// Unlike an assignment, this takes no memory for the usual value.
+    /// Unlike an assignment through `DerefMut`, this allocates nothing for the default value.
     pub fn set(&mut self, value: T) {
         self.0 = (value != *T::static_default()).then(|| Box::new(value));
     }

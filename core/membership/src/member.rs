@@ -1,3 +1,5 @@
+//! The record of a storage node. `docs/design.md` has the diagram of its states.
+
 use std::time::Duration;
 
 use paddock_types::{Epoch, Position, Watermark};
@@ -14,14 +16,15 @@ pub struct Member {
     /// Where peers reach it, as `host:port`.
     pub address: String,
     pub state: MemberState,
-    /// The epoch of its join or latest return. It answers nothing under an earlier one (rejoin rule).
+    /// The epoch of its join or latest rejoin. It answers no request under an earlier one (rejoin rule).
     pub rejoin_epoch: Epoch,
     /// The highest watermark of its store that the log has recorded.
     pub watermark: Watermark,
-    /// The process that made that join or return.
+    /// The process that made that join or rejoin.
     pub session: Session,
     pub intent: Intent,
-    /// From leaving until it is next `Up`, however often it comes and goes meanwhile.
+    /// Lasts from when the node leaves until it is next `Up`, however often it comes and goes meanwhile. A
+    /// node that keeps crashing while it catches up therefore gets no new grace period.
     pub absence: Option<Absence>,
     pub maintenance: Option<MaintenanceReservation>,
     pub continuity: Continuity,
@@ -33,7 +36,8 @@ impl Member {
         self.state != MemberState::Out && self.intent == Intent::Serve
     }
 
-    /// Whether to log the watermark. One from before the latest return may be of a history that was rolled back.
+    /// Whether the watermark is worth logging. One from before the latest rejoin is not, because the drive
+    /// may have been rolled back since it was heard.
     pub(crate) fn is_newer_watermark(&self, watermark: Watermark) -> bool {
         watermark.boot == self.rejoin_epoch && watermark != self.watermark && watermark.covers(self.watermark)
     }
@@ -52,29 +56,30 @@ pub enum Intent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Absence {
     pub since: Epoch,
-    /// How much of its grace the log has recorded as used. The true figure is a little higher.
+    /// How much of the grace period has passed, as far as the log has recorded. The true figure is a little
+    /// higher.
     pub elapsed: Duration,
 }
 
-/// Leave to stop a node for maintenance.
+/// Permission to stop a node for maintenance. While it lasts, no node of another zone gets one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MaintenanceReservation {
     pub since: Position,
     pub lasts: Duration,
-    /// How much of that the log has recorded as used.
+    /// How much of `lasts` has passed, as far as the log has recorded.
     pub elapsed: Duration,
-    /// Replaces the cluster's grace, if longer, while the reservation lasts.
+    /// Replaces the cluster's grace period while the reservation lasts, if it is longer.
     pub grace: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberState {
     Up,
-    /// Back, storing new writes, and resyncing what it missed.
+    /// It has rejoined, stores new writes, and is resyncing what it missed.
     CatchingUp,
-    /// Failed but expected: it keeps its place, and nothing is copied.
+    /// It is absent but expected back. It keeps its slots, and nothing is copied.
     Away,
-    /// No longer a target for any slot.
+    /// Its grace period has ended, or it was removed. Its slots move to other nodes.
     Out,
 }
 

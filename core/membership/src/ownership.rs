@@ -1,8 +1,19 @@
-//! Which host owns a disk, and which hosts and clients must never use it again.
+//! Which host owns a disk, and which hosts and clients must not use it again.
 //!
-//! A guest outlives its gateway process: when the gateway restarts, the hypervisor reconnects, sends its
-//! unanswered writes again, and trusts its page cache. So a disk belongs to a host for as long as that host
-//! has a client that may come back, whether or not a gateway process is running there.
+//! # The problem
+//!
+//! A guest outlives its gateway process. When the gateway restarts, the hypervisor reconnects, sends its
+//! unanswered writes again, and goes on trusting the guest's page cache. If anybody else changed the disk in
+//! between, the guest corrupts its file system without seeing an error. So the right to a disk cannot end
+//! with a connection or a process. It belongs to a *host*, for as long as that host has a client that may
+//! come back.
+//!
+//! # The parts
+//!
+//! - A [`Claim`] lists one host's clients of one disk. The gateway gets a client into the claim, with a
+//!   [`ClientList`], before it serves that client.
+//! - A [`Hold`] is the time for which a claim keeps others away while no client of it is connected.
+//! - A [`Bar`] keeps the clients of a claim from reconnecting after the disk was taken from them.
 //!
 //! ```text
 //!            a client opens                   `disk migrate`
@@ -12,12 +23,25 @@
 //!          the disk is taken                or `--cancel`
 //! ```
 //!
-//! A claim ends in one of two ways. Either its last client closes, or the disk is taken from it, and then
-//! a [`Bar`] keeps its clients from reconnecting to data that is no longer what they left. The passing of
-//! time ends no claim: when a [`Hold`] expires, the disk merely may be taken.
+//! A claim ends in only two ways. Either its last client closes, and nobody is left to come back. Or the disk
+//! is taken from it, and the same event then sets a bar and fences the host's attachment. Time alone ends no
+//! claim: when a hold expires, the disk merely *may* be taken. So safety depends on no clock.
 //!
-//! Ownership says who may have clients. Which *process* draws the stamps is a separate matter, the
-//! [`Attachment`], because nodes also attach disks for background jobs, and those change no data.
+//! # An example
+//!
+//! 1. A VM on host A opens the disk. A has a claim, and its hold is `Unneeded`.
+//! 2. A is cut off, and is reported gone. The hold is `Running`, and host B is refused.
+//! 3. The hold is `Expired`. If A came back now, its VM would go on as if nothing had happened.
+//! 4. A VM on B opens the disk. That event ends A's claim, fences A and bars it.
+//! 5. A comes back. The replicas refuse its old generation, and the bar refuses its VM's reconnection.
+//!
+//! # What this is not
+//!
+//! [`Access`](crate::Access) is the operator's setting of which hosts may claim a disk at all. The
+//! [`Attachment`] is the one *process* that assigns stamps. It is kept apart from ownership because nodes
+//! also attach disks for background jobs, which change nothing that a guest could see.
+//!
+//! The transitions are in `apply/ownership.rs` and `apply/migration.rs`.
 
 use std::collections::BTreeMap;
 
@@ -26,7 +50,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Attachment, Disk, Refusal, Session, SnapshotId, State};
 
-/// What a client is known by when it reconnects.
+/// How a gateway recognises a client that reconnects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ClientIdentity {
     /// A process on the gateway's host. `boot` is a hash of the host's boot id.
@@ -35,8 +59,10 @@ pub enum ClientIdentity {
     Address(u32),
 }
 
+/// Which hosts have claims on a disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ownership {
+    /// No host has a client that could come back.
     #[default]
     Free,
     Owned(Claim),
@@ -51,7 +77,7 @@ pub enum OwnerChange {
     /// The latest migration has moved the disk, so it can no longer be cancelled.
     Migrated,
     /// The disk was taken from its guest, and nobody has had it since. That guest must not be migrated: its
-    /// destination would be a new client, which no bar keeps out.
+    /// memory no longer matches the disk, and its destination would be a new client, which no bar keeps out.
     Taken,
 }
 
@@ -60,17 +86,21 @@ pub enum OwnerChange {
 pub struct Claim {
     /// The host, and its gateway process that last listed the clients.
     pub by: Attachment,
-    /// When the claim began. A client that was admitted under an earlier claim of the same host is fenced.
+    /// When the claim began. A client that was admitted under an earlier claim of the same host must get no
+    /// more I/O, because the disk may have changed in between.
     pub since: Position,
     /// The [`ClientList::serial`] of that last list.
     pub serial: u64,
     /// The clients that are connected, and those that lost their connection and may come back. Never empty.
     pub clients: Box<[ClientIdentity]>,
+    /// Whether any of those clients was connected when the list was made.
     pub has_connections: bool,
     pub hold: Hold,
 }
 
-/// How long a claim protects its disk while the host's gateway is absent, or has no client connected.
+/// Whether a claim still protects its disk while the host's gateway is absent, or has no client connected.
+///
+/// Only a connected client resets a hold. A gateway that keeps restarting without one gets no new time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hold {
     /// A running gateway has a client connected.
@@ -82,58 +112,77 @@ pub enum Hold {
 }
 
 /// A disk on its way to another host. Both hosts may have clients, but only the source's may write.
+///
+/// The cluster cannot see when the guest moves. Hypervisors open and read the disk at the destination
+/// beforehand, so only the destination's first write, or the operator, moves the disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Migration {
-    /// The source host, if one is known. The migration ends if any other becomes the owner.
+    /// The source host, if one is known. The migration ends if any other host becomes the owner.
     pub from: Option<GatewayId>,
     pub to: GatewayId,
+    /// The source's claim. `None` once its clients have closed, or the disk was taken from them.
     pub source: Option<Claim>,
+    /// The destination's claim. `None` while no client has opened the disk there.
     pub destination: Option<Claim>,
     /// The destination's process that has a write waiting.
     pub switch_over: Option<Session>,
-    /// Its source was taken over, or it was cancelled when only the destination had clients. That host's clients may go
-    /// on and take the disk by writing, but their claim no longer keeps out `from`, nor any host if that is `None`.
+    /// The disk was taken from the source, or the migration was cancelled when only the destination had
+    /// clients. Those clients could be a guest that has already moved, so they may go on, and take the disk
+    /// by writing. But their claim no longer keeps out `from`, nor any host if that is `None`.
     pub is_abandoned: bool,
 }
 
-/// Who is refused when they open a disk of some name. It goes by name, because that is what clients reconnect to.
+/// Who is refused when they open an export of some name.
+///
+/// Bars go by name and not by disk id, because a client reconnects by name. An old VM must not reach a new
+/// disk that was created under the name of its removed one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Bar {
-    /// The disk was taken from the host. Only an admin lifts this.
+    /// All clients of the host. The disk was taken from the host, and nobody can tell when the old clients
+    /// are gone, so only an operator lifts this.
     Host,
-    /// The disk moved away from these clients, or was removed, while their gateway was running. That gateway
-    /// reports when each closes, and other clients of the host are not affected.
+    /// Only these clients. The disk moved away from them, or was removed, while their gateway was running.
+    /// That gateway reports when each of them closes, which lifts the bar. So a VM can migrate back without
+    /// an operator.
     Clients { since: Position, session: Session, clients: Box<[ClientIdentity]> },
 }
 
 /// The bars on one disk name.
 pub(crate) type Bars = BTreeMap<GatewayId, Bar>;
 
-/// A gateway's statement of all the clients that its host has for a disk.
+/// A gateway's statement of all the clients that its host has for an export.
+///
+/// Applying it is a compare-and-swap on the export's version. A list that is committed late or twice
+/// therefore cannot bring back a claim that has since been released or taken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientList {
     pub disk: DiskId,
     /// The clients read this snapshot, and not the disk itself.
     pub snapshot: Option<SnapshotId>,
     pub by: Attachment,
-    /// The [version](crate::ExportStatus::version) that the list was drawn up under. It is void after any other change.
+    /// The [version](crate::ExportStatus::version) under which the list was made. The list is stale after any
+    /// other change.
     pub replaces: Position,
-    /// Grows with each connection. Seeing it in the state tells the gateway that the list was ordered after
-    /// that connection arrived, and so that its view of the disk is fresh enough to admit the connection.
+    /// Grows with each connection. When the gateway sees this number in the state, it knows that the list was
+    /// committed after that connection arrived. Its view of the disk is then fresh enough to admit the
+    /// connection: it cannot have missed a take-over that ended before the client connected.
     pub serial: u64,
     /// An empty list releases the disk.
     pub clients: Box<[ClientIdentity]>,
     pub has_connections: bool,
-    /// Clients of the claim that a new one is replacing. They are barred.
+    /// Clients of the claim that a new client of the same host takes the disk from, after the hold has
+    /// expired. They are barred.
     pub replaced: Box<[ClientIdentity]>,
 }
 
 /// What keeps a host from opening a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Obstacle<'a> {
-    /// An admin attached the disk to another host, or to none.
+    /// An operator attached the disk to another host, or to none.
     NotAttached,
+    /// The host has a [`Bar::Host`].
     Barred,
+    /// Another host's claim protects the disk.
     Claimed(&'a Claim),
     /// The host has as many snapshots open as it may.
     TooManySnapshots,
@@ -147,7 +196,8 @@ impl Claim {
         self.by.gateway
     }
 
-    /// Whether the claim keeps other hosts, rollbacks and removal away from the disk.
+    /// Whether the claim keeps other hosts from opening the disk, and operators from rolling it back or
+    /// removing it.
     pub fn protects(&self) -> bool {
         self.hold != Hold::Expired
     }
@@ -174,7 +224,7 @@ impl Ownership {
         self.migration()?.destination.as_ref()
     }
 
-    /// The owner's claim first.
+    /// The owner's claim, and then that of a migration's destination.
     pub fn claims(&self) -> impl Iterator<Item = &Claim> {
         self.owner().into_iter().chain(self.destination())
     }
@@ -189,8 +239,10 @@ impl Ownership {
 
     /// The destination's claim, if `host` is a migration's source and this client is new there.
     ///
-    /// Nobody can tell whether the guest has already moved. If it has, a new guest at the source would change the
-    /// disk under it. So that claim keeps new clients from the source, unless they join one that is connected there.
+    /// The guest may already run at the destination without having written, and nobody can tell. A new guest
+    /// at the source would then change the disk under it. So the destination's claim keeps new clients from
+    /// the source. Callers make an exception for a client that joins one that is still connected at the
+    /// source, since the guest has not left then.
     pub fn conflicting_claim(&self, host: GatewayId, client: ClientIdentity) -> Option<&Claim> {
         let is_new =
             self.owner().is_some_and(|owner| owner.host() == host && !owner.clients.contains(&client));
@@ -203,7 +255,7 @@ impl Ownership {
 }
 
 impl State {
-    /// Why the host may not list clients for the disk now, if it may not.
+    /// What keeps the host from listing clients for the disk now, if anything does.
     pub fn obstacle<'a>(&self, disk: &'a Disk, host: GatewayId) -> Option<Obstacle<'a>> {
         let ownership = &disk.ownership;
         // This reason comes first, because attaching the disk to the host also lifts a bar.
@@ -228,7 +280,7 @@ impl State {
         self.bars.get(name)?.get(&host)
     }
 
-    /// The hosts that cannot open a disk of this name until an admin readmits them.
+    /// The hosts that cannot open a disk of this name until an operator readmits them.
     pub fn barred_hosts(&self, name: &str) -> impl Iterator<Item = GatewayId> {
         let bars = self.bars.get(name).into_iter().flatten();
         bars.filter(|&(_, bar)| *bar == Bar::Host).map(|(&host, _)| host)
@@ -239,7 +291,7 @@ impl State {
         self.bars.keys().flat_map(|name| self.barred_hosts(name).map(move |host| (name.as_str(), host)))
     }
 
-    /// The disks with a hold that is running, each perhaps twice.
+    /// The disks with a running hold. A migrating disk can have two, and then comes twice.
     pub fn held_disks(&self) -> impl Iterator<Item = &Disk> {
         self.claims.held_disks().filter_map(|disk| self.disk(disk))
     }
@@ -255,7 +307,7 @@ impl State {
         self.gateway(host).map_or_else(|| format!("gateway {}", host.0), |gateway| gateway.name.clone())
     }
 
-    /// What an admin is told whose command would have changed the disk under this claim's clients.
+    /// The refusal of a command that would have changed the disk under this claim's clients.
     pub(crate) fn refusal_for(&self, disk: &Disk, claim: &Claim) -> Refusal {
         let (name, host) = (disk.name.clone(), self.host_name(claim.host()));
         match self.hold_left(claim) {

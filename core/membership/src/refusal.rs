@@ -1,3 +1,5 @@
+//! Why an event or a command was refused, with the words that the operator sees.
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -6,7 +8,7 @@ use thiserror::Error;
 use crate::Format;
 use crate::words::span;
 
-/// Why an event changed nothing. Every node reaches the same one.
+/// Why an event changed nothing. Every process that applies the event finds the same reason.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
 pub enum Refusal {
     #[error("the cluster has changed since this was asked\n  next:  try again")]

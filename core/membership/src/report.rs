@@ -1,3 +1,8 @@
+//! What processes say about themselves in their heartbeats.
+//!
+//! Reports never pass through the log, so they are no part of the replicated state. They inform the
+//! balancer's proposals and `paddock status`.
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -6,12 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Format, State, Traffic};
 
-/// The latest that the voters have heard from each process.
+/// The latest report that the voters have received from each process.
 pub type Reports = BTreeMap<Peer, ReceivedReport>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceivedReport {
-    /// It was heard this long ago, or more recently.
+    /// The report was received this long ago, or more recently.
     pub age: Duration,
     pub report: Report,
 }
@@ -20,20 +25,20 @@ pub(crate) fn store_of(reports: &Reports, node: NodeId) -> Option<StoreReport> {
     reports.get(&Peer::Node(node))?.report.store
 }
 
-/// What a process says of itself in each heartbeat. It is no part of the replicated state.
+/// What a process says about itself in each heartbeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
-    /// `None` from a gateway that runs alone.
+    /// `None` from a standalone gateway.
     pub store: Option<StoreReport>,
     pub gateway: GatewayReport,
     pub rates: Rates,
-    /// The latest that it understands, or is allowed to admit to.
+    /// The latest format that the process understands, or a lower one if `hold_format` is set.
     pub format: Format,
 }
 
 impl Report {
-    /// What may be believed of this report, from a gateway that runs alone. It has no store and resyncs nothing,
-    /// and knows only of the disks that it may read.
+    /// The part of this report that may be believed from a standalone gateway, which is not trusted. Such a
+    /// gateway has no store, resyncs nothing, and knows only of the disks that it may read.
     #[must_use]
     pub fn sanitized_for_gateway(self, gateway: GatewayId, state: &State) -> Self {
         let may_know = |&(disk, _): &(DiskId, u32)| {
@@ -49,13 +54,13 @@ impl Report {
             store: None,
             gateway: GatewayReport { traffic, ..self.gateway },
             rates: Rates { operations_per_second: self.rates.operations_per_second, ..Rates::default() },
-            // Status would otherwise say that every node is waiting to be upgraded to it.
+            // A lie about a future format would make status say that every node is waiting to be upgraded.
             format: self.format.min(Format::NEWEST),
         }
     }
 }
 
-/// Over the last few seconds. They are only shown; nothing is decided by them.
+/// Rates over the last few seconds. They are only shown, and nothing is decided by them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rates {
     pub operations_per_second: u64,
@@ -85,7 +90,7 @@ pub struct StoreReport {
     pub resynced_bytes: u64,
     pub catch_up_bytes: u64,
     pub utilization: Utilization,
-    /// The gateway that has most recently said that the node missed writes, if one has just now.
+    /// The gateway that sent the node its latest hint, if that was a moment ago.
     pub hinted_by: Option<GatewayId>,
     /// The node has resynced all of its slots from both other replicas within this time, so it lacks no older write.
     pub compared_within: Option<Duration>,
@@ -99,7 +104,7 @@ pub struct GatewayReport {
     pub operations: u64,
     /// `None` while its guests are idle.
     pub traffic: Option<Traffic>,
-    /// A node that the gateway has seen lose writes, while some of its reads need both other replicas for that reason.
-    /// It is only shown, because a gateway may lie.
+    /// A node whose drive the gateway has seen rolled back, while some of the gateway's reads need both other
+    /// replicas for that reason. It is only shown, because a gateway may lie.
     pub rolled_back: Option<NodeId>,
 }

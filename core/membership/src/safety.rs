@@ -1,6 +1,7 @@
-//! What a slot can bear: when it may move (joint-quorum rule), when it is stalled or lost (no-silent-loss rule), and which nodes may stop.
+//! The safety conditions of slots: when a slot may move (joint-quorum rule), when it is stalled or lost
+//! (no-silent-loss rule), and which nodes may stop together.
 //!
-//! The balancer plans by these rules and `apply` enforces them, so the two cannot disagree.
+//! The balancer plans by these conditions and `apply` enforces them, so the two cannot disagree.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,11 +32,15 @@ impl State {
         !self.has_two_usable_copies(slot, |node| !self.is_out(node))
     }
 
-    /// The slots that a node must empty when it returns with a drive that was last used under `boot` (rejoin rule).
+    /// The slots that a node must empty when it rejoins with a drive that was last used under the rejoin
+    /// epoch `boot` (rejoin rule).
     ///
-    /// The node has been trusted with them under a later return, so a consistency check may have seen another drive in place of
-    /// this one, and missed a dead writer's write (unclean-disk rule). Two other trusted copies make this one needless. One that is
-    /// `Out` counts too: if it returns the slot is rebuilt, and the dead writer's write would spread.
+    /// Suppose that the node ran on another drive for a while, and was trusted with a slot. A consistency
+    /// check in that time did not see the old drive, which may have an orphan write (unclean-disk rule). If
+    /// the old drive now kept its copy, that write would spread through a disk that counts as clean.
+    ///
+    /// The copy is given up only if two other trusted copies exist. A copy on a node that is `Out` counts,
+    /// because the slot is rebuilt if that node rejoins, and the orphan write would spread then.
     pub fn replaceable_slots(&self, node: NodeId, boot: Epoch) -> impl Iterator<Item = SlotId> {
         self.distrusted_slots(node).filter(move |&slot| {
             let is_superseded = boot < self.distrusted[&(node, slot)];
@@ -93,7 +98,7 @@ impl State {
         self.expect_member(node).intent == Intent::Remove && !self.is_out(node) && self.slot_count(node) == 0
     }
 
-    /// Splits the cluster into groups that are safe to stop, one group at a time: its zones.
+    /// Splits the cluster into waves that are safe to stop one at a time. They are its zones.
     pub fn waves(&self) -> Vec<Vec<NodeId>> {
         let mut zones: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
         for (node, member) in self.members().filter(|(_, member)| member.state != MemberState::Out) {
@@ -120,11 +125,13 @@ impl State {
                 _ => {}
             }
         }
-        // Every node makes this check just before the wave's epoch, and must not go through all slots for it.
+        // Every node makes this check just before the wave's epoch, and I/O waits for the slowest. So the
+        // usual case must not visit every slot.
         if self.has_three_copies_in_three_zones() { Ok(()) } else { self.check_quorums_without(wave) }
     }
 
-    /// Whether every slot would have, if the nodes that are away came back.
+    /// Whether every slot would have three intact copies in three zones, if the nodes that are away came
+    /// back.
     fn has_three_copies_in_three_zones(&self) -> bool {
         self.crowded.is_empty()
             && self.distrusted.is_empty()
@@ -134,7 +141,8 @@ impl State {
                 .all(|(node, member)| member.state != MemberState::Out || self.slot_count(node) == 0)
     }
 
-    /// Goes through all slots. Only a change of a replica's zone can crowd one.
+    /// Finds the slots with two replicas in one zone, by visiting every slot. Only a change of a node's zone
+    /// can make such a slot.
     pub(crate) fn find_crowded_slots(&mut self) {
         let mut numbers = BTreeMap::new();
         let mut number = |zone| {

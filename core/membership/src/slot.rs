@@ -1,12 +1,15 @@
+//! One slot's replicas, and the move that replaces one of them.
+
 use paddock_types::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::ReplicaSet;
 
-/// Who holds a slot in one epoch.
+/// The nodes that store a slot in one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot {
-    /// The old replicas: the only ones that decide a read or count as a source.
+    /// The *old replicas*: the three that have the slot's data, a move's outgoing replica among them. Only
+    /// they decide a read or serve as the source of a resync.
     pub replicas: [AssignedReplica; 3],
     pub moving: Option<Move>,
     /// An operator accepted the loss (no-silent-loss rule): a replica that is not trusted rebuilds from whatever the
@@ -14,10 +17,12 @@ pub struct Slot {
     pub loss_accepted: bool,
 }
 
+/// A replica of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignedReplica {
     pub node: NodeId,
-    /// The epoch since which the node has been an old or new replica without a break.
+    /// The epoch since which the node has stored the slot without a break. A node that is given the same slot
+    /// again has another assignment, and starts empty, because what it had may be out of date.
     pub assignment: Epoch,
 }
 
@@ -28,6 +33,7 @@ pub struct Move {
     pub epoch: Epoch,
     pub outgoing_replica: NodeId,
     pub incoming_replica: NodeId,
+    /// The incoming replica has said that it has copied the slot, so the slot may be handed over.
     pub backfilled: bool,
 }
 
@@ -45,7 +51,7 @@ impl Slot {
         self.old_replicas().contains(&node)
     }
 
-    /// `None` unless the node is an old or new replica.
+    /// `None` unless the node is an old replica or the incoming one.
     pub fn assignment(&self, node: NodeId) -> Option<Epoch> {
         let old = self.replicas.iter().find(|replica| replica.node == node).map(|replica| replica.assignment);
         old.or(self.moving.filter(|moving| moving.incoming_replica == node).map(|moving| moving.epoch))

@@ -1,14 +1,14 @@
-//! Whether there is room for data to move, judged from the heartbeats.
+//! Estimates from the heartbeats whether nodes have space for more slots.
 //!
-//! Nobody knows the size of each slot, and nobody needs to: hashing makes them alike, so the mean
-//! will do. The balancer holds moves by this estimate and `status` explains them by the same one.
+//! Nobody knows the size of each slot. Hashing makes slots alike, so the mean will do. The balancer holds
+//! moves back by this estimate, and `paddock status` explains that by the same one.
 
 use paddock_types::NodeId;
 
 use crate::report::store_of;
 use crate::{Reports, State, StoreReport};
 
-/// Moves stop here, leaving the rest for guests and for the estimate's error.
+/// Moves fill a node only this far, which leaves the rest for guests and for the error of the estimate.
 const FILL_PERCENT: u64 = 90;
 
 pub(crate) struct Space<'a> {
@@ -29,7 +29,7 @@ impl<'a> Space<'a> {
                 all_heard &= !member.is_target();
                 continue;
             };
-            // A node that is rebuilding has less than its slots hold.
+            // A node that is rebuilding has less data than its slots contain, and would lower the mean.
             if member.state.is_present() && state.distrusted_slots(node).next().is_none() {
                 used += u128::from(store.used_bytes);
                 copies += u128::from(state.slot_count(node));

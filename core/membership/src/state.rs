@@ -1,3 +1,6 @@
+//! The replicated [`State`], its settings, and the simple queries on it. Other modules add the queries of
+//! their own subject.
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,29 +27,35 @@ pub struct State {
     pub(crate) members: Members,
     pub(crate) gateways: OrdMap<GatewayId, GatewayMember>,
     pub(crate) slots: Slots,
-    /// Only old replicas: an incoming replica that returns loses its move instead.
-    /// The value is the last return epoch under which the node was trusted with the slot.
+    /// The copies that may have lost writes, and must be rebuilt (rejoin rule). The value is the last rejoin
+    /// epoch under which the node was trusted with the slot. Only old replicas are listed: an incoming
+    /// replica that rejoins loses its move instead.
     pub(crate) distrusted: OrdMap<(NodeId, SlotId), Epoch>,
-    /// A node, a slot of which its copy is unverified, and a replica that it must resync from (see `verification`).
+    /// `(node, slot, verifier)`: the node's copy of the slot is unverified until it has resynced from the
+    /// verifier. See `verification.rs`.
     pub(crate) unverified: OrdSet<(NodeId, SlotId, NodeId)>,
-    /// A slot, a replica that has lost data in it, and a node whose copy that replica can therefore no longer verify.
+    /// `(slot, verifier, node)`: the verifier has lost data in the slot, and so can no longer verify the
+    /// node's copy.
     pub(crate) lost_verifiers: OrdSet<(SlotId, NodeId, NodeId)>,
+    /// The slots whose loss an operator has accepted, until they have enough trusted copies again.
     pub(crate) loss_accepted: OrdSet<SlotId>,
     /// When a loss was last accepted in each slot. Unlike `loss_accepted`, this outlasts the rebuild.
     pub(crate) accepted_losses: OrdMap<SlotId, Epoch>,
-    /// The slots with two replicas in one zone. It follows from the rest.
+    /// The slots with two replicas in one zone. This is an index, which is derived from the other fields.
     #[serde(skip)]
     pub(crate) crowded: OrdSet<SlotId>,
     pub(crate) disks: Disks,
+    /// An index of the disks' claims, and the time that each running hold has lasted.
     pub(crate) claims: Claims,
     pub(crate) snapshot_claims: OrdMap<GatewayId, SnapshotClaims>,
     /// By the name of a disk or snapshot, which may have been removed since.
     pub(crate) bars: OrdMap<String, Bars>,
     pub(crate) layers: Layers,
-    /// The disks whose history needs a gateway's work.
+    /// The disks that wait for a seal or have a transfer.
     pub(crate) background_jobs: OrdSet<DiskId>,
     /// The last number given to a disk, a layer or a lineage.
     pub(crate) last_id: u64,
+    /// For each subject, the serial through which its credentials are revoked.
     pub(crate) revoked: OrdMap<String, u64>,
     pub(crate) outcomes: Outcomes,
     pub(crate) voters: OrdSet<NodeId>,
@@ -70,9 +79,12 @@ impl<'de> Deserialize<'de> for State {
     }
 }
 
+/// The settings of the whole cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
+    /// How long a node may serve after a majority of the voters has answered its heartbeat.
     pub lease: Duration,
+    /// How long an absent node keeps its slots.
     pub grace: Duration,
     /// How long a host keeps its disks while its gateway is absent, or its clients have not reconnected.
     pub hold: Duration,
@@ -81,7 +93,8 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// With less grace than a lease, even a restart of a node's process would have its data copied elsewhere.
+    /// With a grace period shorter than a lease, even a restart of a node's process would have its data
+    /// copied elsewhere.
     pub fn check_grace(grace: Duration, lease: Duration) -> Outcome {
         if grace < lease { Err(Refusal::GraceTooShort { least: lease }) } else { Ok(()) }
     }
@@ -99,7 +112,7 @@ impl Default for Settings {
     }
 }
 
-/// The operator's brakes on moves. Catch-up is never held back.
+/// The operator's limits on moves. Catch-up is never held back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     pub paused: bool,
@@ -178,7 +191,8 @@ impl State {
         self.settings.grace.max(extended.unwrap_or_default())
     }
 
-    /// As of the last reading that was logged, so it can be up to ten seconds too long.
+    /// What is left of the member's grace period. It goes by the last reading that was logged, so it can be
+    /// up to ten seconds too long.
     pub fn grace_left(&self, member: &Member) -> Duration {
         self.grace_of(member).saturating_sub(member.absence.map_or(Duration::ZERO, |absence| absence.elapsed))
     }
@@ -188,7 +202,7 @@ impl State {
         self.members.placement()
     }
 
-    /// The nodes that order events, by id.
+    /// The voters, in order of id.
     pub fn voters(&self) -> impl ExactSizeIterator<Item = NodeId> {
         self.voters.iter().copied()
     }
@@ -209,12 +223,12 @@ impl State {
         self.gateways.iter().map(|(&id, gateway)| (id, gateway))
     }
 
-    /// The gateway, unless it is a node's own.
+    /// The gateway, unless it is part of a node.
     pub(crate) fn standalone_gateway(&self, gateway: GatewayId) -> Option<&GatewayMember> {
         self.gateway(gateway).filter(|gateway| self.member_named(&gateway.name).is_none())
     }
 
-    /// The live gateways that run alone. A node's own comes and goes with the node.
+    /// The live gateways that are not part of a node. A node's own gateway comes and goes with the node.
     pub fn standalone_gateways(&self) -> impl Iterator<Item = (GatewayId, &GatewayMember)> {
         self.gateways().filter(|(_, gateway)| gateway.live && self.member_named(&gateway.name).is_none())
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use paddock_types::DiskId;
 use serde::{Deserialize, Serialize};
 
-/// A gateway's last couple of seconds. It holds rates and not totals, so a restart disturbs no reader.
+/// A gateway's I/O over the last couple of seconds. It holds rates and not totals, so that a restart of the
+/// gateway makes no jump in a chart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     pub reads: Rate,
@@ -24,7 +25,7 @@ pub struct Rate {
     pub bytes_per_second: u64,
 }
 
-/// How many requests took up to 32 µs, 64 µs and so on. The last bucket has no end.
+/// A histogram: how many requests took up to 32 µs, up to 64 µs, and so on. The last bucket has no upper end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Latencies(pub [u32; Self::BUCKETS]);
 

@@ -1,43 +1,52 @@
-//! Drives that cannot be checked (rejoin rule).
+//! What the cluster does about a drive that it cannot check for a rollback (rejoin rule).
 //!
-//! The voters hear each node's watermark with every heartbeat, but log it only every few seconds. After a blackout no
-//! voter remembers the latest watermarks, so a drive that has lost its last writes looks like one that has not. That
-//! matters for a write that the third replica missed, because only one copy of it would be left. So if the cluster
-//! knows that a replica missed writes, the unchecked copy is *unverified*: until it has resynced from the replica
-//! that acknowledged those writes with it, it counts in a read only if that replica is heard too.
+//! The voters hear each node's watermark with every heartbeat, but log it only every few seconds. After a
+//! blackout no voter remembers the latest watermarks, so a drive that has lost its last writes looks like one
+//! that has not.
 //!
-//! An unverified copy is still a source for the other replicas' catch-ups and rebuilds. Otherwise they would wait for
-//! each other, and a blackout from which all three return would need an operator.
+//! That matters if the third replica missed those writes. Suppose that C is away, A and B acknowledge a
+//! write, the power fails, and A comes back without that write. A read from A and C would then return old
+//! data. So if the cluster knows that C missed writes, A's unchecked copy is *unverified*, and B is its
+//! *verifier*. Until A has resynced from B, A counts in a read only if B is heard too. The same holds for B,
+//! with A as its verifier.
 //!
-//! The exception is a verifier that loses data before it has verified. Rebuilt from the unverified copy, it would
-//! confirm whatever that copy holds. So it is not rebuilt, and the slot is lost until an operator accepts that (no-silent-loss rule).
-//! A loss before the blackout counts too, unless the other replica has had its watermark logged since, which it does at once.
+//! An unverified copy is still a source for the other replicas' catch-ups and rebuilds. Otherwise A and B
+//! would wait for each other, and a blackout after which all three rejoin would need an operator.
+//!
+//! The exception is a verifier that loses its data before it has verified. If B were rebuilt from A, it would
+//! confirm whatever A has. So B is not rebuilt, and the slot is lost until an operator accepts that
+//! (no-silent-loss rule). A loss of B's data before the blackout counts too, unless A's watermark has been
+//! logged since. A proposes that as soon as it learns of the loss.
 
 use paddock_types::{Epoch, NodeId, SlotId, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Member, State};
 
-/// A gateway that is cut off during more returns than this cannot tell whether the earliest was a rollback, and assumes so.
+/// How many rejoins of a node the state lists. A gateway that is cut off during more of them cannot tell
+/// whether the earliest followed a rollback of the drive, and assumes that it did.
 const REMEMBERED_REJOINS: usize = 4;
 
-/// What a node's departures and returns show about the writes that its drive should have.
+/// What a node's departures and rejoins show about the writes that its drive should have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Continuity {
     /// The epoch from which the node is known to have missed writes, until it has caught up.
     pub(crate) behind_since: Option<Epoch>,
     /// While the node is absent: it acknowledged no write in this epoch or a later one.
     pub(crate) idle_from: Epoch,
-    /// Its watermark in the log was reached before this epoch.
+    /// The node reached the watermark that is in the log before this epoch.
     pub(crate) marked_before: Epoch,
-    /// Its departure logged the last watermark that was heard from the node, so the log alone can check its drive.
+    /// The node's departure logged the last watermark that was heard from it, so the log alone can check its
+    /// drive.
     pub(crate) has_final_watermark: bool,
-    /// The latest watermark that the node had logged itself. No heartbeat need have carried that one.
+    /// The latest watermark that the node itself proposed for the log. No heartbeat need have carried that
+    /// one.
     pub(crate) own_watermark: Option<OwnWatermark>,
-    /// The epochs of its latest returns, oldest first, each with the watermark that was found on its drive. A return after which
-    /// the cluster trusted none of its copies is left out, since those are rebuilt whatever a gateway has seen.
+    /// The epochs of the node's latest rejoins, oldest first, each with the watermark that was found on its
+    /// drive. A rejoin after which the cluster trusted none of its copies is left out, because those copies
+    /// are rebuilt whatever a gateway has seen.
     returns: Vec<(Epoch, Watermark)>,
-    /// The epoch of the latest return that has been dropped from that list.
+    /// The epoch of the latest rejoin that has been dropped from that list.
     last_forgotten_return: Epoch,
 }
 
@@ -49,9 +58,12 @@ pub(crate) struct OwnWatermark {
 }
 
 impl Member {
-    /// The watermark in the log, leaving out those that the node had logged itself. A voter that has heard all its
-    /// heartbeats has heard this one. If a voter had to have heard the later one, a node that restarted before its
-    /// next heartbeat would look as if it came from a blackout, and its intact copy would wait for a verifier.
+    /// The latest watermark in the log that came from a heartbeat. A voter that has heard all the node's
+    /// heartbeats has heard this one.
+    ///
+    /// The watermark that the node proposed itself may be later. If the voters had to have heard that one, a
+    /// node that restarted before its next heartbeat would look as if it came from a blackout, and its intact
+    /// copy would wait for a verifier.
     pub fn heartbeat_watermark(&self) -> Watermark {
         match self.continuity.own_watermark {
             Some(own) if own.watermark == self.watermark => own.replaced,
@@ -61,8 +73,9 @@ impl Member {
 }
 
 impl Continuity {
-    /// The first return at which the node's drive lacked something that it had at `seen`, and yet was trusted.
-    /// A return that is no longer listed counts as such, since nothing shows otherwise.
+    /// The first rejoin at which the node's drive was behind the watermark `seen`, and yet was trusted. That
+    /// is a rollback which the voters missed. A rejoin that is no longer listed counts as one, since nothing
+    /// shows otherwise.
     pub fn rollback_behind(&self, seen: Watermark) -> Option<Epoch> {
         if seen.boot < self.last_forgotten_return {
             return Some(self.last_forgotten_return);
@@ -114,7 +127,8 @@ impl State {
         self.unmarked_losses(node).next().is_some()
     }
 
-    /// Each slot, with a replica that lost its data there, that would be lost if the node's drive could not be checked.
+    /// The slots that would be lost if the node's drive could not be checked now, each with the replica that
+    /// has lost its data there.
     pub(crate) fn unmarked_losses(&self, node: NodeId) -> impl Iterator<Item = (SlotId, NodeId)> {
         let of_node = self.lost_verifiers.iter().filter(move |&&(.., of)| of == node);
         of_node
@@ -146,7 +160,8 @@ impl State {
             .all(|node| self.is_present(node) || self.expect_member(node).continuity.idle_from > since)
     }
 
-    /// The node's copy is whole, or is given up. Returns whether it was unverified.
+    /// Forgets all verification in the slot that involves this node, because its copy is complete or is given
+    /// up. Returns whether the copy was unverified.
     pub(crate) fn forget_verifiers(&mut self, node: NodeId, slot: SlotId) -> bool {
         let of_slot = self
             .lost_verifiers

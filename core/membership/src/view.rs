@@ -1,3 +1,5 @@
+//! The state as a process hands it to its threads: an immutable copy, with the entries that led to it.
+
 use std::ops::Deref;
 use std::sync::Arc;
 

@@ -1,7 +1,8 @@
-//! The number that a node draws for a slot. The lowest draws win.
+//! The pseudo-random number that a node draws for a slot. The nodes with the lowest draws get the slot.
 //!
-//! A node's draws are not independent: they are a shuffle of all slot numbers, so every node has
-//! exactly as many low draws as every other. That removes two thirds of the variance in their shares.
+//! One node's draws are not independent of each other. They are a permutation of all slot numbers, so every
+//! node has exactly as many low draws as every other. That removes two thirds of the variance in the nodes'
+//! shares.
 
 use paddock_types::{NodeId, SlotId};
 
@@ -9,7 +10,7 @@ pub(crate) const SLOT_BITS: u32 = 18;
 const SPARE_BITS: u32 = u32::BITS - SLOT_BITS;
 const HIGH: u32 = u32::MAX << SPARE_BITS;
 
-/// The two keys of a node's shuffle.
+/// The two keys of a node's permutation.
 pub(crate) fn keys(node: NodeId) -> (u32, u32) {
     let [a, b, c, d, e, f, g, h] = mix(node.0.into()).to_le_bytes();
     (u32::from_le_bytes([a, b, c, d]), u32::from_le_bytes([e, f, g, h]))

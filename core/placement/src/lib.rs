@@ -1,8 +1,8 @@
-//! Which slot an object is in, and which nodes should hold a slot.
+//! Which slot an object is in, and which nodes should store a slot.
 //!
-//! Both are pure functions in integer arithmetic, so every processor gets the same answer. They are
-//! part of the data format: changing either would strand every stored block. This crate knows
-//! nothing of epochs, or of who holds a slot right now.
+//! Both are pure functions in integer arithmetic, so every processor gets the same answer. They are part of
+//! the data format: if either changed, nobody would find the blocks that are already stored. This crate knows
+//! nothing of epochs, or of which nodes store a slot right now.
 
 mod draw;
 mod rendezvous;

@@ -1,7 +1,7 @@
-//! Weighted rendezvous hashing over zones.
+//! Weighted rendezvous hashing (Thaler and Ravishankar, 1998) over zones.
 //!
-//! Each slot ranks all nodes, and takes the first three that are in different zones. A node's rank
-//! does not depend on the others, so a join or a departure changes only the slots that it must.
+//! Each slot ranks all nodes, and takes the best three that are in different zones. A node's rank does not
+//! depend on the other nodes, so a join or a departure changes only the slots that this node wins or had.
 
 use std::collections::BTreeMap;
 use std::iter::zip;
@@ -11,9 +11,9 @@ use paddock_types::{NodeId, SlotId};
 
 use crate::draw::{cost, draw, keys};
 
-/// The podium is nearly always among this many of the lowest draws.
+/// The top three are nearly always among this many of the lowest draws.
 const SHORTLIST: u32 = 12;
-/// Nodes draw so many at a time, in vector code.
+/// How many nodes' draws are computed at once, in vector code.
 const LANES: usize = 32;
 
 /// The nodes that may hold slots, laid out for ranking.
@@ -39,7 +39,8 @@ struct Class {
     nodes: Vec<(NodeId, usize)>,
 }
 
-/// The keys of consecutive nodes. The last squad is filled up with keys that are nobody's.
+/// The keys of [`LANES`] consecutive nodes, laid out for vector code. The last batch is padded with unused
+/// keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Squad {
     first_keys: [u32; LANES],
@@ -90,7 +91,8 @@ impl Class {
         self.nodes.push((node, zone));
     }
 
-    /// Drawing is cheap and ranking is not, so only the low draws are ranked, if those fill the podium.
+    /// Drawing is cheap and ranking is not, so only the low draws are ranked at first. All draws are ranked
+    /// only if the low ones do not cover three zones.
     fn podium(&self, slot: SlotId) -> Podium {
         let nodes = u32::try_from(self.nodes.len()).unwrap_or(u32::MAX);
         let likely = podium_of_draws_up_to((u32::MAX / nodes).saturating_mul(SHORTLIST), self, slot);
@@ -98,7 +100,8 @@ impl Class {
     }
 }
 
-/// The baseline of x86-64 cannot multiply vectors of 32 bits. The result is the same on every processor.
+/// Also compiled for AVX2, because baseline x86-64 cannot multiply vectors of 32-bit integers. The result is
+/// the same on every processor.
 #[multiversion(targets("x86_64+avx2"))]
 fn podium_of_draws_up_to(limit: u32, class: &Class, slot: SlotId) -> Podium {
     let mut podium = Podium::EMPTY;

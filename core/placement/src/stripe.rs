@@ -1,6 +1,7 @@
-//! Each 64 GiB of a disk is striped, object by object, over 16 slots.
+//! Maps a disk's objects to slots. Each 64 GiB of a disk is striped, object by object, over 16 slots.
 //!
-//! Few slots keep an accident small: a disk stalls only if one of its own slots does.
+//! A disk stalls if any one of its slots does. Using few slots for each disk therefore keeps the number of
+//! disks that one lost slot affects small.
 
 use paddock_types::{Lineage, OBJECT_BYTES, ObjectIndex, SlotId};
 
@@ -24,7 +25,7 @@ pub fn slots_of(lineage: Lineage, size: u64) -> Vec<SlotId> {
     slots
 }
 
-/// No disk of this many bytes uses more slots. The size need not be a valid one.
+/// An upper bound on the slots that a disk of this many bytes uses. The size need not be a valid one.
 pub fn max_slots(size: u64) -> usize {
     let stripes = size.div_ceil(OBJECT_BYTES * u64::from(STRIPE_OBJECTS));
     usize::try_from((stripes * u64::from(STRIPE_WIDTH)).min(SLOT_COUNT.into())).expect("at most all slots")

@@ -8,7 +8,8 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::{BLOCK_BYTES, BlockRange, Generation, OBJECT_BLOCKS};
 
-/// Orders the writes to a block. A disk has one writer in each generation, so no two writes share one.
+/// A block's version number, which orders the writes to that block. A disk has one writer in each generation,
+/// and that writer counts `sequence` up, so no two writes share a stamp.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     pub generation: Generation,
@@ -20,10 +21,10 @@ impl Stamp {
     pub const LAST_GATEWAY_SEQUENCE: u64 = u64::MAX / 2;
 }
 
-/// What stands behind a stamp.
+/// What a block holds under its stamp. The order of the variants breaks ties between copies with one stamp.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Content {
-    /// Nothing: the stamp is the default one, below all others.
+    /// The block was never written. Its stamp is the default one, which is below all others.
     #[default]
     Unwritten,
     /// Data that failed its checksum. It sorts low, so a good copy with the same stamp replaces it.
@@ -33,7 +34,8 @@ pub enum Content {
     Data,
 }
 
-/// One state of one block. Every replica keeps the highest it has seen, so copies resync in any order.
+/// One state of one block. Every replica keeps the highest version that it has seen, so writes and resyncs
+/// can arrive in any order and any number of times.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version {
     pub stamp: Stamp,
@@ -98,7 +100,8 @@ impl Blocks {
         self.spans.iter().any(|span| span.version.content == Content::Damaged)
     }
 
-    /// Whether the other methods may be called. Blocks from the network must pass this first.
+    /// Whether the spans lie within one object and match the data. The other methods assume so, and may panic
+    /// otherwise, so blocks from the network must pass this check first.
     pub fn is_valid(&self) -> bool {
         let count: usize = self.spans.iter().map(|span| usize::from(span.count)).sum();
         let sound = |&Span { count, version }: &Span| {

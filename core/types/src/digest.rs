@@ -1,3 +1,5 @@
+//! Digests, by which two replicas find out where they differ without exchanging every stamp.
+
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Sub, SubAssign};
 
@@ -6,10 +8,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{Content, ObjectId, Version};
 
-/// Sums up the versions of a set of blocks: a run, an object, or many objects.
+/// A hash of the versions of a set of blocks: a run, an object, or many objects. It does not cover their
+/// data.
 ///
-/// A digest is a sum, so a write updates it without visiting any other block, and the digest of
-/// a whole is the sum of its parts. Nothing written sums to zero.
+/// A digest is the wrapping sum of one hash for each block (an incremental hash, after Bellare and
+/// Micciancio). So a write updates it without visiting any other block, and the digest of a whole is the sum
+/// of the digests of its parts. Unwritten blocks add nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest([u8; 8]);
 

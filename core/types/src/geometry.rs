@@ -29,7 +29,8 @@ impl ObjectIndex {
     }
 }
 
-/// One layer's part of one object. The slot follows from the rest; it leads so that a slot's objects sort together.
+/// One layer's part of one object. The slot can be computed from the layer and the index. It is stored, and
+/// comes first, so that the objects of one slot sort together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId {
     pub slot: SlotId,
@@ -37,10 +38,12 @@ pub struct ObjectId {
     pub index: ObjectIndex,
 }
 
+/// The range of ids that covers every object of the slot.
 pub fn whole_slot(slot: SlotId) -> RangeInclusive<ObjectId> {
     *whole_layer(slot, LayerId(0)).start()..=*whole_layer(slot, LayerId(u64::MAX)).end()
 }
 
+/// The range of ids that covers every object that the layer has in the slot.
 pub fn whole_layer(slot: SlotId, layer: LayerId) -> RangeInclusive<ObjectId> {
     ObjectId { slot, layer, index: ObjectIndex(0) }..=ObjectId { slot, layer, index: ObjectIndex(u32::MAX) }
 }
@@ -74,7 +77,8 @@ impl BlockRange {
         })
     }
 
-    /// Whether the range is a non-empty part of an object. One from the network need not be.
+    /// Whether the range is a non-empty part of an object. A range from the network must be checked with
+    /// this.
     pub fn is_valid(self) -> bool {
         self.start < self.end && self.end <= OBJECT_BLOCKS
     }

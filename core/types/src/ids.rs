@@ -24,21 +24,25 @@ numbers! {
     NodeId(u32);
     /// A gateway, alone or inside a node. Derived from its name.
     GatewayId(u64);
-    /// A membership's place in the one sequence that all nodes agree on.
+    /// A version of the membership. It grows when a member, a slot's replicas or a disk's chain of layers
+    /// change.
     Epoch(u64);
-    /// An entry's place in the total order of events.
+    /// An entry's index in the log.
     Position(u64);
-    /// The position of the entry that attached a disk. A later one fences every earlier one.
+    /// A disk's fencing token: the position of the entry that last attached, fenced or sealed the disk.
+    /// Replicas refuse requests of earlier generations.
     Generation(u64);
     /// A virtual disk.
     DiskId(u64);
     /// One layer of a disk: what was written between two snapshots.
     LayerId(u64);
-    /// What places objects: a disk shares its lineage with its snapshots, and a clone starts its own.
+    /// The seed that maps a disk's objects to slots. A disk shares its lineage with its snapshots, and a
+    /// clone starts its own.
     Lineage(u64);
-    /// A unit of placement: all its objects have the same three replicas.
+    /// A placement group: a set of objects that all have the same three replicas.
     SlotId(u32);
-    /// Drawn at random when a store is formatted, so that a wiped node is never mistaken for its old self.
+    /// Identifies a store. It is random and drawn when the store is formatted, so that a wiped drive is never
+    /// mistaken for the one that the node had before.
     StoreId(u64);
 }
 
@@ -70,24 +74,26 @@ impl Position {
 }
 
 impl Generation {
-    /// Whoever has applied this position has installed the generation.
+    /// The position at which the generation began. A process knows of the generation once it has applied
+    /// that.
     pub fn position(self) -> Position {
         Position(self.0)
     }
 }
 
-/// A process that follows the events.
+/// A process that follows the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Peer {
     Node(NodeId),
     Gateway(GatewayId),
 }
 
-/// How far a store has come. Comparing watermarks reveals a disk that was wiped or rolled back.
+/// How far a store has come. A watermark below one that was seen earlier reveals that the node's drive was
+/// wiped or rolled back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Watermark {
-    /// The latest return epoch that the store has recorded. It serves as the boot count because,
-    /// unlike a counter on the disk itself, it cannot repeat after a rollback.
+    /// The epoch of the latest rejoin that the store has recorded. It serves as a boot count. A counter kept
+    /// on the drive itself would not do, because it would repeat its values after a rollback of the drive.
     pub boot: Epoch,
     /// Grows with every durable change.
     pub commits: u64,

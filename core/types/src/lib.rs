@@ -1,4 +1,5 @@
-//! The words that every part of Paddock shares. This crate knows no protocol.
+//! The basic types that all of Paddock shares: ids, stamps, blocks, digests and time. This crate knows no
+//! protocol.
 
 mod blocks;
 mod cost;

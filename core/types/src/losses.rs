@@ -1,3 +1,5 @@
+//! The slots in which a store knows that it has lost stamps. A node reports them when it rejoins.
+
 use serde::{Deserialize, Serialize};
 
 use crate::SlotId;
@@ -13,7 +15,8 @@ pub enum Losses {
 }
 
 impl Losses {
-    /// Beyond this many, a list would not fit a page of a store's catalogue, and the disk is dying anyway.
+    /// A longer list would not fit a page of the store's metadata. A drive with so many losses is failing
+    /// anyway, so it counts as having lost everything.
     const MOST_SLOTS: usize = 512;
 
     pub fn contains(&self, slot: SlotId) -> bool {

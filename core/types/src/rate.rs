@@ -11,7 +11,7 @@ pub struct RateLimiter {
     full_at: BTreeMap<GatewayId, Time>,
 }
 
-/// So many at once, and after that one in each `gap`.
+/// Allows `burst` requests at once, and after that one in each `gap`.
 #[derive(Clone, Copy, Debug)]
 pub struct RateLimit {
     pub burst: u32,

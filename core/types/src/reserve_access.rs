@@ -1,12 +1,18 @@
+//! Which writes may use the reserve of a store that is nearly full.
+
 use serde::{Deserialize, Serialize};
 
-/// How much of a store a write may fill. The last of it is a reserve, so that a full cluster stays readable.
+/// How much of a store's reserve a write may use.
+///
+/// A read may have to write (read repair) before it can answer. So a store refuses ordinary writes a little
+/// before it is really full, and keeps the rest, its *reserve*, so that a full cluster stays readable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReserveAccess {
+    /// A guest's write, which may not use the reserve.
     Ordinary,
-    /// For work that could use up any reserve, such as a coalesce.
+    /// For work of unbounded size, such as a coalesce, which would otherwise use up any reserve.
     HalfReserve,
-    /// For writes that were already on their way, which are few at any time.
+    /// For writes that are already on their way to other replicas. There are few of those at any time.
     WholeReserve,
     /// As `HalfReserve` for a write that adds only metadata, and as `Ordinary` for one that adds data.
     HalfReserveForMetadata,

@@ -1,3 +1,5 @@
+//! Time as a value. The cores never read a clock: whoever drives them passes the time in.
+
 use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 

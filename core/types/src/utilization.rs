@@ -1,6 +1,9 @@
+//! How full a store is.
+
 use serde::{Deserialize, Serialize};
 
-/// How close a store is to each of its limits, in percent, rounded up. It refuses writes at the first that it reaches.
+/// How close a store is to each of its four limits, in percent, rounded up. The store refuses writes as soon
+/// as it reaches any one of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Utilization {
     pub capacity: u8,

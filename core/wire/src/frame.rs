@@ -1,4 +1,5 @@
-//! A frame is a version byte, the message in postcard's encoding, and then any block data as it is.
+//! Encodes and decodes frames. A frame is a version byte, the message in postcard's encoding, and then any
+//! block data, unencoded so that it need not be copied.
 
 use bytes::Bytes;
 use paddock_types::{BlockRange, Blocks};
@@ -7,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{Query, Reply, ReplyBody, Request, RequestBody, Summary};
 
-/// 1: the first.
+/// The version of the data protocol.
 const VERSION: u8 = 1;
 
 /// The most block data that one message carries: 1 MiB.
@@ -108,6 +109,7 @@ fn decode_head<T: DeserializeOwned>(frame: Bytes) -> Result<(T, Bytes), WireErro
     }
 }
 
+/// Puts the data that followed the frame's head into `blocks`, and returns whether the two fit together.
 fn attach(blocks: &mut Blocks, data: Bytes) -> bool {
     blocks.data = data;
     blocks.is_valid()

@@ -1,7 +1,8 @@
-//! What gateways and replicas say to each other, and its encoding.
+//! The data protocol: the requests that gateways and resyncing nodes send to replicas, the replies, and their
+//! encoding.
 //!
-//! Every message carries the epoch it was made under (fencing rule). Whatever decodes is well formed, so the
-//! cores never meet a range outside an object or data of the wrong length.
+//! Every message carries the epoch under which it was made (fencing rule). Decoding also validates, so the
+//! cores never meet a range outside an object, or data of the wrong length.
 
 mod frame;
 mod reply;

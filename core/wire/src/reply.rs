@@ -1,3 +1,5 @@
+//! A replica's replies.
+
 use std::sync::Arc;
 
 use paddock_membership::Entry;
@@ -15,38 +17,45 @@ pub const RUNS: usize = (OBJECT_BLOCKS / RUN_BLOCKS) as usize;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {
     pub id: RequestId,
-    /// The epoch under which the answer was given. Answers of different epochs never add up to a quorum.
+    /// The epoch under which the replica answered. Replies of different epochs never add up to a quorum,
+    /// because the slot's replicas may have changed in between.
     pub epoch: Epoch,
-    /// How far the replica had come: no stamp in the answer is of a later generation.
+    /// The last position that the replica had applied. No stamp in the reply is of a later generation.
     pub position: Position,
     pub body: ReplyBody,
-    /// How far the replica's store had come. A gateway that later finds it behind this knows of a rollback (rejoin rule).
+    /// The watermark of the replica's store. If the node later rejoins with a lower one, the gateway knows
+    /// that its drive was rolled back (rejoin rule).
     pub watermark: Watermark,
 }
 
-/// Any answer to a resync query but a refusal also says that the replica is a trusted old replica.
+/// Only a trusted replica that is not an incoming one answers a resync query. All others refuse.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplyBody {
-    /// A write is durable, room is set aside, a hint is noted, or a ping is heard.
+    /// The write is durable, the space is reserved, the hint is recorded, or the ping has arrived.
     Done,
     Blocks(Blocks),
     Objects(ObjectPage),
     Summary(Summary),
     Runs(Box<[Digest; RUNS]>),
     Refused(Refusal),
-    /// As `Done`, from a replica that is nearly full: ask for room before the next write.
+    /// As `Done`, from a replica that is low on space. The gateway should reserve space before its next
+    /// write.
     DoneLowOnSpace,
-    /// As `Blocks`, from a replica that has returned and has no room to catch up on the object (catch-up rule).
+    /// As `Blocks`, from a replica that has rejoined and has no space to catch up on the object, so that its
+    /// blocks may be out of date (catch-up rule).
     NotResynced(Blocks),
-    /// `caught_up` is false if the replica has returned and has yet to resync the slot (catch-up rule).
+    /// The reply to `List`. `caught_up` is false if the replica has rejoined and has yet to resync the slot
+    /// (catch-up rule).
     Listed {
         page: IndexPage,
         caught_up: bool,
     },
-    /// Those of the slots in an [`RequestBody::ResyncedFrom`](crate::RequestBody::ResyncedFrom) that the replica has resynced.
+    /// Those of the slots in a [`ResyncedFrom`](crate::RequestBody::ResyncedFrom) that the replica has
+    /// resynced.
     Resynced(Vec<SlotId>),
-    /// As `Blocks`, from a replica that has not resynced the slot from both others since it returned or was given the
-    /// slot. If a drive has lost a write unnoticed, the replica that it has not compared with may have the last copy.
+    /// As `Blocks`, from a replica that has not resynced the slot from both other replicas since it rejoined
+    /// or was given the slot. If a drive has lost a write unnoticed, the last copy of that write may be on
+    /// the replica with which this one has not compared.
     Uncompared(Blocks),
 }
 
@@ -76,12 +85,14 @@ pub struct IndexPage {
     pub next: Option<ObjectIndex>,
 }
 
+/// How a range of objects differs from the digest in a [`Query::Summary`](crate::Query::Summary).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Summary {
     Same,
     /// Every object in the range.
     Objects(Vec<Part>),
-    /// Too many objects to list: each part sums up those after the part before it.
+    /// There are too many objects to list. Each part's digest covers the objects after the previous part, up
+    /// to and including its own.
     Groups(Vec<Part>),
 }
 
@@ -93,17 +104,20 @@ pub struct Part {
     pub digest: Digest,
 }
 
+/// Why a replica did not serve a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
-    /// The request's epoch or generation is over. The first such refusal brings the entries that say so.
+    /// The request's epoch or generation is over. The first such refusal brings the entries that the sender
+    /// lacks.
     Stale(Vec<Arc<Entry>>),
-    /// The node answers nothing now: it has no lease, or has not yet returned.
+    /// The node serves nothing now: it has no lease, or has not rejoined yet.
     NotServing,
-    /// The node cannot vouch for this slot now.
+    /// The node cannot answer for this slot now, for example because its copy is not trusted.
     NotReady,
+    /// The store has no space for the write, and has stored none of it.
     Full,
     /// No correct peer sends this request.
     Invalid,
-    /// The request cannot finish until the node's file system has room. A write may still take effect then.
+    /// The request cannot finish until the node's file system has space. A write may still take effect then.
     AwaitsSpace,
 }

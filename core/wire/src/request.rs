@@ -1,3 +1,5 @@
+//! The requests that a replica serves.
+
 use paddock_types::{
     BlockRange, Blocks, Digest, DiskId, Epoch, Generation, LayerId, NodeId, ObjectId, ObjectIndex, Position,
     ReserveAccess, SlotId,
@@ -8,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Request {
     pub id: RequestId,
     pub epoch: Epoch,
-    /// How far the sender has come, so that a refusal can bring the entries it lacks.
+    /// The last position that the sender has applied, so that a refusal can bring the entries that it lacks.
     pub position: Position,
     pub body: RequestBody,
 }
@@ -19,20 +21,22 @@ pub struct RequestId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RequestBody {
-    /// Store these versions, durably.
+    /// Stores these blocks durably, except where the replica already has a higher version.
     Write { token: FencingToken, index: ObjectIndex, blocks: Blocks, kind: WriteKind },
-    /// The highest durable version of each block, among the layers of the target's lineage.
+    /// Asks for the highest durable version of each block, among the layers of the target's lineage.
     Read { target: Target, index: ObjectIndex, range: BlockRange, with_data: bool },
-    /// The digests of the top layer's objects in one slot, for the consistency check (unclean-disk rule).
+    /// Asks for the digests of the top layer's objects in one slot, for the consistency check (unclean-disk
+    /// rule).
     ObjectDigests { token: FencingToken, slot: SlotId, from: ObjectIndex },
-    /// A hint: writes to these slots were acknowledged without you.
+    /// Tells the replica that writes to these slots were acknowledged without it, so that it resyncs them.
     Hint { slots: Vec<SlotId> },
-    /// Are you serving, and done with what I sent before?
+    /// Asks whether the replica is serving. The reply follows the replies to all earlier writes on the link,
+    /// so the sender also learns which of those were lost.
     Ping,
-    /// A page of a resync. Only nodes may ask for one.
+    /// One step of a resync. Only nodes may send it.
     Resync(Query),
-    /// Sets room aside for a write of these versions, which is to follow. With no reserve_access it is not
-    /// to follow after all, and the room is free again.
+    /// Reserves space for a write of these versions, which is to follow. If `reserve_access` is `None`, the
+    /// write is not to follow after all, and the space reservation is released.
     ReserveSpace {
         token: FencingToken,
         index: ObjectIndex,
@@ -40,29 +44,35 @@ pub enum RequestBody {
         kind: WriteKind,
         reserve_access: Option<ReserveAccess>,
     },
-    /// Which objects exist in one slot of a sealed layer, and with `with_chain` of the layers of its lineage
-    /// below it. Only nodes may ask, for a transfer.
+    /// Asks which objects exist in one slot of a sealed layer, and with `with_chain` also in the layers of
+    /// its lineage below it. Only nodes may ask, for a transfer.
     List { layer: LayerId, with_chain: bool, slot: SlotId, from: ObjectIndex },
-    /// Which of these slots have you resynced from `source`, in a pass that began in the epoch `since` or later?
-    /// Only the copy that `source` had in the epoch `held_at` counts, and not one with which it was filled later.
-    /// For the other slots this counts as a hint.
+    /// Asks which of these slots the replica has resynced from `source`, in a resync that began in the epoch
+    /// `since` or later. A gateway that has seen a drive rolled back asks this to learn when the lost writes
+    /// have a second copy again (rejoin rule).
+    ///
+    /// Only the copy that `source` had in the epoch `held_at` counts. If `source` has left the slot and been
+    /// backfilled since, its new copy may lack those writes. For the slots that are not resynced yet, the
+    /// request counts as a hint.
     ResyncedFrom { source: NodeId, since: Epoch, slots: Vec<SlotId>, held_at: Epoch },
 }
 
-/// Names the attachment that guest I/O belongs to.
+/// Names the attachment to which guest I/O belongs. A replica refuses a token whose generation is over, which
+/// is what keeps a replaced gateway from writing (fencing rule).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FencingToken {
     pub disk: DiskId,
     pub generation: Generation,
 }
 
-/// All but ordinary writes may use the space that a store keeps back.
+/// Which layer a write goes to, and whether it may use the store's reserve. All but ordinary writes may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteKind {
     Ordinary,
-    /// This replica has said that it has room, and the others were sent the write on its word.
+    /// This replica has said that it has space, and the gateway has sent the write to the others on the
+    /// strength of that. Refusing it now could leave an orphan write.
     Reserved,
-    /// Goes to this layer, and not to the top one. Only nodes may send it, and its fence names the
+    /// Goes to this layer, and not to the top one. Only nodes may send it, and its fencing token names the
     /// transfer's generation instead of the disk's.
     Transfer(LayerId),
 }
@@ -71,7 +81,8 @@ pub enum WriteKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
     Disk(FencingToken),
-    /// A sealed layer never changes, so it is read under no generation.
+    /// A snapshot: a sealed layer with those below it. It never changes, so it is read without a fencing
+    /// token.
     Sealed(LayerId),
     /// A sealed layer without those below it.
     Layer(LayerId),
@@ -85,16 +96,18 @@ pub enum Target {
 /// The steps of a resync, from coarse to fine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
-    /// How do the objects from `first` to `last`, all of one slot, differ from this digest?
+    /// Asks how the objects from `first` to `last`, all of one slot, differ from the sender's `digest` of
+    /// them.
     Summary {
         first: ObjectId,
         last: ObjectId,
         digest: Digest,
     },
-    /// The digest of each run of an object's blocks.
+    /// Asks for the digest of each run of an object's blocks.
     Runs {
         object: ObjectId,
     },
+    /// Asks for the versions of some blocks, and perhaps their data.
     Blocks {
         object: ObjectId,
         range: BlockRange,

@@ -1,4 +1,4 @@
-//! Gateways, and their attachments to disks (quorum-write and unclean-disk rules).
+//! Applies the events about gateways and their attachments to disks (quorum-write and unclean-disk rules).
 
 use paddock_types::{DiskId, GatewayId, Generation, Position};
 
@@ -22,6 +22,8 @@ impl Change<'_> {
         self.begin_generation(id, to, replaces)
     }
 
+    /// An entry begins at most one generation of a disk, because the generation is the entry's position. Two
+    /// attachments with one generation would assign the same stamps.
     fn begin_generation(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
         let generation = self.generation();
         require(self.disk(id)?.generation == replaces && replaces != generation)?;
@@ -44,14 +46,15 @@ impl Change<'_> {
         }
     }
 
-    /// Starts a generation that belongs to nobody.
+    /// Starts a generation that belongs to nobody, so that the replicas refuse the last writer. That writer
+    /// has not quiesced, so the disk is unclean.
     pub(super) fn fence(&mut self, id: DiskId) {
         let generation = self.generation();
         let disk = self.disk_mut(id);
         (disk.generation, disk.attachment, disk.unclean) = (generation, None, true);
     }
 
-    /// Applies a notice of the gateway that has the disk attached.
+    /// Applies what the attached gateway reports about the disk, unless its attachment is over.
     pub(super) fn notice(
         &mut self,
         id: DiskId,
@@ -63,8 +66,9 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// The voters take a notice only from the disk's replica. While there is none they take it from anybody,
-    /// so it must change nothing: a host that was just fenced could call the disk clean (unclean-disk rule).
+    /// The voters accept such a report only from the attached gateway. While there is no attachment they
+    /// accept it from any gateway, so it must then change nothing. Otherwise a host that was just fenced
+    /// could call the disk clean (unclean-disk rule).
     pub(super) fn check_attached(&self, id: DiskId, generation: Generation) -> Outcome {
         let disk = self.disk(id)?;
         require(disk.generation == generation && disk.attachment.is_some())

@@ -9,7 +9,8 @@ use super::{Change, Outcome, check_name};
 use crate::{Access, Disk, Layer, LazyBox, Limits, OwnerChange, Ownership, Refusal};
 
 impl Change<'_> {
-    /// This needs no epoch: a request for the disk names a later generation, which the replica waits for.
+    /// Creating a disk needs no epoch. Every request for the disk names a later generation, and a replica
+    /// holds such a request until it has applied that position.
     pub(super) fn create_disk(&mut self, name: &str, size: u64, base: Option<LayerId>) -> Outcome {
         check_name(name)?;
         self.check_size(size)?;

@@ -1,7 +1,8 @@
-//! Snapshots, clones, and the coalescing of layers that no snapshot names any more.
+//! Applies the events about snapshots and clones, and plans the coalescing of layers that no snapshot names
+//! any more.
 //!
-//! Whatever takes a layer away, or lets it change under a reader, makes an epoch: every read under
-//! way then starts again, and finds the layers as they are now.
+//! Any event that takes a layer away, or lets it change under a reader, makes an epoch. Every read under way
+//! then starts again, and finds the layers as they are now.
 
 use paddock_types::{DiskId, Generation, LayerId};
 
@@ -29,7 +30,8 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// The owner has drained, and waits for a new generation whether or not a seal is still wanted.
+    /// The gateway has quiesced the disk and waits for a new generation. It gets one even if the snapshot has
+    /// been withdrawn meanwhile.
     pub(super) fn drained(&mut self, id: DiskId, generation: Generation) -> Outcome {
         self.check_attached(id, generation)?;
         require(generation != self.generation() && !self.disk(id)?.unclean)?;
@@ -49,7 +51,7 @@ impl Change<'_> {
         self.dispossess_all(id);
         let (generation, top) = (self.generation(), self.new_layer(id, parent)?);
         let disk = self.disk_mut(id);
-        // What an undrained writer left goes with the old top, and so needs no consistency check.
+        // Any orphan writes go away with the old top layer, so the disk needs no consistency check.
         (disk.generation, disk.attachment, disk.unclean) = (generation, None, false);
         disk.history.sealed.push(disk.top);
         (disk.top, disk.history.pending) = (top, None);
@@ -104,7 +106,8 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Does what can be done without a gateway, and records what cannot.
+    /// Follows every change of a disk's history. Deletes unused layers, seals the top one if that needs no
+    /// gateway, and records the remaining work as a background job.
     pub(super) fn review_layers(&mut self, id: DiskId) {
         loop {
             while let Some(unused) = self.hidden(id).into_iter().find(|(_, children)| children.is_empty()) {
@@ -124,8 +127,11 @@ impl Change<'_> {
         }
     }
 
-    /// A hidden layer with one child is coalesced with it. The newer is copied into the older, because the older
-    /// is usually much larger: deleting the oldest of a week's daily snapshots copies one day's writes.
+    /// Chooses the disk's next transfer: a flattening, or else a coalesce, or else a reconciliation.
+    ///
+    /// A hidden layer with one child is coalesced with that child. The newer is copied into the older,
+    /// because the older is usually much larger: deleting the oldest of a week's daily snapshots copies one
+    /// day's writes.
     fn plan_background_jobs(&mut self, id: DiskId) {
         let disk = self.state.disk(id).expect("the event was checked to name a disk");
         let pairs: Vec<_> = self
@@ -157,8 +163,9 @@ impl Change<'_> {
         history.reopening = copy.is_none() && !pairs.is_empty();
     }
 
-    /// If the replicas of a transfer's origin disagree, two tries of one copy may write different blocks. So the
-    /// layer that they go to must be reconciled in the origin's place.
+    /// Makes the destination of a copy unreconciled if its source is. If the source's replicas disagree, two
+    /// attempts at the copy may write different blocks, so the destination must be reconciled in the source's
+    /// place.
     fn inherit_doubt(&mut self, from: TransferSource, into: LayerId) {
         let state = &*self.state;
         let since = match from {
@@ -172,7 +179,8 @@ impl Change<'_> {
         self.change_layer(into, |layer| layer.unreconciled_since = since);
     }
 
-    /// Starts a generation with another top layer. The disk must be drained and clean (unclean-disk rule).
+    /// Starts a generation, with another top layer if a snapshot or a coalesce waits for that. The disk must
+    /// be quiesced and clean, or an orphan write could later change the sealed layer (unclean-disk rule).
     fn seal(&mut self, id: DiskId) {
         let sealed = self.generation();
         let disk = self.disk_mut(id);

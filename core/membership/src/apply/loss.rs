@@ -1,4 +1,5 @@
-//! Distrust and unverified copies (rejoin rule), and the operator's last resort when too little is trusted (no-silent-loss rule).
+//! Applies the events about lost data: untrusted and unverified copies (rejoin rule), and the operator's
+//! acceptance of a loss (no-silent-loss rule). `verification.rs` explains verifiers.
 
 use paddock_types::{Epoch, Losses, NodeId, SlotId, Watermark};
 
@@ -8,6 +9,7 @@ use crate::verification::OwnWatermark;
 use crate::{AssignedReplica, PlannedMove, Refusal};
 
 impl Change<'_> {
+    /// Marks the node's copies of these slots as untrusted, so that they are rebuilt before they count again.
     pub(super) fn distrust(&mut self, node: NodeId, lost: &Losses) {
         let holds = |slot: &SlotId| self.state.slots.nodes(*slot).is_some_and(|nodes| nodes.contains(&node));
         let slots: Vec<_> = match lost {
@@ -25,10 +27,11 @@ impl Change<'_> {
         }
     }
 
-    /// Records which other copies of the slot the node can no longer verify, because it has lost data.
+    /// Records which other copies of the slot `verifier` can no longer verify, because it has lost data.
     ///
-    /// They include those that are not unverified yet, since nodes return from a blackout in any order. A node that
-    /// counts as running may be dead already, or may lose power before a watermark that covers the shared writes is logged.
+    /// They include copies that are not unverified yet, since nodes rejoin after a blackout in any order. A
+    /// node that counts as running may be dead already, or may lose power before a watermark that covers the
+    /// shared writes is logged.
     fn note_lost_verifier(&mut self, verifier: NodeId, slot: SlotId) {
         let replicas = self.state.slots.nodes(slot).expect("the node holds the slot");
         let others = || replicas.into_iter().filter(|&other| other != verifier);
@@ -59,8 +62,9 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// The node's drive has been checked, or the log can check it, for the writes that it had before `epoch`. So it
-    /// needs no verifier for those that it shared with a replica that had returned without its data by then.
+    /// The node's drive has been checked, or the log can check it, for the writes that it had before `epoch`.
+    /// So the node needs no verifier for the writes that it shared with a replica that had rejoined without
+    /// its data by then.
     pub(super) fn waive_verification(&mut self, node: NodeId, epoch: Epoch) {
         let state = &*self.state;
         let needless =
@@ -76,7 +80,8 @@ impl Change<'_> {
         self.state.forget_verifiers(node, slot);
     }
 
-    /// The node's drive cannot be checked. Where one replica missed writes, the node must resync from the other.
+    /// The node's drive cannot be checked. So in each slot where one other replica missed writes, the node
+    /// must resync from the remaining one.
     pub(super) fn require_verification(&mut self, node: NodeId) {
         let state = &*self.state;
         let mut unverified = Vec::new();
@@ -114,8 +119,9 @@ impl Change<'_> {
         })
     }
 
-    /// The data that the node lacks may be on either other replica alone, so both become its verifiers. The copy
-    /// then fills no incoming replica, and the slot stalls if one of them is lost, as it would have before (promise 1).
+    /// The data that the node lacks may be on either other replica alone, so both become its verifiers. The
+    /// node then backfills no incoming replica, and the slot stalls if either verifier is lost, just as it
+    /// would have while the node was untrusted (promise 1).
     pub(super) fn rebuilt_stamps(&mut self, node: NodeId, rejoin_epoch: Epoch, slots: &[SlotId]) -> Outcome {
         self.current(node, rejoin_epoch)?;
         any(slots, |&slot| {
@@ -156,8 +162,8 @@ impl Change<'_> {
             }
             self.state.loss_accepted.insert(slot);
         }
-        // Guests must not carry on as if their writes were still there, and the copies that are left
-        // may disagree, as after any attachment that did not drain (unclean-disk rule).
+        // Guests must not carry on as if their writes were still there. The copies that are left may also
+        // disagree, as after any attachment that did not quiesce (unclean-disk rule).
         for disk in self.state.disks_using(&lost).iter().map(|disk| disk.id).collect::<Vec<_>>() {
             self.dispossess_all(disk);
             self.fence(disk);

@@ -1,4 +1,5 @@
-//! Reservations. The check and the yes are one ordered step, so two operators cannot both get one.
+//! Applies maintenance reservations. The safety check and the reservation are one event, so two operators
+//! cannot both be allowed to stop nodes that are only safe to stop separately.
 
 use std::time::Duration;
 

@@ -1,4 +1,5 @@
-//! A node's life: joining, leaving, returning (rejoin rule), and what the operator asks of it.
+//! Applies the events in a node's life: joining, leaving, rejoining (rejoin rule), and the operator's changes
+//! to it.
 
 use std::time::Duration;
 
@@ -20,19 +21,21 @@ impl Change<'_> {
             return Err(Refusal::NameCollides { name: arrival.name.clone(), other: member.name.clone() });
         }
         require(arrival.previous_rejoin == Some(member.rejoin_epoch))?;
-        // A removed node that still holds slots may have the only copies left, so it is let back in.
+        // A removed node is refused, unless it has been wiped, and so joins as a new node. But one that still
+        // has slots may have the only copies left, so it is let back in.
         if member.intent == Intent::Remove && self.state.is_out(node) && self.state.slot_count(node) == 0 {
             if arrival.drive_watermark.store == member.watermark.store {
                 return Err(Refusal::Removed { name: arrival.name.clone() });
             }
             return self.join(node, arrival);
         }
-        // Even the same process is checked, because its host may have been reverted together with its memory.
+        // Even if the process is the same, the drive is checked: the host may have been reverted together
+        // with its memory.
         let lost = if is_intact(arrival, member) { &arrival.losses } else { &Losses::All };
         let is_checked = arrival.session == member.session
             || arrival.is_remembered
             || member.continuity.has_final_watermark;
-        // Both look at the member as it was before this return.
+        // These steps need the member as it was before this rejoin, so they come first.
         self.distrust(node, lost);
         if is_checked {
             self.waive_verification(node, self.epoch);
@@ -75,11 +78,13 @@ impl Change<'_> {
             member.rejoin_epoch = self.epoch;
             member.address.clone_from(&arrival.address);
             member.session = arrival.session;
-            // Even if it is lower: what the store once had is now accounted for by distrust.
+            // Take the drive's watermark even if it is lower. What the drive has lost is now recorded as
+            // distrust.
             member.watermark = arrival.drive_watermark;
             member.continuity.marked_before = self.epoch;
             member.continuity.record_rejoin(self.epoch, arrival.drive_watermark, is_trusted);
-            // If the voters remember the node, the cluster ran on while it restarted. After a blackout it did not.
+            // If the drive could be checked, the cluster ran on while the node restarted, so the node missed
+            // writes. After a blackout the cluster did not.
             if is_checked {
                 member.continuity.behind_since.get_or_insert(self.epoch);
             }
@@ -122,8 +127,8 @@ impl Change<'_> {
         self.state.members.update(node, |member| {
             (member.state, member.absence) = (MemberState::Up, None);
             member.continuity.behind_since = None;
-            // A store records its return before it resyncs. So once a node is seen to be up, not even a cold
-            // start can take a copy from before its restart for the store itself.
+            // A store records its rejoin before it resyncs, so its watermark has reached this one. With that
+            // in the log, a copy of the drive from before the rejoin is noticed even after a cold start.
             member.watermark =
                 member.watermark.max(Watermark { boot: rejoin_epoch, commits: 0, ..member.watermark });
         });
@@ -139,7 +144,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// A list that is ordered late does no harm: the node sees that it is wrong, and sends another.
+    /// A list that is committed late does no harm: the node sees that the state is wrong, and sends another.
     pub(super) fn damaged(&mut self, node: NodeId, blocks: &[BlockId]) -> Outcome {
         require(self.member(node)?.state.is_present() && blocks.len() <= BlockId::MAX_LISTED)?;
         match blocks {
@@ -229,7 +234,7 @@ impl Change<'_> {
         self.state.member(node).ok_or(Refusal::NoSuchNode)
     }
 
-    /// The member, unless it has returned since the event was meant for it.
+    /// The member, unless it has rejoined since the event was proposed.
     pub(super) fn current(&self, node: NodeId, rejoin_epoch: Epoch) -> Result<&Member, Refusal> {
         let member = self.member(node)?;
         require(member.rejoin_epoch == rejoin_epoch).map(|()| member)
@@ -242,8 +247,8 @@ impl Change<'_> {
 
 /// Whether the store still has everything that it is known to have had (rejoin rule).
 fn is_intact(arrival: &Arrival, member: &Member) -> bool {
-    // A store serves only after its arrival is logged, so a watermark of any other store says nothing.
-    // One from before the latest return was judged then, and must not count against the node twice.
+    // A store serves only after its arrival is logged, so a watermark of any other store says nothing. A
+    // watermark from before the latest rejoin was judged then, and must not count against the node twice.
     let heard = arrival
         .heard_watermark
         .filter(|heard| heard.store == member.watermark.store && heard.boot >= member.rejoin_epoch);

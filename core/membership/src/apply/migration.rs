@@ -1,5 +1,5 @@
-//! Live migration. Opening or reading at the destination never moves the disk: only a write there does,
-//! or an admin's word that the guest has moved.
+//! Applies the events of a live migration. Opening or reading at the destination never moves the disk. Only a
+//! write there does, or an operator who says that the guest has moved. See [`Migration`].
 
 use paddock_types::{DiskId, GatewayId, Position};
 
@@ -8,6 +8,7 @@ use super::{Change, Outcome, require};
 use crate::{Attachment, Bar, Migration, OwnerChange, Ownership, Refusal};
 
 impl Change<'_> {
+    /// Lets `to` open the disk beside its owner. This replaces any migration to another host.
     pub(super) fn begin_migration(&mut self, id: DiskId, to: GatewayId) -> Outcome {
         let disk = self.disk(id)?;
         if self.state.gateway(to).is_none_or(|gateway| !gateway.live) {
@@ -41,6 +42,8 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// Leaves the disk with the source. It is refused once the disk has moved, because an operator who
+    /// believed in the cancellation would resume the source's guest on a disk that has changed.
     pub(super) fn cancel_migration(&mut self, id: DiskId) -> Outcome {
         let disk = self.disk(id)?;
         let Some(migration) = disk.ownership.migration() else {
@@ -51,7 +54,8 @@ impl Change<'_> {
             };
         };
         if migration.source.is_none() && migration.destination.is_some() && disk.access.allows(migration.to) {
-            // No client at the source needs the disk, and one at the destination may be a guest that has moved.
+            // No client at the source needs the disk, and the destination's client may be a guest that has
+            // moved.
             self.change_migration(id, |migration| migration.is_abandoned = true);
         } else {
             self.end_migration(id);
@@ -76,6 +80,8 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// Records that the destination has a write waiting. `since` keeps a late request from counting for a
+    /// later migration to the same host.
     pub(super) fn request_switch_over(&mut self, id: DiskId, by: Attachment, since: Position) -> Outcome {
         let destination = self.disk(id)?.ownership.destination();
         require(destination.is_some_and(|claim| claim.by == by && claim.since == since))?;
@@ -83,7 +89,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Gives the disk to the destination, and bars what clients the source still has.
+    /// Gives the disk to the destination, and bars any clients that the source still has.
     pub(super) fn complete_migration(&mut self, id: DiskId) {
         let disk = self.disk_mut(id);
         let Some(&Migration { from, to, .. }) = disk.ownership.migration() else { return };
@@ -97,7 +103,7 @@ impl Change<'_> {
         self.disk_mut(id).last_owner_change = OwnerChange::Migrated;
     }
 
-    /// Leaves the disk with the source, and bars what clients the destination has.
+    /// Leaves the disk with the source, and bars any clients that the destination has.
     pub(super) fn end_migration(&mut self, id: DiskId) {
         self.dispossess_destination(id, Barring::ClientsIfConnected);
         self.change_ownership(id, |ownership| *ownership = ownership.owner().cloned().into());

@@ -1,8 +1,8 @@
-//! The one function through which the state changes.
+//! Applies entries: the one path by which the state changes.
 //!
-//! Applying never plans and never fails: it checks each event against the state that it meets, and
-//! an event that does not fit is refused and changes nothing. So no proposal, however late, repeated
-//! or mistaken, can break a rule.
+//! Applying never plans and never fails. It checks each event against the state that the event meets, and an
+//! event that does not fit is refused and changes nothing. So no proposal, however late, repeated or
+//! mistaken, can break a rule.
 
 mod attachments;
 mod disks;
@@ -28,7 +28,7 @@ pub(crate) use moves::MAX_MOVES_INTO_NODE;
 
 pub type Outcome = Result<(), Refusal>;
 
-/// What came of an entry.
+/// The results of applying an entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Applied {
     /// One for each proposal, in order.
@@ -38,9 +38,11 @@ pub struct Applied {
 }
 
 impl State {
+    /// Applies the next entry of the log.
+    ///
     /// # Panics
-    /// Unless the entry is the next one. After a gap this node would place objects where no other
-    /// node looks for them (in-order-log rule).
+    /// If the entry is not the next one. After a gap this process would derive another state than the others,
+    /// and place objects where no other process looks for them (in-order-log rule).
     pub fn apply(&mut self, entry: &Entry) -> Applied {
         assert_eq!(entry.position, self.position.next(), "entry applied out of order");
         self.position = entry.position;
@@ -59,11 +61,11 @@ impl State {
         Applied { outcomes, epoch: record }
     }
 
-    /// What the command would make of this state.
+    /// The state that the command would lead to. This state is left as it is.
     pub(crate) fn supposing(&self, command: &Command) -> Result<Self, Refusal> {
         self.imagine(|change| {
             change.command(command)?;
-            // A shorter grace may be used up already, which the balancer would say within a second.
+            // A shorter grace period may be over already, which the balancer would report within a second.
             for (node, member) in self.members() {
                 if let Some(Absence { since, elapsed: used }) = member.absence {
                     _ = change.grace_used(Elapsed { node, since, elapsed: used });
@@ -73,7 +75,7 @@ impl State {
         })
     }
 
-    /// The same for a new node.
+    /// The state that the join of a new node would lead to.
     pub(crate) fn supposing_join(&self, arrival: &Arrival) -> Result<Self, Refusal> {
         self.imagine(|change| change.arrive(arrival))
     }
@@ -88,7 +90,7 @@ impl State {
 /// An entry being applied.
 struct Change<'a> {
     state: &'a mut State,
-    /// The epoch that the entry makes, if anything gives it cause to.
+    /// The number of the epoch that the entry makes, if `causes` is not empty in the end.
     epoch: Epoch,
     causes: Causes,
 }
@@ -201,6 +203,7 @@ impl Change<'_> {
     }
 }
 
+/// Refuses the event as stale unless the condition holds.
 fn require(still_holds: bool) -> Outcome {
     if still_holds { Ok(()) } else { Err(Refusal::Stale) }
 }

@@ -1,4 +1,5 @@
-//! Moves (joint-quorum rule): opened, filled, then handed over or called off.
+//! Applies the steps of a move (joint-quorum rule): it is opened, backfilled, and then handed over or called
+//! off.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +8,8 @@ use paddock_types::{Epoch, NodeId, SlotId};
 use super::{Change, Outcome, any, require};
 use crate::{AssignedReplica, Move, PlannedMove, Rebalance, Refusal};
 
-/// The bound of the joint-quorum rule. The balancer stays far below it when slots are large.
+/// The most moves that may be open into one node, whatever a balancer proposes. The balancer stays far below
+/// this when slots are large.
 pub(crate) const MAX_MOVES_INTO_NODE: usize = 256;
 
 impl Change<'_> {
@@ -73,6 +75,7 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// Puts the incoming replica in the outgoing one's place.
     pub(super) fn replace(
         &mut self,
         slot: SlotId,
@@ -82,7 +85,8 @@ impl Change<'_> {
         self.state.slots.replace(slot, outgoing_replica, incoming_replica);
         self.state.distrusted.remove(&(outgoing_replica, slot));
         self.state.forget_verifiers(outgoing_replica, slot);
-        // The incoming replica was filled from two verified copies, so it has every write that the outgoing replica acknowledged.
+        // The incoming replica takes over as a verifier. It was backfilled from two verified copies, so it
+        // has every write that the outgoing replica acknowledged.
         for node in self.state.slots.nodes(slot).into_iter().flatten() {
             if self.state.unverified.remove(&(node, slot, outgoing_replica)).is_some() {
                 self.state.unverified.insert((node, slot, incoming_replica.node));
@@ -93,7 +97,8 @@ impl Change<'_> {
         }
     }
 
-    /// Always safe: every acknowledged write is on two of the old replicas too.
+    /// Ends the slot's move, if it has one. That is always safe, because every acknowledged write is on two
+    /// of the old replicas too.
     pub(super) fn call_off(&mut self, slot: SlotId) {
         if self.state.slots.moving(slot).is_some() {
             self.state.slots.set_move(slot, None);
@@ -101,7 +106,8 @@ impl Change<'_> {
         }
     }
 
-    /// Done at every departure and every return, so a notice is only ever about one run of one store.
+    /// Follows every departure and rejoin of a node. An incoming replica that restarts may have lost what it
+    /// had backfilled, so a move never outlasts the run of the store that it was opened for.
     pub(super) fn call_off_moves_into(&mut self, node: NodeId) {
         let into_node = self.state.moves().filter(|(_, moving)| moving.incoming_replica == node);
         for (slot, _) in into_node.collect::<Vec<_>>() {

@@ -1,4 +1,5 @@
-//! A name belongs to one host. A node's own gateway has the node's name, so the two kinds share one name space.
+//! Keeps the names of hosts unique. A node's own gateway has the node's name, so nodes and gateways share one
+//! name space.
 
 use paddock_types::{GatewayId, NodeId, Peer};
 
@@ -21,11 +22,12 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Whether a gateway that runs alone may go by this name.
+    /// Checks that a standalone gateway may go by this name.
     pub(super) fn check_gateway_name(&self, name: &str) -> Outcome {
         let id = GatewayId::of(name);
         match self.state.gateway(id) {
-            // It could otherwise rename itself, and status would not show the name to revoke.
+            // Another name with the same hash would rename the gateway, and status would not show the name to
+            // revoke.
             Some(known) if known.name != name => {
                 Err(Refusal::NameCollides { name: name.into(), other: known.name.clone() })
             }

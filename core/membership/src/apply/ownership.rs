@@ -1,5 +1,9 @@
-//! The transitions of [`Ownership`] that open, close, hold and take a disk. Those of a migration are in
-//! `migration.rs`. Every one goes through [`Change::change_ownership`].
+//! Applies the transitions of [`Ownership`] that open, close, hold and take a disk. Those of a migration are
+//! in `migration.rs`, and `ownership.rs` in the parent folder explains the model.
+//!
+//! Two rules hold throughout. Every transition goes through [`Change::change_ownership`], which keeps the
+//! holds and the index of claims right. And a claim that still has clients is ended only by the `end_*_claim`
+//! functions, which bar those clients in the same event.
 
 use std::mem;
 
@@ -15,17 +19,21 @@ use crate::{
 /// Whom to bar when a claim is ended against its clients' will.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Barring {
-    /// An admin has given the host up.
+    /// The whole host, because it is absent or an operator has given it up.
     Host,
-    /// Only the claim's clients, if their gateway is running and so can tell when they have closed.
+    /// Only the claim's clients, if their gateway is running and so can report when they have closed.
+    /// Otherwise the whole host.
     ClientsIfConnected,
 }
 
 impl Change<'_> {
+    /// Applies a gateway's list of clients, which begins, changes or releases its host's claim.
     pub(super) fn list_clients(&mut self, list: &ClientList) -> Outcome {
         let (id, host, disk) = (list.disk, list.by.gateway, self.disk(list.disk)?);
         require(list.snapshot.is_none_or(|snapshot| disk.history.snapshot(snapshot).is_some()))?;
         let status = self.state.status_of(disk, list.snapshot, host);
+        // The version is a position, so it cannot tell two changes in one entry apart. Only the first is
+        // allowed.
         require(status.version == list.replaces && list.replaces != self.state.position)?;
         require(list.clients.len() <= Claim::MAX_CLIENTS && status.obstacle.is_none())?;
         let is_claimed = |client| status.claim.is_some_and(|claim| claim.clients.contains(client));
@@ -70,6 +78,8 @@ impl Change<'_> {
                 self.end_migration(id);
             }
         } else if disk.ownership.claim_of(host).is_some() {
+            // A new client at a migration's source conflicts with a guest that may already run at the
+            // destination.
             if self.state.connected_owner(disk).is_none()
                 && let Some(rival) =
                     list.clients.iter().find_map(|&client| disk.ownership.conflicting_claim(host, client))
@@ -90,7 +100,8 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// No claim protects the disk from this host. One whose hold has expired is ended now.
+    /// Gives the disk to a host that had no claim on it. The caller has checked that no claim protects the
+    /// disk from this host. A claim whose hold has expired is ended now.
     fn become_owner(&mut self, id: DiskId, claim: Claim) {
         let host = claim.host();
         self.dispossess_owner(id, Barring::Host);
@@ -109,6 +120,7 @@ impl Change<'_> {
         });
     }
 
+    /// The disk has a new rightful user, so it may be migrated again.
     fn forget_taking(&mut self, id: DiskId) {
         let disk = self.disk_mut(id);
         if disk.last_owner_change == OwnerChange::Taken {
@@ -116,6 +128,7 @@ impl Change<'_> {
         }
     }
 
+    /// Lifts the bar on one client, which has closed and so will not reconnect.
     pub(super) fn barred_client_closed(
         &mut self,
         name: &str,
@@ -134,6 +147,8 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// Records how long the holds that began at `since` have lasted, and lets them expire if their time is
+    /// up. The claims themselves stay.
     pub(super) fn hold_used(&mut self, HoldElapsed { since, elapsed: used }: HoldElapsed) -> Outcome {
         let logged = self.state.claims.hold_used_mut(since).ok_or(Refusal::Stale)?;
         *logged = used.max(*logged);
@@ -150,13 +165,17 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Starts or ends the holds on a host's disks. Must follow each coming and going of its gateway.
+    /// Starts or ends the holds on a host's disks. It must be called whenever the host's gateway comes or
+    /// goes.
     pub(super) fn review_holds(&mut self, host: GatewayId) {
         for disk in Vec::from_iter(self.state.claims.of_host(host)) {
             self.change_ownership(disk, |_| {});
         }
     }
 
+    /// Takes the disk from its owner, or if it has none, from a migration's destination. If the disk is taken
+    /// from a migration's source, the destination's clients go on: the operator may be finishing the
+    /// migration of a guest whose source has died.
     pub(super) fn take_over(&mut self, id: DiskId) -> Outcome {
         let ownership = &self.disk(id)?.ownership;
         if ownership.owner().is_some() {
@@ -176,6 +195,7 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// Takes every disk from the host, and ends every migration to it.
     pub(super) fn evict(&mut self, host: GatewayId) -> Outcome {
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let is_concerned = |disk: &&Disk| {
@@ -200,6 +220,8 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// Lifts the host's bar on one name, or all its bars. The operator thereby asserts that its old clients
+    /// are gone.
     pub(super) fn readmit(&mut self, host: GatewayId, name: Option<&str>) -> Outcome {
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let barred = self.state.bars.iter().filter(|(_, bars)| bars.contains_key(&host));
@@ -210,6 +232,8 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// Changes which hosts may use the disk. It is refused if that would exclude a host whose claim protects
+    /// the disk. An excluded claim whose hold has expired is ended.
     pub(super) fn set_access(&mut self, id: DiskId, access: Access) -> Outcome {
         let disk = self.disk(id)?;
         if let Access::Only(to) = access {
@@ -222,7 +246,8 @@ impl Change<'_> {
             }
         }
         let source_stays = disk.attached_to().is_some_and(|source| access.allows(source));
-        // A migration that was left behind could take the disk from whoever gets it next.
+        // If the source loses its access, so does the destination. A migration that was left behind could
+        // otherwise take the disk from whichever host gets it next.
         let ends_migration =
             !source_stays && disk.ownership.migration().is_some_and(|it| !access.allows(it.to));
         let owner = disk.ownership.owner().filter(|owner| !access.allows(owner.host()));
@@ -232,7 +257,8 @@ impl Change<'_> {
             return Err(self.state.refusal_for(disk, claim));
         }
         let (name, ends_ownership) = (disk.name.clone(), owner.is_some());
-        // A hypervisor's gateway that has listed no client must not keep the right to write either.
+        // A standalone gateway can be attached without having a claim, and must not keep the right to write
+        // either.
         let is_excluded =
             |&host: &GatewayId| !access.allows(host) && self.state.standalone_gateway(host).is_some();
         if let Some(host) = disk.attachment.map(|held| held.gateway).filter(is_excluded) {
@@ -271,6 +297,7 @@ impl Change<'_> {
         self.end_migration(id);
     }
 
+    /// Ends the owner's claim against its will, fences its host, and bars its clients.
     pub(super) fn dispossess_owner(&mut self, id: DiskId, barring: Barring) {
         if let Some(owner) = self.change_ownership(id, |ownership| ownership.replace_owner(None)) {
             // A host that is thought to be gone may be only cut off, and still writing.
@@ -301,6 +328,7 @@ impl Change<'_> {
         }
     }
 
+    /// Adds these clients to those that are barred. If that makes too many to list, the whole host is barred.
     fn bar_clients(&mut self, name: &str, listed_by: Attachment, clients: Box<[ClientIdentity]>) {
         let mut clients = clients.into_vec();
         if let Some(Bar::Clients { clients: earlier, .. }) = self.state.bar(name, listed_by.gateway) {
@@ -327,7 +355,8 @@ impl Change<'_> {
         }
     }
 
-    /// The one place where a disk's ownership changes. It works out which holds run as a result.
+    /// The one place where a disk's ownership changes. After `change` it starts or ends each claim's hold,
+    /// and updates the index of claims and the export's version.
     pub(super) fn change_ownership<T>(&mut self, id: DiskId, change: impl FnOnce(&mut Ownership) -> T) -> T {
         let before = self.disk(id).expect("the event was checked to name a disk").ownership.clone();
         let (mut after, position) = (before.clone(), self.state.position);
@@ -349,7 +378,7 @@ impl Change<'_> {
 }
 
 impl Ownership {
-    /// Leaves a migration as it is. Returns the former owner's claim.
+    /// Replaces the owner's claim, and returns the former one. A migration goes on.
     fn replace_owner(&mut self, owner: Option<Claim>) -> Option<Claim> {
         if let Self::Migrating(migration) = self {
             return mem::replace(&mut migration.source, owner);

@@ -1,7 +1,9 @@
-//! The planner that whichever voter leads runs: it times absences, plans moves and logs watermarks.
+//! The balancer, which the leader runs. It proposes the events that need a clock or the heartbeats: it times
+//! absences, maintenance reservations and holds, plans moves, logs watermarks, and raises the format.
 //!
-//! It has no authority. All that it yields are proposals, which `apply` checks again, so a deposed or
-//! mistaken balancer can waste a little time and nothing more. It keeps nothing that its successor needs.
+//! The balancer has no authority. All that it yields are proposals, which `apply` checks again, so the
+//! balancer of a deposed leader can waste a little time and nothing more. It keeps nothing that its successor
+//! needs.
 
 mod mover;
 mod round;
@@ -17,7 +19,8 @@ use self::stopwatches::{Stopwatches, Wait};
 use crate::report::store_of;
 use crate::{Elapsed, Event, HoldElapsed, Member, MemberState, Reports, State};
 
-/// Make one on becoming the leader of a quorum, and drop it on ceasing to be: grace runs while it exists.
+/// Make one on becoming the leader of a quorum, and drop it on ceasing to be. Grace periods and holds run
+/// only while a balancer exists, so a loss of quorum does not use them up.
 #[derive(Clone, Debug)]
 pub struct Balancer {
     tuning: Tuning,
@@ -44,8 +47,9 @@ pub struct Tuning {
     pub max_settle: Duration,
     /// The least time between two logs of the watermarks. It grows with the cluster.
     pub watermark_interval: Duration,
-    /// Open moves into one node. Slots that lack a copy may go beyond it, to twice as many.
+    /// The most open moves into one node. Slots that lack a copy may go beyond it, to twice as many.
     pub max_moves_into_node: usize,
+    /// The most open moves in the cluster, with the same exception.
     pub max_moves: usize,
     /// How many slots one call of `poll` looks at.
     pub slots_per_poll: usize,
@@ -138,7 +142,8 @@ impl Balancer {
             .min(self.watermarks_due)
     }
 
-    /// It needs no deadline: new reports, which are all that it waits for, bring a poll.
+    /// Proposes the latest format that every process understands, if the cluster's is lower. This needs no
+    /// deadline: it waits only for new reports, and those cause a poll.
     fn raise_format(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
         if now < self.raise_not_before {
             return None;
@@ -148,9 +153,11 @@ impl Balancer {
         (understood > state.format()).then_some(Event::RaiseFormat(understood))
     }
 
-    /// Logs the watermarks that have moved. The first after a return is logged at once: until then, a
-    /// cold start could not tell the node's store from the one that it came back with. The others wait
-    /// their turn, since to send every node's watermark to every node costs the square of their number.
+    /// Proposes to log the watermarks that have advanced.
+    ///
+    /// A node's first watermark after a rejoin is logged at once. Until then, a cold start could not tell the
+    /// node's drive from a copy made at the rejoin. The others wait for the interval, which grows with the
+    /// cluster, because sending every node's watermark to every node costs the square of their number.
     fn watermarks(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
         let members = u32::try_from(state.members().count()).unwrap_or(u32::MAX);
         let interval = self.tuning.watermark_interval * members.div_ceil(100).max(1);

@@ -1,4 +1,5 @@
-//! Brings every slot to its target: waits for the targets to settle, surveys, then moves in rounds.
+//! Plans the moves that bring every slot to its target. It waits for the targets to settle, scans the slots
+//! for misplaced copies, and then proposes moves in batches.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,16 +13,18 @@ use super::survey::{Survey, Want};
 use crate::space::Space;
 use crate::{Event, Reports, State};
 
-/// The gap between two slices of work, in which the thread does its other duties.
+/// The pause between two slices of work, in which the control thread does its other duties.
 const BREATH: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug)]
 pub(super) struct Mover {
     tuning: Tuning,
+    /// The targets for which `phase` holds.
     placement: Arc<Placement>,
     phase: Phase,
+    /// A batch that takes several polls to put together.
     round: Option<Round>,
-    /// When the last round ended, and the position at which it began.
+    /// When the last batch was finished, and the position at which it was begun.
     last_round: (Time, Position),
     next_round: Time,
 }
@@ -81,7 +84,8 @@ impl Mover {
     }
 
     fn follow_targets(&mut self, now: Time, state: &State) {
-        // Not by value: targets that changed and changed back may have had disks created in between.
+        // Compare by identity and not by value. If the targets changed and changed back, disks that were
+        // created in between are misplaced now.
         if !Arc::ptr_eq(&self.placement, state.placement()) {
             self.placement = Arc::clone(state.placement());
             let since = if let Phase::Settling { since, .. } = self.phase { since } else { now };
@@ -101,8 +105,8 @@ impl Mover {
         }
     }
 
-    /// Never, with nothing to do. Otherwise soon after a change, and now and then without one,
-    /// because space comes free and proposals get lost without any event.
+    /// When to begin the next batch: never if there is nothing to do, and soon if the state has changed.
+    /// Otherwise it is after a tick, because space comes free and proposals get lost without any event.
     fn schedule(&self, state: &State) -> Time {
         let (ended, position) = self.last_round;
         let has_work = matches!(&self.phase, Phase::Moving(wants) if !wants.is_empty())

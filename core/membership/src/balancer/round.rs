@@ -1,4 +1,5 @@
-//! One batch of steps: hand over what is filled, call off what is pointless, and open what there is room for.
+//! Puts together one batch of steps. It hands over the slots that are backfilled, calls off the moves that no
+//! longer lead anywhere, and opens as many new moves as the limits allow.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,20 +15,21 @@ use crate::{Move, PlannedMove, Rebalance, State};
 /// finished, and a copy gained, soon after it is begun.
 const BYTES_INTO_NODE: u64 = 32 << 30;
 const FEWEST_MOVES_INTO_NODE: usize = 4;
-/// I/O waits until the slowest of its nodes has applied an epoch, and every node applies every step.
-/// So the more nodes, the fewer moves one round opens, and the fewer it hands over.
+/// I/O waits until the slowest of its nodes has applied an epoch, and every node applies every step. So the
+/// more nodes there are, the fewer moves one batch opens or hands over: at most this, divided by their
+/// number.
 const MOVES_TIMES_MEMBERS: usize = 1 << 16;
 const FEWEST_MOVES_IN_ROUND: usize = 256;
-/// A node's first moves have it link to its sources, and the gateways link to it. Guests would feel the
-/// handshakes of a whole join storm at once, so a round gives only so many nodes their first.
+/// How many nodes may get their first move in one batch. A node's first move makes it connect to its sources,
+/// and the gateways connect to it. Guests would feel the TLS handshakes of a whole join storm at once.
 const DEBUTS_IN_ROUND: usize = 3;
 
 #[derive(Clone, Debug)]
 pub(super) struct Round {
     pub(super) steps: Rebalance,
-    /// The wants before this one have been looked at.
+    /// The index of the next needed move to look at.
     next: usize,
-    /// The moves that will be open after this round, by incoming replica and in all.
+    /// How many moves will be open after this batch, for each incoming replica and in all.
     incoming: BTreeMap<NodeId, usize>,
     open: usize,
     opened: BTreeSet<SlotId>,
@@ -42,7 +44,8 @@ impl Round {
         for (slot, Move { epoch, outgoing_replica, incoming_replica, backfilled: filled }) in state.moves() {
             if filled && steps.hand_over.len() < most_moves {
                 steps.hand_over.push((slot, epoch));
-                // It holds nothing until this round is applied, but has had its debut.
+                // This node has no slot until the batch is applied, but it already has its connections. The
+                // entry keeps it from counting against `MAX_FIRST_MOVES` again.
                 incoming.entry(incoming_replica).or_default();
             } else if state.is_lost(slot)
                 || !state.is_wanted(PlannedMove { slot, outgoing_replica, incoming_replica })
@@ -56,7 +59,8 @@ impl Round {
         Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), most_moves, debuts: 0 }
     }
 
-    /// Looks at a slice of the wants, and forgets those that are met. Returns whether the round is complete.
+    /// Looks at a slice of the needed moves, opens those that it can, and drops those that are done from the
+    /// list. Returns whether the batch is complete.
     pub(super) fn advance(
         &mut self,
         state: &State,
@@ -72,7 +76,8 @@ impl Round {
             self.next += 1;
             let leeway = if want.urgent { 2 } else { 1 };
             let incoming = self.incoming.get(&want.incoming_replica).copied().unwrap_or(0);
-            // Most wants wait for their incoming replica, and passing over one costs too little to count.
+            // Most needed moves wait for a busy incoming replica. Skipping one is too cheap to count against
+            // the budget.
             if self.open < tuning.max_moves * leeway
                 && self.opened.len() < self.most_moves
                 && incoming < (per_node * leeway).min(MAX_MOVES_INTO_NODE)
@@ -105,6 +110,7 @@ impl Round {
         {
             return;
         }
+        // Prefer to replace a replica that is absent or untrusted, which gains the slot a copy.
         replicas.sort_by_key(|&node| state.is_source(node, slot));
         let step = replicas
             .map(|outgoing_replica| PlannedMove { slot, outgoing_replica, incoming_replica })

@@ -1,7 +1,8 @@
-//! Times absences, reservations and holds, but ends none: clocks disagree, so a reading is only a proposal.
+//! Times absences, maintenance reservations and holds, but ends none of them. Clocks disagree, so a reading
+//! is only a proposal, and applying it from the log is what ends a wait.
 //!
-//! Readings are logged as they grow, and a new balancer starts from the last one. An election can
-//! lengthen a wait by the part that was not logged yet, and never shortens or restarts one.
+//! Readings are logged as they grow, and a new leader's balancer starts from the last one. An election can
+//! therefore lengthen a wait by the part that was not logged yet, but never shortens or restarts it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +23,8 @@ pub(super) struct Wait<Key, Since> {
     pub(super) since: Since,
     pub(super) logged: Duration,
     pub(super) limit: Duration,
-    /// Changes whenever it stops and starts again, and is `None` while it stands still.
+    /// Identifies the present unbroken run of the wait. It is `None` while the wait stands still, as an
+    /// absence does while its node is catching up.
     pub(super) run: Option<Epoch>,
 }
 
@@ -30,7 +32,7 @@ pub(super) struct Wait<Key, Since> {
 struct Watch<Key, Since> {
     wait: Wait<Key, Since>,
     used: Duration,
-    /// The last reading proposed since it last started to run.
+    /// The last reading that was proposed in the present run.
     proposed: Option<Duration>,
 }
 
@@ -46,7 +48,8 @@ impl<Key: Copy + Ord, Since: Copy + Eq> Stopwatches<Key, Since> {
         waits: impl Iterator<Item = Wait<Key, Since>>,
         reading: impl Fn(Key, Since, Duration) -> T,
     ) -> Option<Vec<T>> {
-        // A long gap means that this process was frozen, and cannot say that there was a quorum.
+        // A long gap means that this process was frozen, and so cannot tell whether there was a quorum
+        // meanwhile.
         let elapsed = (now - self.last_read).min(self.tick * 2);
         self.last_read = now;
         let advance = |wait: Wait<Key, Since>| match self.watches.get(&wait.key) {
@@ -62,7 +65,7 @@ impl<Key: Copy + Ord, Since: Copy + Eq> Stopwatches<Key, Since> {
         if !self.watches.values().any(|watch| watch.runs() && watch.until_due(self.tick).is_zero()) {
             return None;
         }
-        // All at once, so that the log grows by time and not by the size of a wave.
+        // Propose all readings together, so that the log grows with time and not with the size of a wave.
         let worth_logging = |watch: &&mut Watch<Key, Since>| watch.runs() || watch.used > watch.wait.logged;
         let readings = self.watches.values_mut().filter(worth_logging).map(|watch| {
             watch.proposed = Some(watch.used);
@@ -83,6 +86,8 @@ impl<Key, Since> Watch<Key, Since> {
         self.wait.run.is_some()
     }
 
+    /// How long until the next reading is worth proposing: after a tenth of the limit (but 1 to 10 ticks), at
+    /// the limit, and from then on at every tick, in case the proposal was lost.
     fn until_due(&self, tick: Duration) -> Duration {
         let Wait { logged, limit, .. } = self.wait;
         let due = match self.proposed {

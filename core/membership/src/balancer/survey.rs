@@ -1,6 +1,7 @@
-//! Finds the copies that are not where they should be, a slice at a time.
+//! Scans the slots for copies that are not at their target, a slice at a time.
 //!
-//! One survey serves until the targets change: new slots start at their target, and moves only lead to it.
+//! One scan serves until the targets change, because new slots start at their target, and moves lead only to
+//! it.
 
 use paddock_types::{NodeId, SlotId};
 
@@ -24,7 +25,7 @@ pub(super) struct Want {
 }
 
 impl Survey {
-    /// After the last slice, yields all the wants, the urgent ones first.
+    /// Scans the next slice. After the last one it returns all the needed moves, the urgent ones first.
     pub(super) fn advance(&mut self, state: &State, slice: usize) -> Option<Vec<Want>> {
         let mut slots = state.slots.starting_at(self.next);
         for (slot, replicas) in slots.by_ref().take(slice) {

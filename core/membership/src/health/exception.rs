@@ -1,4 +1,5 @@
-//! Everything that is out of the ordinary, one line for each kind however large the cluster.
+//! The exceptions that `paddock status` lists: all that is out of the ordinary, in one line for each kind
+//! however large the cluster is.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -20,7 +21,7 @@ pub struct Exception {
     pub message: String,
     /// What the operator should do, if anything.
     pub next: String,
-    /// All the nodes concerned, or the disks that wait. The message names only a few.
+    /// All the nodes, gateways or disks concerned. The message names only a few.
     pub names: Vec<String>,
 }
 
@@ -182,7 +183,8 @@ impl Found<'_> {
         });
     }
 
-    /// Only its gateway knows that a disk waits although enough of its copies are thought to be running.
+    /// Names the disks that wait although enough of their replicas are thought to be running. Only their
+    /// gateways know of that.
     fn in_guests(&mut self, reports: &Reports, health: &Health) {
         let traffic = running(self.state).filter_map(|peer| reports.get(&peer)?.report.gateway.traffic);
         let waiting = traffic.flat_map(|traffic| traffic.waiting.iter());

@@ -1,7 +1,9 @@
-//! How long a gateway is believed when it says that a replica has missed its writes.
+//! How long `paddock wait` believes a gateway that says that a replica has missed its writes.
 //!
-//! At first only the gateway can know that. But anti-entropy repairs every missed write without a hint, so a
-//! complete round of it settles the question for all writes that came before the round.
+//! At first only the gateway can know of a missed write. But a gateway may lie, and must not hold up
+//! maintenance for ever. Anti-entropy repairs missed writes without any hint, so once every node has
+//! completed a cycle of it, all writes from before that cycle are on three replicas, whatever the gateway
+//! says.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,8 +21,8 @@ pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     senders.map(|(id, _)| id).collect()
 }
 
-/// The gateways that have disks and are running, but that the leader does not hear. They cannot reach at least that
-/// node, and whatever they say about the writes that it misses is in no report.
+/// The gateways that have disks and are running, but that the leader does not hear. Such a gateway cannot
+/// reach at least the leader's node, so that node may be missing writes, and no report says so.
 pub(super) fn unheard(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let longest = longest_silence(state);
     let is_unheard = |&id: &GatewayId| reports.get(&Peer::Gateway(id)).is_none_or(|it| it.age >= longest);
@@ -28,7 +30,9 @@ pub(super) fn unheard(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     hosts_with_disks(state).filter(|host| silent.contains(host)).collect()
 }
 
-/// A gateway that no voter hears for this long is reported gone, unless it keeps saying hello to hold up `wait`.
+/// The longest silence of a gateway that counts. An honest gateway that no voter hears for this long is
+/// reported gone. One that keeps saying hello without heartbeats could otherwise hold up `paddock wait` for
+/// ever.
 pub(super) fn longest_silence(state: &State) -> Duration {
     2 * state.settings().lease
 }

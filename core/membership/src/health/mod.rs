@@ -72,7 +72,7 @@ pub struct SlotCounts {
     pub moving: usize,
     /// With too few usable copies to serve. They count as degraded too.
     pub stalled: usize,
-    /// Stalled, and no absent node's return would help (no-silent-loss rule).
+    /// Stalled, and would stay so even if every node that is away rejoined (no-silent-loss rule).
     pub lost: usize,
 }
 
@@ -93,7 +93,8 @@ impl Health {
         Self::after_waiting(state, reports, Duration::ZERO)
     }
 
-    /// For somebody who has waited this long for the cluster to settle. A gateway's word cannot hold that up for ever.
+    /// The health as seen by somebody who has waited this long for the cluster to settle. After long enough,
+    /// gateways' reports of missed writes are disregarded: see `hints.rs`.
     pub fn after_waiting(state: &State, reports: &Reports, waited: Duration) -> Self {
         let mut health = Self { epoch: state.epoch(), disks: state.disks.len(), ..Self::default() };
         let mut findings = Findings::default();
@@ -124,7 +125,8 @@ impl Health {
             && self.longest_silence.is_some_and(|silence| silence <= waited)
     }
 
-    /// Until nothing is left to copy. `None` if nothing is left, or nothing is being copied.
+    /// The estimated time until nothing is left to copy. `None` if nothing is left, or nothing is being
+    /// copied.
     pub fn eta(&self) -> Option<Duration> {
         let seconds = self.bytes_to_move.checked_div(self.rates.resynced_bytes_per_second);
         seconds.filter(|_| self.bytes_to_move > 0).map(Duration::from_secs)
@@ -211,7 +213,7 @@ impl Health {
     }
 }
 
-/// The processes that should be heartbeating: present nodes, and live gateways that run alone.
+/// The processes that should be sending heartbeats: the present nodes and the live standalone gateways.
 fn running(state: &State) -> impl Iterator<Item = Peer> {
     let nodes = state.members().filter(|(_, member)| member.state.is_present());
     let alone = state.standalone_gateways().map(|(gateway, _)| Peer::Gateway(gateway));

@@ -1,3 +1,5 @@
+//! Tells an operator how much data a command would move, before the command is given.
+
 use paddock_types::{Losses, Watermark};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +18,7 @@ pub struct Preview {
 }
 
 impl Preview {
-    /// Refuses as ordering the command now would. Like [`Health::of`](crate::Health::of), it places every slot.
+    /// Fails as the command itself would now. Like [`Health::of`](crate::Health::of), it places every slot.
     pub fn of(state: &State, reports: &Reports, command: &Command) -> Result<Self, Refusal> {
         Ok(Self::between(state, &state.supposing(command)?, reports))
     }

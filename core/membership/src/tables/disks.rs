@@ -1,3 +1,5 @@
+//! The disks, by id and by name.
+
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -22,7 +24,7 @@ impl Disks {
         self.by_id.get(&disk).map(Arc::as_ref)
     }
 
-    /// The caller leaves the name as it is.
+    /// The caller must not change the disk's name, which is indexed.
     pub(crate) fn get_mut(&mut self, disk: DiskId) -> Option<&mut Disk> {
         self.by_id.get_mut(&disk).map(Arc::make_mut)
     }

@@ -1,3 +1,5 @@
+//! The members, with the placement and the digest that are derived from them.
+
 use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
@@ -15,7 +17,7 @@ type ById = OrdMap<NodeId, Arc<Member>>;
 #[serde(from = "ById", into = "ById")]
 pub(crate) struct Members {
     by_id: ById,
-    /// Worked out when it is first needed, and so once for a whole storm of joins.
+    /// Computed when it is first needed, and so only once for a whole storm of joins.
     placement: Arc<OnceLock<Arc<Placement>>>,
     digest: Digest,
 }
@@ -54,6 +56,7 @@ impl Members {
     }
 }
 
+/// All that placement depends on in a member.
 fn placed_by(member: &Member) -> Option<(&str, u32)> {
     member.is_target().then_some((&member.zone, member.weight))
 }

@@ -1,4 +1,4 @@
-//! The state's larger parts. Each keeps its own indexes and digest right, and leaves them out of snapshots.
+//! The state's larger tables. Each keeps its own indexes and digest up to date.
 
 mod claims;
 mod disks;

@@ -1,3 +1,5 @@
+//! Makes commands idempotent, by remembering the outcomes of the latest ones.
+
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
@@ -5,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Outcome, ProposalId};
 
-/// A proposer stops retrying once it sees its command ordered, so a repeat follows closely.
+/// A proposer stops retrying once it sees its command in the log, so a repeat follows the original closely.
 const REMEMBERED: usize = 4096;
 
 /// How the latest commands ended, so that a repeat changes nothing and ends the same way.

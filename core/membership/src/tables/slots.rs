@@ -49,7 +49,8 @@ impl Slots {
         near.filter(|&slot| self.replicas(slot) != earlier.replicas(slot)).collect()
     }
 
-    /// Adds a user to each slot. Its first brings a slot into use, with the replicas that `first` names.
+    /// Counts one more disk as using each slot. A slot's first disk brings it into use, with the replicas
+    /// that `first` names.
     pub(crate) fn acquire(
         &mut self,
         slots: &[SlotId],
@@ -67,7 +68,8 @@ impl Slots {
         }
     }
 
-    /// Drops a user of each slot. Forgets the slots that have no other, and returns them with who held them.
+    /// Counts one disk less as using each slot. Forgets the slots that no other disk uses, and returns them
+    /// with their replicas.
     pub(crate) fn release(&mut self, slots: &[SlotId]) -> Vec<(SlotId, [NodeId; 3])> {
         let unshared = self.rows.change_users(slots, |users| {
             let is_shared = *users > 1;

@@ -1,8 +1,8 @@
-//! A map from slots to their replicas, which every request reads and every node keeps whole.
+//! A copy-on-write map from slots to their replicas, which every request reads and every process keeps whole.
 //!
-//! Rows lie in pages, so a lookup is two steps. A change copies the pages that it touches and shares the rest.
-//! A page holds only the rows in use, so a small cluster's are small. A large cluster's span several of the
-//! system's pages, so the room that their old copies leave can be given back.
+//! Rows lie in pages, so a lookup takes two steps. A change copies the pages that it touches and shares the
+//! rest. A page holds only the rows that are in use, so the pages of a small cluster are small. Those of a
+//! large cluster span several memory pages, so the allocator can give their old copies back to the system.
 
 mod packing;
 
@@ -14,7 +14,8 @@ use paddock_types::{Epoch, NodeId, SlotId};
 
 const PAGE_SLOTS: u32 = 512;
 const PAGES: usize = SLOT_COUNT.div_ceil(PAGE_SLOTS) as usize;
-/// Pages grow by so many rows at most. With few sizes, the room that one leaves fits another.
+/// Pages grow by at most this many rows at a time. With few sizes, the memory that one page frees fits
+/// another.
 const GROWTH_ROWS: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +28,7 @@ pub(super) struct Rows {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Page {
     used: Places,
-    /// One for each place that is used, in order, and then default ones up to [`room_for`] those.
+    /// One row for each slot in `used`, in order, and then default rows up to the [`capacity_for`] that many.
     rows: Arc<[Row]>,
 }
 
@@ -43,7 +44,8 @@ pub(super) struct Row {
     pub(super) assignments: [Assignment; 3],
 }
 
-/// An epoch in five bytes, so that a row has 32. At twenty epochs a second they last for 1,700 years.
+/// An epoch in five bytes, so that a row takes 32. At twenty epochs a second, five bytes last for 1,700
+/// years.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Assignment([u8; 5]);
 
@@ -183,7 +185,7 @@ impl Places {
         self.0[word] = if is_in { self.0[word] | bit } else { self.0[word] & !bit };
     }
 
-    /// How many come before the slot's.
+    /// How many slots of the set come before this one.
     fn before(&self, slot: SlotId) -> usize {
         let (word, bit) = Self::locate(slot);
         let whole_words: u32 = self.0[..word].iter().map(|bits| bits.count_ones()).sum();
