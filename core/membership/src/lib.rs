@@ -12,11 +12,11 @@
 
 mod access;
 mod apply;
+mod attachment;
 mod balancer;
 mod chain;
 mod command;
 mod cost;
-mod custody;
 mod damage;
 mod disk;
 mod epoch;

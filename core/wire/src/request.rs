@@ -98,21 +98,11 @@ pub enum Target {
 pub enum Query {
     /// Asks how the objects from `first` to `last`, all of one slot, differ from the sender's `digest` of
     /// them.
-    Summary {
-        first: ObjectId,
-        last: ObjectId,
-        digest: Digest,
-    },
+    Summary { first: ObjectId, last: ObjectId, digest: Digest },
     /// Asks for the digest of each run of an object's blocks.
-    Runs {
-        object: ObjectId,
-    },
+    Runs { object: ObjectId },
     /// Asks for the versions of some blocks, and perhaps their data.
-    Blocks {
-        object: ObjectId,
-        range: BlockRange,
-        with_data: bool,
-    },
+    Blocks { object: ObjectId, range: BlockRange, with_data: bool },
 }
 
 impl Query {

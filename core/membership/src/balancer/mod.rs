@@ -5,16 +5,16 @@
 //! balancer of a deposed leader can waste a little time and nothing more. It keeps nothing that its successor
 //! needs.
 
-mod mover;
-mod round;
+mod batch;
+mod move_planner;
+mod scan;
 mod stopwatches;
-mod survey;
 
 use std::time::Duration;
 
 use paddock_types::{Epoch, NodeId, Position, Time};
 
-use self::mover::Mover;
+use self::move_planner::Mover;
 use self::stopwatches::{Stopwatches, Wait};
 use crate::report::store_of;
 use crate::{Elapsed, Event, HoldElapsed, Member, MemberState, Reports, State};

@@ -8,8 +8,8 @@ use paddock_placement::Placement;
 use paddock_types::{Position, Time};
 
 use super::Tuning;
-use super::round::Round;
-use super::survey::{Survey, Want};
+use super::batch::Round;
+use super::scan::{Survey, Want};
 use crate::space::Space;
 use crate::{Event, Reports, State};
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use paddock_types::{NodeId, SlotId};
 
 use super::Tuning;
-use super::survey::Want;
+use super::scan::Want;
 use crate::apply::MAX_MOVES_INTO_NODE;
 use crate::space::Space;
 use crate::{Move, PlannedMove, Rebalance, State};
