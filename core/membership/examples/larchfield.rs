@@ -48,7 +48,7 @@ fn main() {
     rebalance(&mut cluster);
 }
 
-/// Incoming replicas fill at once, so this measures planning alone.
+/// Incoming replicas backfill at once, so this measures planning alone.
 fn rebalance(cluster: &mut Cluster) {
     let (start, epoch, copies) = (cluster.now, cluster.state.epoch(), cluster.state.slots().count() * 3);
     let (mut longest_poll, mut longest_apply, mut end) = (Duration::ZERO, Duration::ZERO, start);
@@ -56,7 +56,7 @@ fn rebalance(cluster: &mut Cluster) {
         let clock = Instant::now();
         let mut events = cluster.balancer.poll(cluster.now, &cluster.state, &cluster.reports);
         longest_poll = longest_poll.max(clock.elapsed());
-        events.extend(cluster.fill_notices());
+        events.extend(cluster.backfill_events());
         if events.is_empty() {
             cluster.now = cluster.balancer.deadline();
         } else {

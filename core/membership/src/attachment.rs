@@ -31,12 +31,12 @@ impl State {
     /// Whether attaching this process would complete a migration. While the source's gateway is running and
     /// still attached, the destination waits for it to detach, so that the disk stays clean.
     pub(crate) fn may_switch_over(&self, disk: &Disk, to: Attachment) -> bool {
-        let source_is_draining = disk
-            .attachment
-            .is_some_and(|held| disk.ownership.is_owned_by(held) && self.live_process(held).is_some());
+        let source_is_attached = disk.attachment.is_some_and(|attachment| {
+            disk.ownership.is_owned_by(attachment) && self.live_process(attachment).is_some()
+        });
         disk.ownership.destination().is_some_and(|destination| destination.by == to)
             && self.is_switching_over(disk)
-            && !source_is_draining
+            && !source_is_attached
     }
 
     /// Whether the process may attach the disk for a guest. A process may always replace its own attachment,
@@ -52,10 +52,10 @@ impl State {
     /// An owner that was reported gone may be only cut off. A background attachment leaves its claim alone,
     /// so the owner attaches the disk again when it is back.
     pub fn needs_background_attachment(&self, disk: &Disk) -> bool {
-        let abandoned = |held: Attachment| self.live_process(held).is_none();
+        let abandoned = |attachment: Attachment| self.live_process(attachment).is_none();
         // Replacing an attachment that was not quiesced leaves the disk unclean.
-        let will_be_clean = disk.unclean || disk.attachment.is_some();
-        (disk.history.needs_seal() || (will_be_clean && self.has_damaged_top(disk)))
+        let will_be_unclean = disk.unclean || disk.attachment.is_some();
+        (disk.history.needs_seal() || (will_be_unclean && self.has_damaged_top(disk)))
             && !self.is_switching_over(disk)
             && self.connected_owner(disk).is_none()
             && disk.attachment.is_none_or(abandoned)
@@ -75,18 +75,20 @@ impl State {
         let mut damaged = BTreeSet::from_iter(self.damaged_disks().map(|disk| disk.id));
         damaged.retain(|disk| !self.background_jobs.contains(disk));
         let disks = self.background_jobs.iter().copied().chain(damaged).filter_map(|disk| self.disk(disk));
-        disks.filter(move |disk| self.needs_background_attachment(disk) && self.caretaker(disk) == Some(node))
+        disks.filter(move |disk| {
+            self.needs_background_attachment(disk) && self.background_node(disk) == Some(node)
+        })
     }
 
     /// Whether the disk is among [`State::disks_to_attach_at`] the node of which this gateway is a part.
     pub fn is_to_attach_at(&self, disk: &Disk, gateway: GatewayId) -> bool {
         let is_its_node = |node| GatewayId::of(&self.name_of(node)) == gateway;
-        self.needs_background_attachment(disk) && self.caretaker(disk).is_some_and(is_its_node)
+        self.needs_background_attachment(disk) && self.background_node(disk).is_some_and(is_its_node)
     }
 
     /// The node that makes the disk's background attachment. Any choice would do on which all nodes agree and
     /// that spreads the work.
-    fn caretaker(&self, disk: &Disk) -> Option<NodeId> {
+    fn background_node(&self, disk: &Disk) -> Option<NodeId> {
         self.slot(disk.slot_of(ObjectIndex(0)))?
             .old_replicas()
             .into_iter()

@@ -46,8 +46,8 @@ impl State {
 
     /// The oldest generation whose stamps the disk's gateway may write.
     ///
-    /// An older stamp in the top layer could tie with a sealed block, or hide a higher stamp in a clone's base.
-    /// A coalesce or a flattening would then change what a snapshot of that layer shows.
+    /// An older stamp in the top layer could tie with a sealed block, or hide a higher stamp in a clone's
+    /// base. A coalesce or a flattening would then change what a snapshot of that layer shows.
     pub fn oldest_writable_generation(&self, disk: &Disk) -> Generation {
         self.layer(disk.top).expect("a disk's layers exist").writable_since
     }

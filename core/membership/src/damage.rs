@@ -50,8 +50,8 @@ impl State {
         let Some(disk) = self.layer(layer).and_then(|layer| self.disk_of(layer.lineage)) else {
             return false;
         };
-        let has_drained = disk.attachment.is_none() || stamp.generation < disk.generation;
-        disk.history.transfer.is_none() && (layer != disk.top || has_drained && !disk.unclean)
+        let has_quiesced = disk.attachment.is_none() || stamp.generation < disk.generation;
+        disk.history.transfer.is_none() && (layer != disk.top || (has_quiesced && !disk.unclean))
     }
 
     /// The blocks that are damaged on every running replica. At least two replicas must list a block, because
@@ -59,7 +59,9 @@ impl State {
     pub fn lost_blocks(&self) -> impl Iterator<Item = (&Disk, BlockId)> {
         let mut listed_by: BTreeMap<BlockId, Vec<NodeId>> = BTreeMap::new();
         for (&node, blocks) in &self.damage {
-            blocks.iter().for_each(|&block| listed_by.entry(block).or_default().push(node));
+            for &block in blocks {
+                listed_by.entry(block).or_default().push(node);
+            }
         }
         listed_by.into_iter().filter_map(|(block, nodes)| {
             let slot = self.slot(block.object.slot)?;
@@ -67,7 +69,8 @@ impl State {
             let copies = replicas.iter().filter(|node| nodes.contains(node)).count();
             let is_lost = !slot.replica_set().was_never_acknowledged(copies)
                 && replicas.iter().all(|&node| nodes.contains(&node) || !self.is_present(node));
-            Some((self.disk_of(self.layer(block.object.layer)?.lineage)?, block)).filter(|_| is_lost)
+            let disk = self.disk_of(self.layer(block.object.layer)?.lineage)?;
+            is_lost.then_some((disk, block))
         })
     }
 }

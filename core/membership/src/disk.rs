@@ -80,8 +80,8 @@ pub struct Layer {
     pub lineage: Lineage,
     /// The sealed layer that shows through where this one is unwritten. A clone's is of another lineage.
     pub parent: Option<LayerId>,
-    /// The generation in which the layer last became its disk's top layer. Every stamp in the layers below it,
-    /// and in a clone's base, is of an earlier generation.
+    /// The generation in which the layer last became its disk's top layer. Every stamp in the layers below
+    /// it, and in a clone's base, is of an earlier generation.
     pub writable_since: Generation,
     /// Blocks of this generation and later were sealed because a gateway said that the replicas agree on
     /// them. A gateway may lie, and no node has compared the replicas yet (reconciliation rule).

@@ -26,18 +26,18 @@ pub(crate) struct Causes {
 
 impl Causes {
     /// Records that something happened to a named thing, as in "n1 joined".
-    pub(crate) fn name(&mut self, name: String, deed: &'static str) {
-        self.named.entry(deed).or_default().push(name);
+    pub(crate) fn name(&mut self, name: String, action: &'static str) {
+        self.named.entry(action).or_default().push(name);
     }
 
     /// Records that something happened to one more of many things, as in "12 moves opened".
-    pub(crate) fn count(&mut self, noun: &'static str, deed: &'static str) {
-        *self.counted.entry((noun, deed)).or_default() += 1;
+    pub(crate) fn count(&mut self, noun: &'static str, action: &'static str) {
+        *self.counted.entry((noun, action)).or_default() += 1;
     }
 
     pub(crate) fn in_words(&self) -> Option<String> {
-        let named = self.named.iter().map(|(deed, names)| format!("{} {deed}", list(names)));
-        let counted = self.counted.iter().map(|((noun, deed), &n)| format!("{} {deed}", count(n, noun)));
+        let named = self.named.iter().map(|(action, names)| format!("{} {action}", list(names)));
+        let counted = self.counted.iter().map(|((noun, action), &n)| format!("{} {action}", count(n, noun)));
         let causes: Vec<_> = named.chain(counted).collect();
         (!causes.is_empty()).then(|| causes.join("; "))
     }

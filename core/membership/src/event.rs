@@ -149,7 +149,8 @@ pub enum Event {
         disk: DiskId,
         generation: Generation,
     },
-    /// Every block of a transfer was acknowledged. Only a node may say so, because the source layer is then deleted.
+    /// Every block of a transfer was acknowledged. Only a node may say so, because the source layer is then
+    /// deleted.
     Transferred {
         disk: DiskId,
         transfer: Transfer,
@@ -243,12 +244,12 @@ impl Event {
         };
         // With no attachment, this may be a late event of the last attached gateway, so it is let through
         // unless the disk is closed to this gateway. Applying it changes nothing.
-        let is_another_s = |disk: &Disk| match disk.attachment {
+        let belongs_to_another = |disk: &Disk| match disk.attachment {
             Some(owner) => owner.gateway != proposer,
             None => !disk.is_open_to(proposer),
         };
         generation.position() > state.position()
-            || state.disk(disk).is_some_and(|disk| disk.generation == generation && is_another_s(disk))
+            || state.disk(disk).is_some_and(|disk| disk.generation == generation && belongs_to_another(disk))
     }
 
     /// An upper estimate of its size on the wire.
@@ -283,7 +284,8 @@ impl Event {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arrival {
     pub name: String,
-    /// Counts only at the join, like `weight`: after that the operator sets both. Empty means a zone of its own.
+    /// Counts only at the join, like `weight`: after that the operator sets both. Empty means a zone of its
+    /// own.
     pub zone: String,
     pub weight: u32,
     pub address: String,

@@ -17,8 +17,8 @@ use crate::{Command, Event, MemberState, Refusal, Reports, State};
 pub struct Format(pub u16);
 
 impl Format {
-    /// Format 1 without [`Command::Snapshot`]. No release uses it. It stands in for "the previous release", so
-    /// that the gate and a rolling upgrade can be tested while only one real format exists.
+    /// Format 1 without [`Command::Snapshot`]. No release uses it. It stands in for "the previous release",
+    /// so that the gate and a rolling upgrade can be tested while only one real format exists.
     pub const REHEARSAL: Self = Self(0);
     /// The format of the first release.
     pub const FIRST: Self = Self(1);
@@ -57,19 +57,20 @@ impl State {
     /// node that is away may come back with the old program, so it counts as understanding only the present
     /// format.
     pub(crate) fn log_readers<'a>(&'a self, reports: &'a Reports) -> impl Iterator<Item = (&'a str, Format)> {
-        let said = move |peer| reports.get(&peer).map_or(self.format(), |heard| heard.report.format);
+        let reported =
+            move |peer| reports.get(&peer).map_or(self.format(), |received| received.report.format);
         // A node that is out, but whose slots have not been replaced yet, may have the only copies left.
         let members =
             self.members().filter(|&(node, it)| it.state != MemberState::Out || self.slot_count(node) > 0);
         let members = members.map(move |(node, member)| {
             (
                 member.name.as_str(),
-                if member.state.is_present() { said(Peer::Node(node)) } else { self.format() },
+                if member.state.is_present() { reported(Peer::Node(node)) } else { self.format() },
             )
         });
-        let alone =
-            self.standalone_gateways().map(move |(id, it)| (it.name.as_str(), said(Peer::Gateway(id))));
-        members.chain(alone)
+        let standalone =
+            self.standalone_gateways().map(move |(id, it)| (it.name.as_str(), reported(Peer::Gateway(id))));
+        members.chain(standalone)
     }
 }
 

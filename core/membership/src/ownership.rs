@@ -269,10 +269,10 @@ impl State {
             return None;
         }
         // A destination's claim counts too: a guest that has moved there may run for long without writing.
-        let gives_way = ownership
+        let is_exempt = ownership
             .migration()
             .is_some_and(|it| it.is_abandoned && it.from.is_none_or(|from| from == host));
-        let destination = ownership.destination().filter(|_| !gives_way);
+        let destination = ownership.destination().filter(|_| !is_exempt);
         ownership.owner().into_iter().chain(destination).find(|claim| claim.protects()).map(Obstacle::Claimed)
     }
 
@@ -299,7 +299,7 @@ impl State {
     /// What is left of a claim's hold, as of the last reading that was logged.
     pub fn hold_left(&self, claim: &Claim) -> Option<std::time::Duration> {
         let Hold::Running(since) = claim.hold else { return None };
-        Some(self.settings.hold.saturating_sub(self.claims.hold_used(since)?))
+        Some(self.settings.hold.saturating_sub(self.claims.hold_elapsed(since)?))
     }
 
     /// For messages: the gateway's name, or its number if it never said hello.

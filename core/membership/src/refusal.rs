@@ -60,8 +60,8 @@ pub enum Refusal {
         "{name} is still being taken\n  next:  wait for it, or withdraw it with paddock disk remove {name}"
     )]
     SnapshotPending { name: String },
-    #[error("{name} has {most} snapshots, which is the most\n  next:  remove one")]
-    TooManySnapshots { name: String, most: usize },
+    #[error("{name} has {max} snapshots, which is the limit\n  next:  remove one")]
+    TooManySnapshots { name: String, max: usize },
     #[error("{clone} is a clone of {name}, and needs it\n  next:  paddock disk flatten {clone}")]
     HasClones { name: String, clone: String },
     #[error("{name} has snapshots\n  next:  paddock disk remove {name}@{snapshot}")]
@@ -74,11 +74,11 @@ pub enum Refusal {
     )]
     AttachedElsewhere { name: String, gateway: String },
     #[error(
-        "the grace cannot be shorter than the lease, which is {least:?}\n  \
+        "the grace period cannot be shorter than the lease, which is {min:?}\n  \
          cause: every restart of a node would then have its data copied elsewhere\n  \
          next:  to give up on an absent node at once, paddock node remove"
     )]
-    GraceTooShort { least: Duration },
+    GraceTooShort { min: Duration },
     #[error("the name {name} is another host's\n  next:  join again under another name")]
     NameTaken { name: String },
     #[error(

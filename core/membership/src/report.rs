@@ -92,7 +92,8 @@ pub struct StoreReport {
     pub utilization: Utilization,
     /// The gateway that sent the node its latest hint, if that was a moment ago.
     pub hinted_by: Option<GatewayId>,
-    /// The node has resynced all of its slots from both other replicas within this time, so it lacks no older write.
+    /// The node has resynced all of its slots from both other replicas within this time, so it lacks no older
+    /// write.
     pub compared_within: Option<Duration>,
 }
 

@@ -17,7 +17,8 @@ impl State {
         self.is_present(node) && self.trusts(node, slot)
     }
 
-    /// Whether an incoming replica may count the old replica among its two sources. An unverified copy may lack a write.
+    /// Whether an incoming replica may count the old replica among its two sources. An unverified copy may
+    /// lack a write.
     pub fn is_verified_source(&self, node: NodeId, slot: SlotId) -> bool {
         self.is_source(node, slot) && self.is_verified(node, slot)
     }
@@ -51,7 +52,8 @@ impl State {
     /// Whether two copies of the slot could answer reads, if the nodes that `runs` picks were running.
     fn has_two_usable_copies(&self, slot: SlotId, runs: impl Fn(NodeId) -> bool) -> bool {
         let is_intact = |node| runs(node) && (self.trusts(node, slot) || self.is_accepted(slot));
-        // A verifier that was already being rebuilt keeps what it has acknowledged since, and verifies afterwards.
+        // A verifier that was already being rebuilt keeps what it has acknowledged since, and verifies
+        // afterwards.
         let is_usable = |node| is_intact(node) && self.is_backed(node, slot, &runs);
         self.slots.nodes(slot).is_none_or(|replicas| ReplicaSet::new(replicas).has_enough_copies(is_usable))
     }
@@ -133,7 +135,7 @@ impl State {
     /// Whether every slot would have three intact copies in three zones, if the nodes that are away came
     /// back.
     fn has_three_copies_in_three_zones(&self) -> bool {
-        self.crowded.is_empty()
+        self.zone_conflicts.is_empty()
             && self.distrusted.is_empty()
             && self.unverified.is_empty()
             && self
@@ -143,7 +145,7 @@ impl State {
 
     /// Finds the slots with two replicas in one zone, by visiting every slot. Only a change of a node's zone
     /// can make such a slot.
-    pub(crate) fn find_crowded_slots(&mut self) {
+    pub(crate) fn find_zone_conflicts(&mut self) {
         let mut numbers = BTreeMap::new();
         let mut number = |zone| {
             let next = numbers.len();
@@ -151,14 +153,15 @@ impl State {
         };
         let zones: FxHashMap<_, _> =
             self.members().map(|(node, member)| (node, number(&member.zone))).collect();
-        let crowded = self.slots().filter(|(_, replicas)| has_twins(replicas.map(|node| zones.get(&node))));
-        self.crowded = crowded.map(|(slot, _)| slot).collect();
+        let zone_conflicts =
+            self.slots().filter(|(_, replicas)| has_duplicate(replicas.map(|node| zones.get(&node))));
+        self.zone_conflicts = zone_conflicts.map(|(slot, _)| slot).collect();
     }
 
-    pub(crate) fn is_crowded(&self, slot: SlotId) -> bool {
+    pub(crate) fn has_zone_conflict(&self, slot: SlotId) -> bool {
         self.slots
             .nodes(slot)
-            .is_some_and(|replicas| has_twins(replicas.map(|node| &self.expect_member(node).zone)))
+            .is_some_and(|replicas| has_duplicate(replicas.map(|node| &self.expect_member(node).zone)))
     }
 
     fn check_quorums_without(&self, wave: &BTreeSet<NodeId>) -> Result<(), UnsafeToStop> {
@@ -189,6 +192,6 @@ impl State {
     }
 }
 
-fn has_twins<T: Eq>([a, b, c]: [T; 3]) -> bool {
+fn has_duplicate<T: Eq>([a, b, c]: [T; 3]) -> bool {
     a == b || a == c || b == c
 }

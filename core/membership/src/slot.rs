@@ -12,8 +12,8 @@ pub struct Slot {
     /// they decide a read or serve as the source of a resync.
     pub replicas: [AssignedReplica; 3],
     pub moving: Option<Move>,
-    /// An operator accepted the loss (no-silent-loss rule): a replica that is not trusted rebuilds from whatever the
-    /// other present replicas have, trusted or not.
+    /// An operator accepted the loss (no-silent-loss rule): a replica that is not trusted rebuilds from
+    /// whatever the other present replicas have, trusted or not.
     pub loss_accepted: bool,
 }
 

@@ -9,9 +9,9 @@ use crate::report::store_of;
 use crate::{Reports, State, StoreReport};
 
 /// Moves fill a node only this far, which leaves the rest for guests and for the error of the estimate.
-const FILL_PERCENT: u64 = 90;
+const MAX_UTILIZATION_PERCENT: u64 = 90;
 
-pub(crate) struct Space<'a> {
+pub(crate) struct SpaceEstimate<'a> {
     state: &'a State,
     reports: &'a Reports,
     /// The mean size of one copy of a slot.
@@ -21,9 +21,9 @@ pub(crate) struct Space<'a> {
     pub(crate) overcommitted: bool,
 }
 
-impl<'a> Space<'a> {
+impl<'a> SpaceEstimate<'a> {
     pub(crate) fn of(state: &'a State, reports: &'a Reports) -> Self {
-        let (mut used, mut copies, mut room, mut all_heard) = (0, 0, 0, true);
+        let (mut used, mut copies, mut usable, mut all_heard) = (0, 0, 0, true);
         for (node, member) in state.members() {
             let Some(store) = store_of(reports, node) else {
                 all_heard &= !member.is_target();
@@ -34,29 +34,30 @@ impl<'a> Space<'a> {
                 used += u128::from(store.used_bytes);
                 copies += u128::from(state.slot_count(node));
             }
-            room += if member.is_target() { u128::from(fill_limit(store)) } else { 0 };
+            usable += if member.is_target() { u128::from(usable_bytes(store)) } else { 0 };
         }
         let slot_bytes = used.checked_div(copies).unwrap_or(0);
-        let overcommitted = all_heard && slot_bytes * 3 * state.slots.len() as u128 > room;
+        let overcommitted = all_heard && slot_bytes * 3 * state.slots.len() as u128 > usable;
         Self { state, reports, slot_bytes: slot_bytes.try_into().unwrap_or(u64::MAX), overcommitted }
     }
 
     /// How many more slots fit on the node. `None` until it has been heard.
-    pub(crate) fn room_on(&self, node: NodeId) -> Option<usize> {
+    pub(crate) fn free_slots_on(&self, node: NodeId) -> Option<usize> {
         let store = store_of(self.reports, node)?;
-        if store.utilization.limits().iter().any(|&(_, percent)| u64::from(percent) > FILL_PERCENT) {
+        if store.utilization.limits().iter().any(|&(_, percent)| u64::from(percent) > MAX_UTILIZATION_PERCENT)
+        {
             return Some(0);
         }
-        let slots = fill_limit(store).saturating_sub(store.used_bytes) / self.slot_bytes.max(1);
+        let slots = usable_bytes(store).saturating_sub(store.used_bytes) / self.slot_bytes.max(1);
         Some(slots.try_into().unwrap_or(usize::MAX))
     }
 
     /// Whether the outgoing replica's copies must stay where they are.
-    pub(crate) fn holds_back(&self, outgoing_replica: NodeId) -> bool {
+    pub(crate) fn must_keep_slots(&self, outgoing_replica: NodeId) -> bool {
         self.overcommitted && !self.state.expect_member(outgoing_replica).is_target()
     }
 }
 
-fn fill_limit(store: StoreReport) -> u64 {
-    store.capacity_bytes / 100 * FILL_PERCENT
+fn usable_bytes(store: StoreReport) -> u64 {
+    store.capacity_bytes / 100 * MAX_UTILIZATION_PERCENT
 }

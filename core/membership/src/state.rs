@@ -43,7 +43,7 @@ pub struct State {
     pub(crate) accepted_losses: OrdMap<SlotId, Epoch>,
     /// The slots with two replicas in one zone. This is an index, which is derived from the other fields.
     #[serde(skip)]
-    pub(crate) crowded: OrdSet<SlotId>,
+    pub(crate) zone_conflicts: OrdSet<SlotId>,
     pub(crate) disks: Disks,
     /// An index of the disks' claims, and the time that each running hold has lasted.
     pub(crate) claims: Claims,
@@ -74,7 +74,7 @@ impl Serialize for State {
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut state = Self::deserialize(deserializer)?;
-        state.find_crowded_slots();
+        state.find_zone_conflicts();
         Ok(state)
     }
 }
@@ -96,7 +96,7 @@ impl Settings {
     /// With a grace period shorter than a lease, even a restart of a node's process would have its data
     /// copied elsewhere.
     pub fn check_grace(grace: Duration, lease: Duration) -> Outcome {
-        if grace < lease { Err(Refusal::GraceTooShort { least: lease }) } else { Ok(()) }
+        if grace < lease { Err(Refusal::GraceTooShort { min: lease }) } else { Ok(()) }
     }
 }
 
@@ -135,7 +135,7 @@ impl State {
             lost_verifiers: OrdSet::new(),
             loss_accepted: OrdSet::new(),
             accepted_losses: OrdMap::new(),
-            crowded: OrdSet::new(),
+            zone_conflicts: OrdSet::new(),
             disks: Disks::default(),
             claims: Claims::default(),
             snapshot_claims: OrdMap::new(),

@@ -35,7 +35,7 @@ pub struct Continuity {
     /// While the node is absent: it acknowledged no write in this epoch or a later one.
     pub(crate) idle_from: Epoch,
     /// The node reached the watermark that is in the log before this epoch.
-    pub(crate) marked_before: Epoch,
+    pub(crate) watermark_logged_before: Epoch,
     /// The node's departure logged the last watermark that was heard from it, so the log alone can check its
     /// drive.
     pub(crate) has_final_watermark: bool,
@@ -45,9 +45,9 @@ pub struct Continuity {
     /// The epochs of the node's latest rejoins, oldest first, each with the watermark that was found on its
     /// drive. A rejoin after which the cluster trusted none of its copies is left out, because those copies
     /// are rebuilt whatever a gateway has seen.
-    returns: Vec<(Epoch, Watermark)>,
+    rejoins: Vec<(Epoch, Watermark)>,
     /// The epoch of the latest rejoin that has been dropped from that list.
-    last_forgotten_return: Epoch,
+    last_forgotten_rejoin: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,13 +77,13 @@ impl Continuity {
     /// is a rollback which the voters missed. A rejoin that is no longer listed counts as one, since nothing
     /// shows otherwise.
     pub fn rollback_behind(&self, seen: Watermark) -> Option<Epoch> {
-        if seen.boot < self.last_forgotten_return {
-            return Some(self.last_forgotten_return);
+        if seen.boot < self.last_forgotten_rejoin {
+            return Some(self.last_forgotten_rejoin);
         }
         let is_rollback = |&&(epoch, found): &&(Epoch, Watermark)| {
             epoch > seen.boot && found.store == seen.store && found < seen
         };
-        self.returns.iter().find(is_rollback).map(|&(epoch, _)| epoch)
+        self.rejoins.iter().find(is_rollback).map(|&(epoch, _)| epoch)
     }
 
     pub(crate) fn record_rejoin(&mut self, epoch: Epoch, found: Watermark, is_trusted: bool) {
@@ -91,15 +91,16 @@ impl Continuity {
         if !is_trusted {
             return;
         }
-        if self.returns.len() == REMEMBERED_REJOINS {
-            (self.last_forgotten_return, _) = self.returns.remove(0);
+        if self.rejoins.len() == REMEMBERED_REJOINS {
+            (self.last_forgotten_rejoin, _) = self.rejoins.remove(0);
         }
-        self.returns.push((epoch, found));
+        self.rejoins.push((epoch, found));
     }
 }
 
 impl State {
-    /// The replicas from which the node must resync the slot before its copy counts. There are none if it is verified.
+    /// The replicas from which the node must resync the slot before its copy counts. There are none if it is
+    /// verified.
     pub fn verifiers(&self, node: NodeId, slot: SlotId) -> impl Iterator<Item = NodeId> {
         let entries = self.unverified.range((node, slot, NodeId(0))..=(node, slot, NodeId(u32::MAX)));
         entries.map(|&(.., verifier)| verifier)
@@ -124,19 +125,20 @@ impl State {
 
     /// Whether the node must have its watermark logged, because it has writes whose only other copy is lost.
     pub fn needs_watermark_of(&self, node: NodeId) -> bool {
-        self.unmarked_losses(node).next().is_some()
+        self.losses_awaiting_watermark(node).next().is_some()
     }
 
     /// The slots that would be lost if the node's drive could not be checked now, each with the replica that
     /// has lost its data there.
-    pub(crate) fn unmarked_losses(&self, node: NodeId) -> impl Iterator<Item = (SlotId, NodeId)> {
+    pub(crate) fn losses_awaiting_watermark(&self, node: NodeId) -> impl Iterator<Item = (SlotId, NodeId)> {
         let of_node = self.lost_verifiers.iter().filter(move |&&(.., of)| of == node);
         of_node
             .map(|&(slot, by, _)| (slot, by))
             .filter(move |&(slot, by)| !self.has_lost_verifier(node, slot, by))
     }
 
-    /// Whether every verifier of the node's copy is among those that `answers` picks, and still has its writes.
+    /// Whether every verifier of the node's copy is among those that `answers` picks, and still has its
+    /// writes.
     pub fn is_backed(&self, node: NodeId, slot: SlotId, answers: impl Fn(NodeId) -> bool) -> bool {
         self.verifiers(node, slot).all(|it| answers(it) && !self.has_lost_verifier(node, slot, it))
     }
@@ -151,9 +153,11 @@ impl State {
         self.accepted_losses.get(&slot).copied()
     }
 
-    /// Whether a write may have been acknowledged by the `pair` while the cluster knew that `third` was missing it.
+    /// Whether a write may have been acknowledged by the `pair` while the cluster knew that `third` was
+    /// missing it.
     ///
-    /// Nodes that die in one blackout are reported gone in one epoch, so none of them counts as having missed writes.
+    /// Nodes that die in one blackout are reported gone in one epoch, so none of them counts as having missed
+    /// writes.
     pub(crate) fn has_missed_writes_of(&self, third: NodeId, pair: [NodeId; 2]) -> bool {
         let Some(since) = self.expect_member(third).continuity.behind_since else { return false };
         pair.into_iter()

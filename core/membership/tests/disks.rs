@@ -23,7 +23,7 @@ fn a_disk_needs_three_zones_a_plain_name_and_a_sane_size() {
 }
 
 #[test]
-fn a_command_ordered_twice_takes_effect_once() {
+fn a_command_committed_twice_takes_effect_once() {
     let mut cluster = Cluster::new(3, 3);
     let create = cluster.propose(Event::Command(Command::CreateDisk { name: "d1".into(), size: GIB }));
     cluster.commit(vec![create.clone()]);
@@ -44,7 +44,7 @@ fn growing_into_new_slots_makes_an_epoch() {
 }
 
 #[test]
-fn a_disk_in_use_is_refused_by_the_replicas_name_until_its_hold_has_expired_or_it_is_overruled() {
+fn a_disk_in_use_is_refused_by_its_owner_s_name_until_its_hold_has_expired_or_it_is_overruled() {
     let releases: [fn(&mut Cluster, Attachment); 3] = [
         |cluster, first| {
             cluster.report_gone(first);
@@ -145,7 +145,7 @@ fn a_disk_that_an_operator_attached_goes_to_no_other_gateway_even_when_its_own_i
 }
 
 #[test]
-fn no_stranger_may_call_a_disk_clean_or_drained_while_its_own_gateway_has_not_opened_it() {
+fn no_other_gateway_may_call_a_disk_clean_or_quiesced_while_its_own_has_not_opened_it() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (owner, stranger) = (cluster.hello("g1", 1), cluster.hello("g2", 1));
     cluster.open(owner).unwrap();
@@ -193,7 +193,7 @@ fn a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_
 }
 
 #[test]
-fn a_caretaker_that_replaces_its_attachment_gets_no_disk_that_was_detached_meanwhile() {
+fn a_node_that_replaces_its_background_attachment_gets_no_disk_that_was_detached_meanwhile() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, guest) = (cluster.disk("d1").id, cluster.hello("g1", 1));
     cluster.open(guest).unwrap();

@@ -36,7 +36,7 @@ struct History {
     cluster: Cluster,
     rng: Rng,
     /// Applies the same entries, and is often replaced by a snapshot of itself.
-    follower: State,
+    learner: State,
     pending: Vec<Proposal>,
     rezones: bool,
 }
@@ -48,14 +48,14 @@ impl History {
         let settings = Settings { lease: seconds(1), ..Settings::default() };
         let mut cluster = Cluster::founded_with(settings, rng.usize(3..=6), 3).with_disks(2);
         cluster.command(Command::SetGrace(seconds(rng.u64(1..20)))).unwrap();
-        Self { follower: cluster.state.clone(), cluster, pending: Vec::new(), rezones: rng.bool(), rng }
+        Self { learner: cluster.state.clone(), cluster, pending: Vec::new(), rezones: rng.bool(), rng }
     }
 
     fn step(&mut self) {
         let Cluster { balancer, now, state, reports, .. } = &mut self.cluster;
         *now += Duration::from_millis(self.rng.u64(..1500));
         let mut events = balancer.poll(*now, state, reports);
-        events.extend(self.cluster.fill_notices().into_iter().filter(|_| self.rng.bool()));
+        events.extend(self.cluster.backfill_events().into_iter().filter(|_| self.rng.bool()));
         events.extend(self.random_event());
         self.pending.extend(events.into_iter().map(|event| self.cluster.propose(event)));
 
@@ -68,10 +68,10 @@ impl History {
         let applied = self.cluster.commit(batch);
         let (entry, _) = self.cluster.log.last().unwrap();
         if self.rng.u8(..20) == 0 {
-            self.follower = postcard::from_bytes(&postcard::to_stdvec(&self.follower).unwrap()).unwrap();
-            assert_eq!(self.follower, before);
+            self.learner = postcard::from_bytes(&postcard::to_stdvec(&self.learner).unwrap()).unwrap();
+            assert_eq!(self.learner, before);
         }
-        assert_eq!(self.follower.apply(entry), applied);
+        assert_eq!(self.learner.apply(entry), applied);
         check_state(&self.cluster.state, !self.rezones);
         check_change(&before, &self.cluster.state, entry, &applied);
     }
@@ -190,13 +190,13 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
         assert!(made_epoch || old.all_replicas().eq(new.all_replicas()));
         for AssignedReplica { node, assignment } in new.replicas {
             let said = |event: &Event| matches!(event, Event::Backfilled { node: n, moves, .. } if *n == node && moves.contains(&(id, assignment)));
-            let filled = old.moving.is_some_and(|moving| {
+            let backfilled = old.moving.is_some_and(|moving| {
                 (moving.incoming_replica, moving.epoch) == (node, assignment)
                     && (moving.backfilled || events().any(said))
             });
             let kept = old.replicas.contains(&AssignedReplica { node, assignment });
             assert!(
-                kept || filled || accepts_loss && !after.trusts(node, id),
+                kept || backfilled || (accepts_loss && !after.trusts(node, id)),
                 "{node} has no data of slot {id}"
             );
 

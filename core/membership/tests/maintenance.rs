@@ -1,4 +1,4 @@
-//! Waves and reservations.
+//! Waves and maintenance reservations.
 
 mod cluster;
 
@@ -61,7 +61,7 @@ fn a_wave_is_refused_until_the_other_copies_are_whole() {
 }
 
 #[test]
-fn a_reservation_extends_grace_until_it_expires() {
+fn a_maintenance_reservation_extends_grace_until_it_expires() {
     let mut cluster = Cluster::new(9, 3).with_disks(4);
     cluster.command(begin(&["n1", "n2"])).unwrap();
     cluster.stop("n1");

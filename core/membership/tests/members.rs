@@ -55,7 +55,7 @@ fn grace_does_not_run_while_the_leader_is_frozen() {
 }
 
 #[test]
-fn grace_does_not_run_through_a_return_that_the_balancer_never_saw() {
+fn grace_does_not_run_through_a_rejoin_that_the_balancer_never_saw() {
     let mut cluster = Cluster::new(9, 3);
     cluster.stop("n1");
     cluster.run_for(seconds(599));
@@ -151,7 +151,7 @@ fn a_copy_from_before_a_restart_is_distrusted_as_soon_as_the_node_has_been_up() 
 }
 
 #[test]
-fn distrust_outlives_restarts_and_ends_only_by_a_notice_of_the_latest_return() {
+fn distrust_outlives_restarts_and_ends_only_by_an_event_of_the_latest_rejoin() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     cluster.wipe("n1");
     cluster.start("n1");
@@ -209,11 +209,11 @@ fn a_node_that_is_removed_before_it_is_reported_gone_gets_no_grace() {
 #[test]
 fn the_grace_cannot_be_shorter_than_the_lease() {
     let mut cluster = Cluster::new(3, 3);
-    let least = cluster.state.settings().lease;
-    for grace in [Duration::ZERO, least / 2] {
-        assert_eq!(cluster.command(Command::SetGrace(grace)), Err(Refusal::GraceTooShort { least }));
+    let min = cluster.state.settings().lease;
+    for grace in [Duration::ZERO, min / 2] {
+        assert_eq!(cluster.command(Command::SetGrace(grace)), Err(Refusal::GraceTooShort { min }));
     }
-    cluster.command(Command::SetGrace(least)).unwrap();
+    cluster.command(Command::SetGrace(min)).unwrap();
 }
 
 #[test]
@@ -281,7 +281,7 @@ fn a_view_brings_a_peer_up_to_date_unless_it_is_far_behind() {
 }
 
 #[test]
-fn a_verifier_that_returns_wiped_in_one_entry_with_an_unchecked_drive_loses_the_slot_in_either_order() {
+fn a_verifier_that_rejoins_wiped_in_one_entry_with_an_unchecked_drive_loses_the_slot_in_either_order() {
     for order in [[0, 1], [1, 0]] {
         let mut cluster = Cluster::new(3, 3).with_disks(1);
         cluster.stop("n3");

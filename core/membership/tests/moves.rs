@@ -9,7 +9,7 @@ use cluster::*;
 use paddock_membership::*;
 use paddock_types::*;
 
-/// Nine nodes, and open moves to a tenth that it has not filled.
+/// Nine nodes, and open moves to a tenth that it has not backfilled.
 fn mid_move() -> (Cluster, SlotId, Move) {
     let mut cluster = Cluster::new(9, 3).with_disks(4);
     cluster.fills = false;
@@ -69,10 +69,10 @@ fn the_nodes_of_a_join_storm_get_their_first_moves_a_few_at_a_time() {
 }
 
 #[test]
-fn a_slot_is_handed_over_only_once_filled_and_keeps_the_incoming_replicas_assignment() {
+fn a_slot_is_handed_over_only_once_backfilled_and_keeps_the_incoming_replica_s_assignment() {
     let (mut cluster, slot, moving) = mid_move();
     assert_eq!(cluster.order(hand_over(slot, moving)), Err(Refusal::Stale));
-    assert_eq!(cluster.order_all(cluster.fill_notices()).epoch, None);
+    assert_eq!(cluster.order_all(cluster.backfill_events()).epoch, None);
     let before = cluster.state.clone();
     cluster.order(hand_over(slot, moving)).unwrap();
     let after = cluster.state.slot(slot).unwrap();
@@ -84,10 +84,10 @@ fn a_slot_is_handed_over_only_once_filled_and_keeps_the_incoming_replicas_assign
 }
 
 #[test]
-fn a_incoming_replica_that_leaves_or_returns_loses_its_moves_and_its_notices() {
+fn an_incoming_replica_that_leaves_or_rejoins_loses_its_moves_and_their_backfills() {
     for interrupt in [Cluster::stop, Cluster::start] {
         let (mut cluster, slot, moving) = mid_move();
-        let notices = cluster.fill_notices();
+        let notices = cluster.backfill_events();
         cluster.order_all(notices.clone());
         interrupt(&mut cluster, "n10");
         assert_eq!(cluster.order(hand_over(slot, moving)), Err(Refusal::Stale));
@@ -101,7 +101,7 @@ fn a_incoming_replica_that_leaves_or_returns_loses_its_moves_and_its_notices() {
 #[test]
 fn a_move_is_called_off_when_its_target_changes() {
     let (mut cluster, slot, moving) = mid_move();
-    cluster.order_all(cluster.fill_notices());
+    cluster.order_all(cluster.backfill_events());
     cluster.command(Command::SetIntent { node: id("n10"), intent: Intent::Drain }).unwrap();
     cluster.order(hand_over(slot, moving)).unwrap();
     cluster.settle();

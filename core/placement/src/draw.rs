@@ -20,9 +20,9 @@ pub(crate) fn keys(node: NodeId) -> (u32, u32) {
 /// The low bits break ties.
 #[inline]
 pub(crate) fn draw(slot: SlotId, first_key: u32, second_key: u32) -> u32 {
-    let coalesce = |x: u32| (x ^ (x >> (SLOT_BITS / 2))) & HIGH;
-    let x = coalesce((((slot.0 << SPARE_BITS) ^ first_key) & HIGH).wrapping_mul(0x2_C9B5));
-    let x = coalesce(x.wrapping_add(second_key & HIGH).wrapping_mul(0x1_A36D));
+    let xor_shift = |x: u32| (x ^ (x >> (SLOT_BITS / 2))) & HIGH;
+    let x = xor_shift((((slot.0 << SPARE_BITS) ^ first_key) & HIGH).wrapping_mul(0x2_C9B5));
+    let x = xor_shift(x.wrapping_add(second_key & HIGH).wrapping_mul(0x1_A36D));
     let x = (x ^ (first_key << SPARE_BITS)).wrapping_mul(0x3_5A4B);
     x | ((second_key ^ slot.0) & !HIGH)
 }

@@ -27,7 +27,7 @@ pub struct Placement {
 pub struct Candidate<'a> {
     pub node: NodeId,
     pub zone: &'a str,
-    /// Relative to the others. A node of weight zero holds nothing.
+    /// Relative to the others. A node of weight zero gets no slot.
     pub weight: u32,
 }
 
@@ -35,14 +35,14 @@ pub struct Candidate<'a> {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Class {
     weight: u32,
-    squads: Vec<Squad>,
+    batches: Vec<Batch>,
     nodes: Vec<(NodeId, usize)>,
 }
 
 /// The keys of [`LANES`] consecutive nodes, laid out for vector code. The last batch is padded with unused
 /// keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Squad {
+struct Batch {
     first_keys: [u32; LANES],
     second_keys: [u32; LANES],
 }
@@ -70,54 +70,59 @@ impl Placement {
             return None;
         }
         if let [only] = &self.classes[..] {
-            return Some(only.podium(slot).0.map(|rank| rank.node));
+            return Some(only.top_three(slot).0.map(|rank| rank.node));
         }
-        let mut podium = Podium::EMPTY;
+        let mut top_three = TopThree::EMPTY;
         for class in &self.classes {
-            for rank in class.podium(slot).0.into_iter().filter(|&rank| rank != Rank::LAST) {
-                podium.offer(Rank { cost: cost(rank.draw, class.weight), ..rank });
+            for rank in class.top_three(slot).0.into_iter().filter(|&rank| rank != Rank::LAST) {
+                top_three.offer(Rank { cost: cost(rank.draw, class.weight), ..rank });
             }
         }
-        Some(podium.0.map(|rank| rank.node))
+        Some(top_three.0.map(|rank| rank.node))
     }
 }
 
 impl Class {
     fn add(&mut self, node: NodeId, zone: usize) {
-        let (squad, lane) = (self.nodes.len() / LANES, self.nodes.len() % LANES);
-        self.squads.resize_with(squad + 1, Squad::default);
-        let Squad { first_keys, second_keys } = &mut self.squads[squad];
+        let (batch, lane) = (self.nodes.len() / LANES, self.nodes.len() % LANES);
+        self.batches.resize_with(batch + 1, Batch::default);
+        let Batch { first_keys, second_keys } = &mut self.batches[batch];
         (first_keys[lane], second_keys[lane]) = keys(node);
         self.nodes.push((node, zone));
     }
 
     /// Drawing is cheap and ranking is not, so only the low draws are ranked at first. All draws are ranked
     /// only if the low ones do not cover three zones.
-    fn podium(&self, slot: SlotId) -> Podium {
+    fn top_three(&self, slot: SlotId) -> TopThree {
         let nodes = u32::try_from(self.nodes.len()).unwrap_or(u32::MAX);
-        let likely = podium_of_draws_up_to((u32::MAX / nodes).saturating_mul(SHORTLIST), self, slot);
-        if likely.0[2] == Rank::LAST { podium_of_draws_up_to(u32::MAX, self, slot) } else { likely }
+        let likely = top_three_of_draws_up_to((u32::MAX / nodes).saturating_mul(SHORTLIST), self, slot);
+        if likely.0[2] == Rank::LAST { top_three_of_draws_up_to(u32::MAX, self, slot) } else { likely }
     }
 }
 
 /// Also compiled for AVX2, because baseline x86-64 cannot multiply vectors of 32-bit integers. The result is
 /// the same on every processor.
 #[multiversion(targets("x86_64+avx2"))]
-fn podium_of_draws_up_to(limit: u32, class: &Class, slot: SlotId) -> Podium {
-    let mut podium = Podium::EMPTY;
-    for (Squad { first_keys, second_keys }, nodes) in zip(&class.squads, class.nodes.chunks(LANES)) {
-        let (limit, mut low_lanes) = (limit.min(podium.0[2].draw), 0_u32);
+fn top_three_of_draws_up_to(limit: u32, class: &Class, slot: SlotId) -> TopThree {
+    let mut top_three = TopThree::EMPTY;
+    for (Batch { first_keys, second_keys }, nodes) in zip(&class.batches, class.nodes.chunks(LANES)) {
+        let (limit, mut low_lanes) = (limit.min(top_three.0[2].draw), 0_u32);
         for lane in 0..LANES {
             low_lanes |= u32::from(draw(slot, first_keys[lane], second_keys[lane]) <= limit) << lane;
         }
         while let lane = low_lanes.trailing_zeros() as usize
             && let Some(&(node, zone)) = nodes.get(lane)
         {
-            podium.offer(Rank { cost: 0, draw: draw(slot, first_keys[lane], second_keys[lane]), node, zone });
+            top_three.offer(Rank {
+                cost: 0,
+                draw: draw(slot, first_keys[lane], second_keys[lane]),
+                node,
+                zone,
+            });
             low_lanes &= low_lanes - 1;
         }
     }
-    podium
+    top_three
 }
 
 /// Lower is better.
@@ -134,13 +139,13 @@ impl Rank {
 }
 
 /// The best three so far, in order, no two from one zone.
-struct Podium([Rank; 3]);
+struct TopThree([Rank; 3]);
 
-impl Podium {
+impl TopThree {
     const EMPTY: Self = Self([Rank::LAST; 3]);
 
     fn offer(&mut self, rank: Rank) {
-        let mut place = self.0.iter().position(|rival| rival.zone == rank.zone).unwrap_or(2);
+        let mut place = self.0.iter().position(|other| other.zone == rank.zone).unwrap_or(2);
         if rank < self.0[place] {
             while place > 0 && rank < self.0[place - 1] {
                 self.0[place] = self.0[place - 1];

@@ -17,7 +17,8 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    /// Higher sequence numbers are kept for nodes, so that a reconciliation can always supersede a gateway's stamp.
+    /// Higher sequence numbers are kept for nodes, so that a reconciliation can always supersede a gateway's
+    /// stamp.
     pub const LAST_GATEWAY_SEQUENCE: u64 = u64::MAX / 2;
 }
 

@@ -64,13 +64,13 @@ impl BlockRange {
         range
     }
 
-    /// The fewest ranges, of at most `longest` blocks each, that cover exactly these ascending blocks.
-    pub fn covering(blocks: impl Iterator<Item = u16>, longest: u16) -> impl Iterator<Item = Self> {
+    /// The fewest ranges, of at most `max_blocks` blocks each, that cover exactly these ascending blocks.
+    pub fn covering(blocks: impl Iterator<Item = u16>, max_blocks: u16) -> impl Iterator<Item = Self> {
         let mut blocks = blocks.peekable();
         iter::from_fn(move || {
             let start = blocks.next()?;
             let mut end = start + 1;
-            while end - start < longest && blocks.next_if_eq(&end).is_some() {
+            while end - start < max_blocks && blocks.next_if_eq(&end).is_some() {
                 end += 1;
             }
             Some(Self::new(start, end))

@@ -22,7 +22,7 @@ macro_rules! numbers {
 numbers! {
     /// A storage node. Derived from its name, so it is known before the node has joined.
     NodeId(u32);
-    /// A gateway, alone or inside a node. Derived from its name.
+    /// A gateway, standalone or inside a node. Derived from its name.
     GatewayId(u64);
     /// A version of the membership. It grows when a member, a slot's replicas or a disk's chain of layers
     /// change.

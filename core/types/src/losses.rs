@@ -17,7 +17,7 @@ pub enum Losses {
 impl Losses {
     /// A longer list would not fit a page of the store's metadata. A drive with so many losses is failing
     /// anyway, so it counts as having lost everything.
-    const MOST_SLOTS: usize = 512;
+    const MAX_SLOTS: usize = 512;
 
     pub fn contains(&self, slot: SlotId) -> bool {
         match self {
@@ -32,7 +32,7 @@ impl Losses {
         match self {
             _ if self.contains(slot) => self.clone(),
             Self::None => Self::Slots(vec![slot]),
-            Self::Slots(slots) if slots.len() < Self::MOST_SLOTS => {
+            Self::Slots(slots) if slots.len() < Self::MAX_SLOTS => {
                 let (below, above) = slots.split_at(slots.partition_point(|&lost| lost < slot));
                 Self::Slots([below, &[slot], above].concat())
             }

@@ -51,7 +51,7 @@ impl Request {
             }
             _ => true,
         };
-        well_formed.then_some(request).ok_or(WireError::Malformed)
+        if well_formed { Ok(request) } else { Err(WireError::Malformed) }
     }
 }
 
@@ -74,7 +74,7 @@ impl Reply {
             }
             _ => true,
         };
-        well_formed.then_some(reply).ok_or(WireError::Malformed)
+        if well_formed { Ok(reply) } else { Err(WireError::Malformed) }
     }
 
     /// The length of the reply's frame.

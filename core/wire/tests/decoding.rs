@@ -24,7 +24,7 @@ fn blocks() -> Blocks {
 
 fn requests() -> impl Iterator<Item = Request> {
     let (index, range, object) = (ObjectIndex(9), BlockRange::new(3, 200), ObjectId::default());
-    let asks = [
+    let bodies = [
         RequestBody::Write { token: FENCE, index, blocks: blocks(), kind: WriteKind::Ordinary },
         RequestBody::ReserveSpace {
             token: FENCE,
@@ -49,16 +49,16 @@ fn requests() -> impl Iterator<Item = Request> {
         }),
         RequestBody::Resync(Query::Blocks { object, range, with_data: true }),
     ];
-    asks.into_iter().map(|ask| Request {
+    bodies.into_iter().map(|body| Request {
         id: RequestId(1),
         epoch: Epoch(2),
         position: Position(400),
-        body: ask,
+        body,
     })
 }
 
 fn replies() -> impl Iterator<Item = Reply> {
-    let answers = [
+    let bodies = [
         ReplyBody::Done,
         ReplyBody::Resynced(vec![SlotId(70_000)]),
         ReplyBody::Blocks(blocks()),
@@ -66,11 +66,11 @@ fn replies() -> impl Iterator<Item = Reply> {
         ReplyBody::Uncompared(blocks()),
         ReplyBody::Runs(Box::new([Digest::from_bits(5); RUNS])),
     ];
-    answers.into_iter().map(|answer| Reply {
+    bodies.into_iter().map(|body| Reply {
         id: RequestId(1),
         epoch: Epoch(2),
         position: Position(400),
-        body: answer,
+        body,
         watermark: Watermark::default(),
     })
 }

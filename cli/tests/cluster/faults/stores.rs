@@ -117,7 +117,7 @@ fn an_old_copy_of_a_folder_is_noticed_even_when_everything_restarts_with_it() {
     rig.settle();
     // The data alone cannot show it: a node that is wrongly trusted still catches up, if both others are prompt.
     let epochs = rig.run("epochs --node n3");
-    assert!(epochs.contains("n1 returned with data missing"), "{epochs}");
+    assert!(epochs.contains("n1 rejoined with data missing"), "{epochs}");
     rig.assert_one_history();
     rig.read_back_from_every_pair(&mut disks);
 }

@@ -49,7 +49,7 @@ fn as_root_three_fresh_hosts_follow_the_quick_start_and_outlive_a_crash_new_driv
     host2.run("apt install ./paddock_*.deb && systemctl enable --now paddock-node");
     host1.run("paddock wait --timeout 100s");
     assert_eq!(
-        host1.run("paddock epochs --node host1").matches("host2 returned with data missing").count(),
+        host1.run("paddock epochs --node host1").matches("host2 rejoined with data missing").count(),
         0
     );
 }

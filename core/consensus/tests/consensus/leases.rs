@@ -158,7 +158,7 @@ fn a_dead_gateways_late_hello_does_not_outlast_a_lease() {
 
 #[test]
 fn a_store_that_is_behind_its_last_heartbeat_is_not_trusted() {
-    for (commits, cause) in [(100, "n4 returned"), (99, "n4 returned with data missing")] {
+    for (commits, cause) in [(100, "n4 rejoined"), (99, "n4 rejoined with data missing")] {
         let mut cluster = Cluster::of(9, 3);
         let watermark =
             Watermark { boot: cluster.process(4).returned.unwrap(), commits: 100, ..Watermark::default() };
@@ -198,7 +198,7 @@ fn a_returning_voter_learns_of_a_watermark_that_only_one_other_heard() {
     cluster.run_for(millis(400));
     cluster.cuts.clear();
     cluster.settle(seconds(2));
-    assert_eq!(cluster.newest.epoch_record().cause, format!("n{returner} returned with data missing"));
+    assert_eq!(cluster.newest.epoch_record().cause, format!("n{returner} rejoined with data missing"));
 }
 
 #[test]

@@ -17,7 +17,12 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn adopt(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
+    pub(super) fn attach_in_background(
+        &mut self,
+        id: DiskId,
+        to: Attachment,
+        replaces: Generation,
+    ) -> Outcome {
         require(self.state.needs_background_attachment(self.disk(id)?))?;
         self.begin_generation(id, to, replaces)
     }
@@ -34,28 +39,28 @@ impl Change<'_> {
     }
 
     pub(super) fn detach(&mut self, id: DiskId, generation: Generation) -> Outcome {
-        self.notice(id, generation, |disk| disk.attachment = None)?;
+        self.update_if_attached(id, generation, |disk| disk.attachment = None)?;
         self.review_layers(id);
         Ok(())
     }
 
     /// Makes sure that no process of this host can write the disk any more.
     pub(super) fn fence_host(&mut self, id: DiskId, host: GatewayId) {
-        if self.disk_mut(id).attachment.is_some_and(|held| held.gateway == host) {
-            self.fence(id);
+        if self.disk_mut(id).attachment.is_some_and(|attachment| attachment.gateway == host) {
+            self.fence_attachment(id);
         }
     }
 
     /// Starts a generation that belongs to nobody, so that the replicas refuse the last writer. That writer
     /// has not quiesced, so the disk is unclean.
-    pub(super) fn fence(&mut self, id: DiskId) {
+    pub(super) fn fence_attachment(&mut self, id: DiskId) {
         let generation = self.generation();
         let disk = self.disk_mut(id);
         (disk.generation, disk.attachment, disk.unclean) = (generation, None, true);
     }
 
     /// Applies what the attached gateway reports about the disk, unless its attachment is over.
-    pub(super) fn notice(
+    pub(super) fn update_if_attached(
         &mut self,
         id: DiskId,
         generation: Generation,

@@ -77,7 +77,7 @@ impl Change<'_> {
         if !force {
             self.check_unclaimed(self.disk(id)?)?;
         }
-        self.dispossess_all(id);
+        self.end_all_claims(id);
         let disk = self.state.disks.remove(id).ok_or(Refusal::NoSuchDisk)?;
         self.state.background_jobs.remove(&id);
         for &layer in disk.history.sealed.iter().chain([&disk.top]) {
@@ -90,7 +90,7 @@ impl Change<'_> {
             }
             self.state.loss_accepted.remove(&slot);
             self.state.accepted_losses.remove(&slot);
-            self.state.crowded.remove(&slot);
+            self.state.zone_conflicts.remove(&slot);
         }
         Ok(())
     }

@@ -23,7 +23,7 @@ impl Change<'_> {
             return Err(Refusal::SnapshotPending { name: format!("{}@{pending}", disk.name) });
         }
         if disk.history.snapshots.len() >= MAX_SNAPSHOTS {
-            return Err(Refusal::TooManySnapshots { name: disk.name.clone(), most: MAX_SNAPSHOTS });
+            return Err(Refusal::TooManySnapshots { name: disk.name.clone(), max: MAX_SNAPSHOTS });
         }
         self.disk_mut(id).history.pending = Some(name.into());
         self.review_layers(id);
@@ -32,7 +32,7 @@ impl Change<'_> {
 
     /// The gateway has quiesced the disk and waits for a new generation. It gets one even if the snapshot has
     /// been withdrawn meanwhile.
-    pub(super) fn drained(&mut self, id: DiskId, generation: Generation) -> Outcome {
+    pub(super) fn quiesced(&mut self, id: DiskId, generation: Generation) -> Outcome {
         self.check_attached(id, generation)?;
         require(generation != self.generation() && !self.disk(id)?.unclean)?;
         self.seal(id);
@@ -48,7 +48,7 @@ impl Change<'_> {
     pub(super) fn roll_back(&mut self, id: DiskId, snapshot: &str) -> Outcome {
         let parent = self.named_snapshot(id, snapshot)?.layer;
         self.check_unclaimed(self.disk(id)?)?;
-        self.dispossess_all(id);
+        self.end_all_claims(id);
         let (generation, top) = (self.generation(), self.new_layer(id, parent)?);
         let disk = self.disk_mut(id);
         // Any orphan writes go away with the old top layer, so the disk needs no consistency check.
@@ -68,7 +68,7 @@ impl Change<'_> {
             if let Some(clone) = self.state.clones_of(layer).next() {
                 return Err(Refusal::HasClones { name: full_name, clone: clone.name.clone() });
             }
-            self.dispossess_readers(&full_name, self.named_snapshot(id, name)?.id);
+            self.end_reader_claims(&full_name, self.named_snapshot(id, name)?.id);
             self.disk_mut(id).history.snapshots.retain(|snapshot| snapshot.name != name);
             self.causes.name(full_name, "removed");
         }
@@ -110,8 +110,10 @@ impl Change<'_> {
     /// gateway, and records the remaining work as a background job.
     pub(super) fn review_layers(&mut self, id: DiskId) {
         loop {
-            while let Some(unused) = self.hidden(id).into_iter().find(|(_, children)| children.is_empty()) {
-                self.splice_out(id, unused.0);
+            while let Some((unused, _)) =
+                self.hidden(id).into_iter().find(|(_, children)| children.is_empty())
+            {
+                self.splice_out(id, unused);
             }
             self.plan_background_jobs(id);
             let disk = self.disk_mut(id);
@@ -154,7 +156,7 @@ impl Change<'_> {
         let unreconciled = disk.history.sealed.iter().copied().find(is_unreconciled);
         let wanted = copy.or(unreconciled.map(|layer| (TransferSource::Replicas(layer), layer)));
         if let Some((from, into)) = copy {
-            self.inherit_doubt(from, into);
+            self.inherit_unreconciled(from, into);
         }
         let (since, history) = (self.state.position, &mut self.disk_mut(id).history);
         if history.transfer.map(|transfer| (transfer.from, transfer.into)) != wanted {
@@ -166,7 +168,7 @@ impl Change<'_> {
     /// Makes the destination of a copy unreconciled if its source is. If the source's replicas disagree, two
     /// attempts at the copy may write different blocks, so the destination must be reconciled in the source's
     /// place.
-    fn inherit_doubt(&mut self, from: TransferSource, into: LayerId) {
+    fn inherit_unreconciled(&mut self, from: TransferSource, into: LayerId) {
         let state = &*self.state;
         let since = match from {
             TransferSource::Layer(layer) | TransferSource::Replicas(layer) => {

@@ -3,7 +3,7 @@
 
 use paddock_types::{Epoch, Losses, NodeId, SlotId, Watermark};
 
-use super::{Change, Outcome, any, require};
+use super::{Change, Outcome, apply_each, require};
 use crate::ReplicaSet;
 use crate::verification::OwnWatermark;
 use crate::{AssignedReplica, PlannedMove, Refusal};
@@ -11,10 +11,11 @@ use crate::{AssignedReplica, PlannedMove, Refusal};
 impl Change<'_> {
     /// Marks the node's copies of these slots as untrusted, so that they are rebuilt before they count again.
     pub(super) fn distrust(&mut self, node: NodeId, lost: &Losses) {
-        let holds = |slot: &SlotId| self.state.slots.nodes(*slot).is_some_and(|nodes| nodes.contains(&node));
+        let is_replica =
+            |slot: &SlotId| self.state.slots.nodes(*slot).is_some_and(|nodes| nodes.contains(&node));
         let slots: Vec<_> = match lost {
             Losses::None => return,
-            Losses::Slots(slots) => slots.iter().copied().filter(holds).collect(),
+            Losses::Slots(slots) => slots.iter().copied().filter(is_replica).collect(),
             Losses::All => self.state.slots_of(node).collect(),
         };
         for slot in slots {
@@ -23,7 +24,7 @@ impl Change<'_> {
                 // The operator accepted the earlier loss, not this one.
                 self.state.loss_accepted.remove(&slot);
             }
-            self.note_lost_verifier(node, slot);
+            self.record_lost_verifier(node, slot);
         }
     }
 
@@ -32,13 +33,13 @@ impl Change<'_> {
     /// They include copies that are not unverified yet, since nodes rejoin after a blackout in any order. A
     /// node that counts as running may be dead already, or may lose power before a watermark that covers the
     /// shared writes is logged.
-    fn note_lost_verifier(&mut self, verifier: NodeId, slot: SlotId) {
-        let replicas = self.state.slots.nodes(slot).expect("the node holds the slot");
+    fn record_lost_verifier(&mut self, verifier: NodeId, slot: SlotId) {
+        let replicas = self.state.slots.nodes(slot).expect("the node is a replica of the slot");
         let others = || replicas.into_iter().filter(|&other| other != verifier);
         for (node, third) in others().zip(others().rev()) {
             let state = &*self.state;
-            let will_need_it = state.has_missed_writes_of(third, [node, verifier]);
-            if will_need_it || state.verifiers(node, slot).any(|it| it == verifier) {
+            let will_need_verifier = state.has_missed_writes_of(third, [node, verifier]);
+            if will_need_verifier || state.verifiers(node, slot).any(|it| it == verifier) {
                 self.state.lost_verifiers.insert((slot, verifier, node));
             }
         }
@@ -51,9 +52,9 @@ impl Change<'_> {
         epoch: Epoch,
     ) -> Outcome {
         let member = self.current(node, watermark.boot)?;
-        let is_news = member.is_newer_watermark(watermark);
-        require(is_news || member.watermark.covers(watermark))?;
-        if is_news {
+        let is_newer = member.is_newer_watermark(watermark);
+        require(is_newer || member.watermark.covers(watermark))?;
+        if is_newer {
             let own_watermark = OwnWatermark { watermark, replaced: member.heartbeat_watermark() };
             self.watermark(node, watermark)?;
             self.state.members.update(node, |member| member.continuity.own_watermark = Some(own_watermark));
@@ -67,8 +68,9 @@ impl Change<'_> {
     /// its data by then.
     pub(super) fn waive_verification(&mut self, node: NodeId, epoch: Epoch) {
         let state = &*self.state;
-        let needless =
-            state.unmarked_losses(node).filter(|&(_, by)| state.expect_member(by).rejoin_epoch <= epoch);
+        let needless = state
+            .losses_awaiting_watermark(node)
+            .filter(|&(_, by)| state.expect_member(by).rejoin_epoch <= epoch);
         for (slot, by) in Vec::from_iter(needless) {
             self.state.lost_verifiers.remove(&(slot, by, node));
         }
@@ -86,7 +88,8 @@ impl Change<'_> {
         let state = &*self.state;
         let mut unverified = Vec::new();
         for (slot, replicas) in state.slots().filter(|(_, replicas)| replicas.contains(&node)) {
-            // A slot that came into use in this very entry has had no writes, and the node will not catch up on it.
+            // A slot that came into use in this very entry has had no writes, and the node will not catch up
+            // on it.
             let is_new = state.slot(slot).and_then(|slot| slot.assignment(node)) == Some(self.epoch);
             if is_new || !state.trusts(node, slot) {
                 continue;
@@ -103,7 +106,7 @@ impl Change<'_> {
 
     pub(super) fn rebuilt(&mut self, node: NodeId, rejoin_epoch: Epoch, slots: &[SlotId]) -> Outcome {
         self.current(node, rejoin_epoch)?;
-        any(slots, |&slot| {
+        apply_each(slots, |&slot| {
             if self.state.forget_verifiers(node, slot) {
                 self.causes.count("slot", "verified");
                 return Ok(());
@@ -124,7 +127,7 @@ impl Change<'_> {
     /// would have while the node was untrusted (promise 1).
     pub(super) fn rebuilt_stamps(&mut self, node: NodeId, rejoin_epoch: Epoch, slots: &[SlotId]) -> Outcome {
         self.current(node, rejoin_epoch)?;
-        any(slots, |&slot| {
+        apply_each(slots, |&slot| {
             let replicas = self.state.slots.nodes(slot).into_iter().flatten();
             let others = Vec::from_iter(replicas.filter(|&other| other != node));
             // A replica that has lost its data since the resync can no longer supply what is missing.
@@ -165,8 +168,8 @@ impl Change<'_> {
         // Guests must not carry on as if their writes were still there. The copies that are left may also
         // disagree, as after any attachment that did not quiesce (unclean-disk rule).
         for disk in self.state.disks_using(&lost).iter().map(|disk| disk.id).collect::<Vec<_>>() {
-            self.dispossess_all(disk);
-            self.fence(disk);
+            self.end_all_claims(disk);
+            self.fence_attachment(disk);
         }
         Ok(())
     }

@@ -9,7 +9,12 @@ use super::{Change, Outcome};
 use crate::{Elapsed, MaintenanceReservation, Refusal};
 
 impl Change<'_> {
-    pub(super) fn reserve(&mut self, nodes: &[NodeId], lasts: Duration, grace: Option<Duration>) -> Outcome {
+    pub(super) fn begin_maintenance(
+        &mut self,
+        nodes: &[NodeId],
+        lasts: Duration,
+        grace: Option<Duration>,
+    ) -> Outcome {
         self.check_members(nodes)?;
         let wave = nodes.iter().copied().filter(|&node| !self.state.is_out(node)).collect();
         self.state.check_wave(&wave)?;
@@ -23,7 +28,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn release(&mut self, nodes: &[NodeId]) -> Outcome {
+    pub(super) fn end_maintenance(&mut self, nodes: &[NodeId]) -> Outcome {
         self.check_members(nodes)?;
         for &node in nodes {
             self.state.members.update(node, |member| member.maintenance = None);
@@ -31,18 +36,22 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn reservation_used(
+    pub(super) fn maintenance_elapsed(
         &mut self,
-        Elapsed { node, since, elapsed: used }: Elapsed<Position>,
+        Elapsed { node, since, elapsed }: Elapsed<Position>,
     ) -> Outcome {
-        let held = self.member(node)?.maintenance.filter(|held| held.since == since).ok_or(Refusal::Stale)?;
-        let left =
-            (used < held.lasts).then_some(MaintenanceReservation { elapsed: used.max(held.elapsed), ..held });
-        self.state.members.update(node, |member| member.maintenance = left);
+        let current =
+            self.member(node)?.maintenance.filter(|current| current.since == since).ok_or(Refusal::Stale)?;
+        let updated = (elapsed < current.lasts)
+            .then_some(MaintenanceReservation { elapsed: elapsed.max(current.elapsed), ..current });
+        self.state.members.update(node, |member| member.maintenance = updated);
         Ok(())
     }
 
     fn check_members(&self, nodes: &[NodeId]) -> Outcome {
-        nodes.iter().try_for_each(|&node| self.member(node).map(drop))
+        for &node in nodes {
+            self.member(node)?;
+        }
+        Ok(())
     }
 }

@@ -42,8 +42,8 @@ impl Change<'_> {
         } else {
             self.require_verification(node);
         }
-        self.come_back(node, arrival, is_checked, *lost != Losses::All);
-        self.cause(node, if *lost == Losses::None { "returned" } else { "returned with data missing" });
+        self.rejoin(node, arrival, lost, is_checked);
+        self.cause(node, if *lost == Losses::None { "rejoined" } else { "rejoined with data missing" });
         Ok(())
     }
 
@@ -72,7 +72,8 @@ impl Change<'_> {
         Ok(())
     }
 
-    fn come_back(&mut self, node: NodeId, arrival: &Arrival, is_checked: bool, is_trusted: bool) {
+    fn rejoin(&mut self, node: NodeId, arrival: &Arrival, lost: &Losses, is_checked: bool) {
+        let is_trusted = *lost != Losses::All;
         self.state.members.update(node, |member| {
             member.state = MemberState::CatchingUp;
             member.rejoin_epoch = self.epoch;
@@ -81,7 +82,7 @@ impl Change<'_> {
             // Take the drive's watermark even if it is lower. What the drive has lost is now recorded as
             // distrust.
             member.watermark = arrival.drive_watermark;
-            member.continuity.marked_before = self.epoch;
+            member.continuity.watermark_logged_before = self.epoch;
             member.continuity.record_rejoin(self.epoch, arrival.drive_watermark, is_trusted);
             // If the drive could be checked, the cluster ran on while the node restarted, so the node missed
             // writes. After a blackout the cluster did not.
@@ -104,18 +105,21 @@ impl Change<'_> {
         self.state.members.update(node, |member| {
             // When an idle cluster is shut down node by node, the first to stop has missed nothing.
             let was_idle = cause == Departure::Goodbye && watermark == Some(member.watermark);
-            member.continuity.idle_from = if was_idle { member.continuity.marked_before } else { self.epoch };
+            member.continuity.idle_from =
+                if was_idle { member.continuity.watermark_logged_before } else { self.epoch };
             member.continuity.behind_since.get_or_insert(self.epoch);
             member.state = MemberState::Away;
             member.absence.get_or_insert(Absence { since: self.epoch, elapsed: Duration::ZERO });
-            member.watermark = watermark
-                .filter(|&watermark| member.is_newer_watermark(watermark))
-                .unwrap_or(member.watermark);
+            if let Some(watermark) = watermark
+                && member.is_newer_watermark(watermark)
+            {
+                member.watermark = watermark;
+            }
             member.continuity.has_final_watermark = watermark == Some(member.watermark);
         });
         // Removing a node that has only just died must end its grace, as removing it a lease later would.
         if self.member(node)?.intent == Intent::Remove {
-            self.put_out(node, "left for good");
+            self.mark_out(node, "left for good");
         } else {
             self.depart(node, if cause == Departure::Goodbye { "said goodbye" } else { "fell silent" });
         }
@@ -139,7 +143,7 @@ impl Change<'_> {
     pub(super) fn watermark(&mut self, node: NodeId, watermark: Watermark) -> Outcome {
         require(self.member(node)?.is_newer_watermark(watermark))?;
         self.state.members.update(node, |member| {
-            (member.watermark, member.continuity.marked_before) = (watermark, self.epoch)
+            (member.watermark, member.continuity.watermark_logged_before) = (watermark, self.epoch)
         });
         Ok(())
     }
@@ -154,14 +158,14 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn grace_used(&mut self, Elapsed { node, since, elapsed: used }: Elapsed<Epoch>) -> Outcome {
+    pub(super) fn grace_elapsed(&mut self, Elapsed { node, since, elapsed }: Elapsed<Epoch>) -> Outcome {
         let member = self.member(node)?;
         let absence = member.absence.filter(|absence| absence.since == since).ok_or(Refusal::Stale)?;
-        let expires = member.state == MemberState::Away && used >= self.state.grace_of(member);
-        let absence = Absence { since, elapsed: used.max(absence.elapsed) };
+        let expires = member.state == MemberState::Away && elapsed >= self.state.grace_of(member);
+        let absence = Absence { since, elapsed: elapsed.max(absence.elapsed) };
         self.state.members.update(node, |member| member.absence = Some(absence));
         if expires {
-            self.put_out(node, "ran out of grace");
+            self.mark_out(node, "ran out of grace");
         }
         Ok(())
     }
@@ -169,7 +173,7 @@ impl Change<'_> {
     pub(super) fn retire(&mut self, node: NodeId) -> Outcome {
         self.member(node)?;
         require(self.state.may_retire(node))?;
-        self.put_out(node, "left for good");
+        self.mark_out(node, "left for good");
         Ok(())
     }
 
@@ -178,11 +182,11 @@ impl Change<'_> {
         if intent == Intent::Remove && !state.is_present() {
             // Allowed whatever zones remain, since the node is no use to its zone anyway.
             self.state.members.update(node, |member| member.intent = intent);
-            self.put_out(node, "left for good");
+            self.mark_out(node, "left for good");
             return Ok(());
         }
-        let deed = if intent == Intent::Serve { "went back in service" } else { "began to drain" };
-        self.reconfigure(node, deed, |member| member.intent = intent)
+        let action = if intent == Intent::Serve { "went back in service" } else { "began to drain" };
+        self.reconfigure(node, action, |member| member.intent = intent)
     }
 
     pub(super) fn set_weight(&mut self, node: NodeId, weight: u32) -> Outcome {
@@ -193,11 +197,16 @@ impl Change<'_> {
     pub(super) fn set_zone(&mut self, node: NodeId, zone: &str) -> Outcome {
         check_name(zone)?;
         self.reconfigure(node, "changed zone", |member| zone.clone_into(&mut member.zone))?;
-        self.state.find_crowded_slots();
+        self.state.find_zone_conflicts();
         Ok(())
     }
 
-    fn reconfigure(&mut self, node: NodeId, deed: &'static str, change: impl FnOnce(&mut Member)) -> Outcome {
+    fn reconfigure(
+        &mut self,
+        node: NodeId,
+        action: &'static str,
+        change: impl FnOnce(&mut Member),
+    ) -> Outcome {
         self.member(node)?;
         let mut members = self.state.members.clone();
         members.update(node, change);
@@ -207,27 +216,27 @@ impl Change<'_> {
         }
         if members.get(node) != self.state.member(node) {
             self.state.members = members;
-            self.cause(node, deed);
+            self.cause(node, action);
         }
         Ok(())
     }
 
-    fn put_out(&mut self, node: NodeId, deed: &'static str) {
+    fn mark_out(&mut self, node: NodeId, action: &'static str) {
         self.state
             .members
             .update(node, |member| (member.state, member.maintenance) = (MemberState::Out, None));
         self.state.damage.remove(&node);
-        self.depart(node, deed);
+        self.depart(node, action);
     }
 
-    fn depart(&mut self, node: NodeId, deed: &'static str) {
+    fn depart(&mut self, node: NodeId, action: &'static str) {
         let host = GatewayId::of(&self.state.name_of(node));
         if let Some(gateway) = self.state.gateways.get_mut(&host) {
             gateway.live = false;
             self.review_holds(host);
         }
         self.call_off_moves_into(node);
-        self.cause(node, deed);
+        self.cause(node, action);
     }
 
     pub(super) fn member(&self, node: NodeId) -> Result<&Member, Refusal> {
@@ -237,11 +246,12 @@ impl Change<'_> {
     /// The member, unless it has rejoined since the event was proposed.
     pub(super) fn current(&self, node: NodeId, rejoin_epoch: Epoch) -> Result<&Member, Refusal> {
         let member = self.member(node)?;
-        require(member.rejoin_epoch == rejoin_epoch).map(|()| member)
+        require(member.rejoin_epoch == rejoin_epoch)?;
+        Ok(member)
     }
 
-    pub(super) fn cause(&mut self, node: NodeId, deed: &'static str) {
-        self.causes.name(self.state.name_of(node), deed);
+    pub(super) fn cause(&mut self, node: NodeId, action: &'static str) {
+        self.causes.name(self.state.name_of(node), action);
     }
 }
 

@@ -3,7 +3,7 @@
 
 use paddock_types::{DiskId, GatewayId, Position};
 
-use super::ownership::Barring;
+use super::ownership::BarScope;
 use super::{Change, Outcome, require};
 use crate::{Attachment, Bar, Migration, OwnerChange, Ownership, Refusal};
 
@@ -94,7 +94,7 @@ impl Change<'_> {
         let disk = self.disk_mut(id);
         let Some(&Migration { from, to, .. }) = disk.ownership.migration() else { return };
         let access = disk.access.moved_to(to);
-        self.dispossess_owner(id, Barring::ClientsIfConnected);
+        self.end_owner_claim(id, BarScope::ClientsIfConnected);
         if let Some(from) = from {
             self.fence_host(id, from);
         }
@@ -105,13 +105,13 @@ impl Change<'_> {
 
     /// Leaves the disk with the source, and bars any clients that the destination has.
     pub(super) fn end_migration(&mut self, id: DiskId) {
-        self.dispossess_destination(id, Barring::ClientsIfConnected);
+        self.end_destination_claim(id, BarScope::ClientsIfConnected);
         self.change_ownership(id, |ownership| *ownership = ownership.owner().cloned().into());
     }
 
-    pub(super) fn dispossess_destination(&mut self, id: DiskId, barring: Barring) {
+    pub(super) fn end_destination_claim(&mut self, id: DiskId, scope: BarScope) {
         if let Some(Some(destination)) = self.change_migration(id, |migration| migration.destination.take()) {
-            self.bar(id, destination, barring);
+            self.bar(id, destination, scope);
         }
     }
 

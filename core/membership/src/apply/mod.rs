@@ -62,13 +62,13 @@ impl State {
     }
 
     /// The state that the command would lead to. This state is left as it is.
-    pub(crate) fn supposing(&self, command: &Command) -> Result<Self, Refusal> {
-        self.imagine(|change| {
+    pub(crate) fn dry_run_command(&self, command: &Command) -> Result<Self, Refusal> {
+        self.dry_run(|change| {
             change.command(command)?;
             // A shorter grace period may be over already, which the balancer would report within a second.
             for (node, member) in self.members() {
-                if let Some(Absence { since, elapsed: used }) = member.absence {
-                    _ = change.grace_used(Elapsed { node, since, elapsed: used });
+                if let Some(Absence { since, elapsed }) = member.absence {
+                    _ = change.grace_elapsed(Elapsed { node, since, elapsed });
                 }
             }
             Ok(())
@@ -76,11 +76,11 @@ impl State {
     }
 
     /// The state that the join of a new node would lead to.
-    pub(crate) fn supposing_join(&self, arrival: &Arrival) -> Result<Self, Refusal> {
-        self.imagine(|change| change.arrive(arrival))
+    pub(crate) fn dry_run_join(&self, arrival: &Arrival) -> Result<Self, Refusal> {
+        self.dry_run(|change| change.arrive(arrival))
     }
 
-    fn imagine(&self, change: impl FnOnce(&mut Change<'_>) -> Outcome) -> Result<Self, Refusal> {
+    fn dry_run(&self, change: impl FnOnce(&mut Change<'_>) -> Outcome) -> Result<Self, Refusal> {
         let mut state = self.clone();
         change(&mut Change { state: &mut state, epoch: self.epoch().next(), causes: Causes::default() })?;
         Ok(state)
@@ -104,19 +104,21 @@ impl Change<'_> {
             }
             Event::CaughtUp { node, rejoin_epoch } => self.caught_up(node, rejoin_epoch),
             Event::Watermarks(ref watermarks) => {
-                any(watermarks, |&(node, watermark)| self.watermark(node, watermark))
+                apply_each(watermarks, |&(node, watermark)| self.watermark(node, watermark))
             }
             Event::WatermarkAfterLoss { node, watermark, epoch } => {
                 self.watermark_after_loss(node, watermark, epoch)
             }
-            Event::GraceElapsed(ref nodes) => any(nodes, |&used| self.grace_used(used)),
-            Event::MaintenanceElapsed(ref nodes) => any(nodes, |&used| self.reservation_used(used)),
+            Event::GraceElapsed(ref nodes) => apply_each(nodes, |&elapsed| self.grace_elapsed(elapsed)),
+            Event::MaintenanceElapsed(ref nodes) => {
+                apply_each(nodes, |&elapsed| self.maintenance_elapsed(elapsed))
+            }
             Event::Retire { node } => self.retire(node),
             Event::RebuiltStamps { node, rejoin_epoch, ref slots } => {
                 self.rebuilt_stamps(node, rejoin_epoch, slots)
             }
             Event::Rebuilt { node, rejoin_epoch, ref slots } => self.rebuilt(node, rejoin_epoch, slots),
-            Event::Backfilled { node, rejoin_epoch, ref moves } => self.filled(node, rejoin_epoch, moves),
+            Event::Backfilled { node, rejoin_epoch, ref moves } => self.backfilled(node, rejoin_epoch, moves),
             Event::Rebalance(ref steps) => self.rebalance(steps),
             Event::GatewayHello { ref name, session } => {
                 self.check_gateway_name(name)?;
@@ -126,35 +128,42 @@ impl Change<'_> {
             Event::Attach { disk, to, replaces } => self.attach(disk, to, replaces),
             Event::Detach { disk, generation } => self.detach(disk, generation),
             Event::MarkedClean { disk, generation } => {
-                self.notice(disk, generation, |disk| disk.unclean = false)
+                self.update_if_attached(disk, generation, |disk| disk.unclean = false)
             }
             Event::ProbeOwner { disk, generation } => self.probe(disk, generation),
-            Event::ConfirmOwner { disk, generation, probes } => self.notice(disk, generation, |disk| {
-                disk.probes_answered = disk.probes_answered.max(probes.min(disk.probes))
-            }),
-            Event::AttachInBackground { disk, to, replaces } => self.adopt(disk, to, replaces),
-            Event::Quiesced { disk, generation } => self.drained(disk, generation),
+            Event::ConfirmOwner { disk, generation, probes } => {
+                self.update_if_attached(disk, generation, |disk| {
+                    disk.probes_answered = disk.probes_answered.max(probes.min(disk.probes))
+                })
+            }
+            Event::AttachInBackground { disk, to, replaces } => self.attach_in_background(disk, to, replaces),
+            Event::Quiesced { disk, generation } => self.quiesced(disk, generation),
             Event::Transferred { disk, transfer } => self.transferred(disk, transfer),
             Event::SwitchOver { disk, by, since } => self.request_switch_over(disk, by, since),
             Event::Clients(ref list) => self.list_clients(list),
             Event::BarredClientClosed { ref name, host, since, client } => {
                 self.barred_client_closed(name, host, since, client)
             }
-            Event::HoldsElapsed(ref holds) => any(holds, |&used| self.hold_used(used)),
+            Event::HoldsElapsed(ref holds) => apply_each(holds, |&elapsed| self.hold_elapsed(elapsed)),
             Event::Damaged { node, ref blocks } => self.damaged(node, blocks),
             Event::Barrier => Ok(()),
             Event::RaiseFormat(format) => {
-                require(format > self.state.format()).map(|()| self.state.settings.format = format)
+                require(format > self.state.format())?;
+                self.state.settings.format = format;
+                Ok(())
             }
             Event::AddVoter(node) => require(self.state.voters.insert(node).is_none()),
             Event::RemoveVoter(node) => {
                 require(self.state.voters.len() > 1 && self.state.voters.remove(&node).is_some())
             }
-            Event::Command(ref command) => self.state.outcomes.get(id).cloned().unwrap_or_else(|| {
+            Event::Command(ref command) => {
+                if let Some(earlier) = self.state.outcomes.get(id) {
+                    return earlier.clone();
+                }
                 let outcome = self.command(command);
                 self.state.outcomes.remember(id, outcome.clone());
                 outcome
-            }),
+            }
         }
     }
 
@@ -196,8 +205,10 @@ impl Change<'_> {
                 *last = through.max(*last);
             }
             Command::EnrolGateway { ref name } => self.enrol_gateway(name)?,
-            Command::BeginMaintenance { ref nodes, lasts, grace } => self.reserve(nodes, lasts, grace)?,
-            Command::EndMaintenance { ref nodes } => self.release(nodes)?,
+            Command::BeginMaintenance { ref nodes, lasts, grace } => {
+                self.begin_maintenance(nodes, lasts, grace)?
+            }
+            Command::EndMaintenance { ref nodes } => self.end_maintenance(nodes)?,
         }
         Ok(())
     }
@@ -209,8 +220,12 @@ fn require(still_holds: bool) -> Outcome {
 }
 
 /// Applies every item of a batch by itself. The batch is stale only if they all are.
-fn any<T>(items: &[T], mut apply: impl FnMut(&T) -> Outcome) -> Outcome {
-    require(items.iter().filter(|item| apply(item).is_ok()).count() > 0)
+fn apply_each<T>(items: &[T], mut apply: impl FnMut(&T) -> Outcome) -> Outcome {
+    let mut has_applied = false;
+    for item in items {
+        has_applied |= apply(item).is_ok();
+    }
+    require(has_applied)
 }
 
 fn check_name(name: &str) -> Outcome {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use paddock_types::{Epoch, NodeId, SlotId};
 
-use super::{Change, Outcome, any, require};
+use super::{Change, Outcome, apply_each, require};
 use crate::{AssignedReplica, Move, PlannedMove, Rebalance, Refusal};
 
 /// The most moves that may be open into one node, whatever a balancer proposes. The balancer stays far below
@@ -14,8 +14,8 @@ pub(crate) const MAX_MOVES_INTO_NODE: usize = 256;
 
 impl Change<'_> {
     pub(super) fn rebalance(&mut self, steps: &Rebalance) -> Outcome {
-        let handed_over = any(&steps.hand_over, |&(slot, epoch)| self.hand_over(slot, epoch));
-        let called_off = any(&steps.call_off, |&(slot, epoch)| {
+        let handed_over = apply_each(&steps.hand_over, |&(slot, epoch)| self.hand_over(slot, epoch));
+        let called_off = apply_each(&steps.call_off, |&(slot, epoch)| {
             self.named_move(slot, epoch)?;
             self.call_off(slot);
             Ok(())
@@ -24,8 +24,9 @@ impl Change<'_> {
         for (_, moving) in self.state.moves() {
             *incoming.entry(moving.incoming_replica).or_default() += 1;
         }
-        let opened =
-            any(&steps.open, |&step| self.open(step, incoming.entry(step.incoming_replica).or_default()));
+        let opened = apply_each(&steps.open, |&step| {
+            self.open(step, incoming.entry(step.incoming_replica).or_default())
+        });
         handed_over.or(called_off).or(opened)
     }
 
@@ -47,9 +48,14 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn filled(&mut self, node: NodeId, rejoin_epoch: Epoch, moves: &[(SlotId, Epoch)]) -> Outcome {
+    pub(super) fn backfilled(
+        &mut self,
+        node: NodeId,
+        rejoin_epoch: Epoch,
+        moves: &[(SlotId, Epoch)],
+    ) -> Outcome {
         self.current(node, rejoin_epoch)?;
-        any(moves, |&(slot, epoch)| {
+        apply_each(moves, |&(slot, epoch)| {
             let moving = self.named_move(slot, epoch)?;
             require(moving.incoming_replica == node && !moving.backfilled)?;
             self.state.slots.set_move(slot, Some(Move { backfilled: true, ..moving }));
@@ -58,9 +64,8 @@ impl Change<'_> {
     }
 
     fn hand_over(&mut self, slot: SlotId, epoch: Epoch) -> Outcome {
-        let Move { outgoing_replica, incoming_replica, backfilled: filled, .. } =
-            self.named_move(slot, epoch)?;
-        require(filled)?;
+        let Move { outgoing_replica, incoming_replica, backfilled, .. } = self.named_move(slot, epoch)?;
+        require(backfilled)?;
         if self.state.is_wanted(PlannedMove { slot, outgoing_replica, incoming_replica }) {
             self.state.slots.set_move(slot, None);
             self.replace(
@@ -92,8 +97,8 @@ impl Change<'_> {
                 self.state.unverified.insert((node, slot, incoming_replica.node));
             }
         }
-        if self.state.crowded.contains(&slot) && !self.state.is_crowded(slot) {
-            self.state.crowded.remove(&slot);
+        if self.state.zone_conflicts.contains(&slot) && !self.state.has_zone_conflict(slot) {
+            self.state.zone_conflicts.remove(&slot);
         }
     }
 

@@ -18,7 +18,7 @@ use crate::{
 
 /// Whom to bar when a claim is ended against its clients' will.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Barring {
+pub(super) enum BarScope {
     /// The whole host, because it is absent or an operator has given it up.
     Host,
     /// Only the claim's clients, if their gateway is running and so can report when they have closed.
@@ -85,7 +85,7 @@ impl Change<'_> {
                     list.clients.iter().find_map(|&client| disk.ownership.conflicting_claim(host, client))
             {
                 require(!rival.protects())?;
-                self.dispossess_destination(id, Barring::Host);
+                self.end_destination_claim(id, BarScope::Host);
             }
             self.change_ownership(id, |ownership| _ = ownership.replace_owner(claim));
         } else if let Some(claim) = claim {
@@ -104,14 +104,14 @@ impl Change<'_> {
     /// disk from this host. A claim whose hold has expired is ended now.
     fn become_owner(&mut self, id: DiskId, claim: Claim) {
         let host = claim.host();
-        self.dispossess_owner(id, Barring::Host);
-        self.dispossess_destination(id, Barring::ClientsIfConnected);
+        self.end_owner_claim(id, BarScope::Host);
+        self.end_destination_claim(id, BarScope::ClientsIfConnected);
         let migration = self.disk_mut(id).ownership.migration();
         if migration.is_some_and(|it| it.is_abandoned || it.from.is_some_and(|from| from != host)) {
             // Otherwise the destination could take the disk from a guest that was never meant to move.
             self.end_migration(id);
         }
-        self.forget_taking(id);
+        self.clear_taken(id);
         self.change_ownership(id, |ownership| {
             ownership.replace_owner(Some(claim));
             if let Ownership::Migrating(migration) = ownership {
@@ -121,7 +121,7 @@ impl Change<'_> {
     }
 
     /// The disk has a new rightful user, so it may be migrated again.
-    fn forget_taking(&mut self, id: DiskId) {
+    fn clear_taken(&mut self, id: DiskId) {
         let disk = self.disk_mut(id);
         if disk.last_owner_change == OwnerChange::Taken {
             disk.last_owner_change = OwnerChange::Ordinary;
@@ -149,9 +149,9 @@ impl Change<'_> {
 
     /// Records how long the holds that began at `since` have lasted, and lets them expire if their time is
     /// up. The claims themselves stay.
-    pub(super) fn hold_used(&mut self, HoldElapsed { since, elapsed: used }: HoldElapsed) -> Outcome {
-        let logged = self.state.claims.hold_used_mut(since).ok_or(Refusal::Stale)?;
-        *logged = used.max(*logged);
+    pub(super) fn hold_elapsed(&mut self, HoldElapsed { since, elapsed }: HoldElapsed) -> Outcome {
+        let logged = self.state.claims.hold_elapsed_mut(since).ok_or(Refusal::Stale)?;
+        *logged = elapsed.max(*logged);
         if *logged < self.state.settings.hold {
             return Ok(());
         }
@@ -179,16 +179,16 @@ impl Change<'_> {
     pub(super) fn take_over(&mut self, id: DiskId) -> Outcome {
         let ownership = &self.disk(id)?.ownership;
         if ownership.owner().is_some() {
-            self.dispossess_owner(id, Barring::Host);
+            self.end_owner_claim(id, BarScope::Host);
             self.change_migration(id, |migration| {
                 (migration.from, migration.is_abandoned) = (None, true);
             });
         } else if ownership.destination().is_some() {
-            self.dispossess_destination(id, Barring::Host);
+            self.end_destination_claim(id, BarScope::Host);
             self.end_migration(id);
         }
         if self.disk_mut(id).attachment.is_some() {
-            self.fence(id);
+            self.fence_attachment(id);
         }
         let access = self.disk_mut(id).access.detached();
         self.change_access(id, access);
@@ -201,17 +201,17 @@ impl Change<'_> {
         let is_concerned = |disk: &&Disk| {
             disk.attached_to() == Some(host)
                 || disk.ownership.is_destination(host)
-                || disk.attachment.is_some_and(|held| held.gateway == host)
+                || disk.attachment.is_some_and(|attachment| attachment.gateway == host)
         };
         for id in Vec::from_iter(self.state.disks().filter(is_concerned).map(|disk| disk.id)) {
             if self.disk(id)?.ownership.is_destination(host) {
-                self.dispossess_destination(id, Barring::Host);
+                self.end_destination_claim(id, BarScope::Host);
                 self.end_migration(id);
             }
             let disk = self.disk(id)?;
             if disk.attached_to() == Some(host) {
                 let (name, access) = (disk.name.clone(), disk.access.detached());
-                self.dispossess_owner(id, Barring::Host);
+                self.end_owner_claim(id, BarScope::Host);
                 self.set_bar(&name, host, Some(Bar::Host));
                 self.change_access(id, access);
             }
@@ -261,18 +261,18 @@ impl Change<'_> {
         // either.
         let is_excluded =
             |&host: &GatewayId| !access.allows(host) && self.state.standalone_gateway(host).is_some();
-        if let Some(host) = disk.attachment.map(|held| held.gateway).filter(is_excluded) {
+        if let Some(host) = disk.attachment.map(|attachment| attachment.gateway).filter(is_excluded) {
             self.fence_host(id, host);
         }
         if ends_ownership {
-            self.dispossess_owner(id, Barring::Host);
+            self.end_owner_claim(id, BarScope::Host);
         }
         if ends_migration {
             self.end_migration(id);
         }
         if let Access::Only(to) = access {
             self.set_bar(&name, to, None);
-            self.forget_taking(id);
+            self.clear_taken(id);
         }
         self.change_access(id, access);
         Ok(())
@@ -292,23 +292,23 @@ impl Change<'_> {
     }
 
     /// Ends every claim and any migration, because the disk's contents are about to be replaced or removed.
-    pub(super) fn dispossess_all(&mut self, id: DiskId) {
-        self.dispossess_owner(id, Barring::ClientsIfConnected);
+    pub(super) fn end_all_claims(&mut self, id: DiskId) {
+        self.end_owner_claim(id, BarScope::ClientsIfConnected);
         self.end_migration(id);
     }
 
     /// Ends the owner's claim against its will, fences its host, and bars its clients.
-    pub(super) fn dispossess_owner(&mut self, id: DiskId, barring: Barring) {
+    pub(super) fn end_owner_claim(&mut self, id: DiskId, scope: BarScope) {
         if let Some(owner) = self.change_ownership(id, |ownership| ownership.replace_owner(None)) {
             // A host that is thought to be gone may be only cut off, and still writing.
             self.fence_host(id, owner.host());
-            self.bar(id, owner, barring);
+            self.bar(id, owner, scope);
             self.disk_mut(id).last_owner_change = OwnerChange::Taken;
         }
     }
 
     /// Bars the readers of a snapshot that is being removed.
-    pub(super) fn dispossess_readers(&mut self, name: &str, snapshot: SnapshotId) {
+    pub(super) fn end_reader_claims(&mut self, name: &str, snapshot: SnapshotId) {
         let readers = self.state.snapshot_claims.iter().filter(|(_, it)| it.claims.contains_key(&snapshot));
         for host in Vec::from_iter(readers.map(|(&host, _)| host)) {
             if let Some(SnapshotClaim { claim, .. }) =
@@ -319,9 +319,9 @@ impl Change<'_> {
         }
     }
 
-    pub(super) fn bar(&mut self, id: DiskId, claim: Claim, barring: Barring) {
+    pub(super) fn bar(&mut self, id: DiskId, claim: Claim, scope: BarScope) {
         let name = self.disk_mut(id).name.clone();
-        if barring == Barring::ClientsIfConnected && claim.hold == Hold::Unneeded {
+        if scope == BarScope::ClientsIfConnected && claim.hold == Hold::Unneeded {
             self.bar_clients(&name, claim.by, claim.clients);
         } else {
             self.set_bar(&name, claim.host(), Some(Bar::Host));

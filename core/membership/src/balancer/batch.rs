@@ -6,26 +6,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use paddock_types::{NodeId, SlotId};
 
 use super::Tuning;
-use super::scan::Want;
+use super::scan::NeededMove;
 use crate::apply::MAX_MOVES_INTO_NODE;
-use crate::space::Space;
+use crate::space::SpaceEstimate;
 use crate::{Move, PlannedMove, Rebalance, State};
 
 /// Roughly what may be in flight to one node. Large slots move a few at a time, so that each is
 /// finished, and a copy gained, soon after it is begun.
 const BYTES_INTO_NODE: u64 = 32 << 30;
-const FEWEST_MOVES_INTO_NODE: usize = 4;
+const MIN_MOVES_INTO_NODE: usize = 4;
 /// I/O waits until the slowest of its nodes has applied an epoch, and every node applies every step. So the
 /// more nodes there are, the fewer moves one batch opens or hands over: at most this, divided by their
 /// number.
 const MOVES_TIMES_MEMBERS: usize = 1 << 16;
-const FEWEST_MOVES_IN_ROUND: usize = 256;
+const MIN_MOVES_IN_BATCH: usize = 256;
 /// How many nodes may get their first move in one batch. A node's first move makes it connect to its sources,
 /// and the gateways connect to it. Guests would feel the TLS handshakes of a whole join storm at once.
-const DEBUTS_IN_ROUND: usize = 3;
+const MAX_FIRST_MOVES: usize = 3;
 
 #[derive(Clone, Debug)]
-pub(super) struct Round {
+pub(super) struct Batch {
     pub(super) steps: Rebalance,
     /// The index of the next needed move to look at.
     next: usize,
@@ -33,16 +33,16 @@ pub(super) struct Round {
     incoming: BTreeMap<NodeId, usize>,
     open: usize,
     opened: BTreeSet<SlotId>,
-    most_moves: usize,
-    debuts: usize,
+    max_steps: usize,
+    first_moves: usize,
 }
 
-impl Round {
+impl Batch {
     pub(super) fn begin(state: &State) -> Self {
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
-        let most_moves = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(FEWEST_MOVES_IN_ROUND);
-        for (slot, Move { epoch, outgoing_replica, incoming_replica, backfilled: filled }) in state.moves() {
-            if filled && steps.hand_over.len() < most_moves {
+        let max_steps = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(MIN_MOVES_IN_BATCH);
+        for (slot, Move { epoch, outgoing_replica, incoming_replica, backfilled }) in state.moves() {
+            if backfilled && steps.hand_over.len() < max_steps {
                 steps.hand_over.push((slot, epoch));
                 // This node has no slot until the batch is applied, but it already has its connections. The
                 // entry keeps it from counting against `MAX_FIRST_MOVES` again.
@@ -56,7 +56,7 @@ impl Round {
                 open += 1;
             }
         }
-        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), most_moves, debuts: 0 }
+        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), max_steps, first_moves: 0 }
     }
 
     /// Looks at a slice of the needed moves, opens those that it can, and drops those that are done from the
@@ -64,49 +64,58 @@ impl Round {
     pub(super) fn advance(
         &mut self,
         state: &State,
-        space: &Space,
-        wants: &mut Vec<Want>,
+        space: &SpaceEstimate,
+        needed_moves: &mut Vec<NeededMove>,
         tuning: &Tuning,
     ) -> bool {
         let by_size = usize::try_from(BYTES_INTO_NODE / space.slot_bytes.max(1)).unwrap_or(usize::MAX);
-        let per_node = by_size.max(FEWEST_MOVES_INTO_NODE).min(tuning.max_moves_into_node);
+        let per_node = by_size.max(MIN_MOVES_INTO_NODE).min(tuning.max_moves_into_node);
         let (mut kept, mut budget) = (self.next, tuning.slots_per_poll);
-        while budget > 0 && self.next < wants.len() {
-            let want = wants[self.next];
+        while budget > 0 && self.next < needed_moves.len() {
+            let needed = needed_moves[self.next];
             self.next += 1;
-            let leeway = if want.urgent { 2 } else { 1 };
-            let incoming = self.incoming.get(&want.incoming_replica).copied().unwrap_or(0);
+            let limit_factor = if needed.urgent { 2 } else { 1 };
+            let incoming = self.incoming.get(&needed.incoming_replica).copied().unwrap_or(0);
             // Most needed moves wait for a busy incoming replica. Skipping one is too cheap to count against
             // the budget.
-            if self.open < tuning.max_moves * leeway
-                && self.opened.len() < self.most_moves
-                && incoming < (per_node * leeway).min(MAX_MOVES_INTO_NODE)
+            if self.open < tuning.max_moves * limit_factor
+                && self.opened.len() < self.max_steps
+                && incoming < (per_node * limit_factor).min(MAX_MOVES_INTO_NODE)
             {
                 budget -= 1;
                 let unmet = state
                     .slots
-                    .nodes(want.slot)
-                    .filter(|replicas| !replicas.contains(&want.incoming_replica));
+                    .nodes(needed.slot)
+                    .filter(|replicas| !replicas.contains(&needed.incoming_replica));
                 let Some(replicas) = unmet else { continue };
-                if space.room_on(want.incoming_replica).is_some_and(|room| incoming < room) {
-                    self.try_open(state, space, want, replicas);
+                if space
+                    .free_slots_on(needed.incoming_replica)
+                    .is_some_and(|free_slots| incoming < free_slots)
+                {
+                    self.try_open(state, space, needed, replicas);
                 }
             }
-            wants[kept] = want;
+            needed_moves[kept] = needed;
             kept += 1;
         }
-        wants.drain(kept..self.next);
+        needed_moves.drain(kept..self.next);
         self.next = kept;
-        self.next == wants.len()
+        self.next == needed_moves.len()
     }
 
-    fn try_open(&mut self, state: &State, space: &Space, want: Want, mut replicas: [NodeId; 3]) {
-        let Want { slot, incoming_replica, target, .. } = want;
-        let is_debut =
+    fn try_open(
+        &mut self,
+        state: &State,
+        space: &SpaceEstimate,
+        needed: NeededMove,
+        mut replicas: [NodeId; 3],
+    ) {
+        let NeededMove { slot, incoming_replica, target, .. } = needed;
+        let is_first_move =
             state.slot_count(incoming_replica) == 0 && !self.incoming.contains_key(&incoming_replica);
         if state.slots.moving(slot).is_some()
             || self.opened.contains(&slot)
-            || is_debut && self.debuts == DEBUTS_IN_ROUND
+            || (is_first_move && self.first_moves == MAX_FIRST_MOVES)
         {
             return;
         }
@@ -118,14 +127,14 @@ impl Round {
             .find(|&step| {
                 state.leads_to(target, replicas, step)
                     && state.may_open(replicas, step)
-                    && !space.holds_back(step.outgoing_replica)
+                    && !space.must_keep_slots(step.outgoing_replica)
             });
         if let Some(step) = step {
             self.steps.open.push(step);
             self.opened.insert(slot);
             *self.incoming.entry(incoming_replica).or_default() += 1;
             self.open += 1;
-            self.debuts += usize::from(is_debut);
+            self.first_moves += usize::from(is_first_move);
         }
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use paddock_types::{Epoch, NodeId, Position, Time};
 
-use self::move_planner::Mover;
+use self::move_planner::MovePlanner;
 use self::stopwatches::{Stopwatches, Wait};
 use crate::report::store_of;
 use crate::{Elapsed, Event, HoldElapsed, Member, MemberState, Reports, State};
@@ -27,7 +27,7 @@ pub struct Balancer {
     absences: Stopwatches<NodeId, Epoch>,
     reservations: Stopwatches<NodeId, Position>,
     holds: Stopwatches<Position, ()>,
-    mover: Mover,
+    move_planner: MovePlanner,
     watermarks_checked: Time,
     all_watermarks_checked: Option<Time>,
     watermarks_due: Time,
@@ -77,7 +77,7 @@ impl Balancer {
             absences: Stopwatches::new(tuning.tick),
             reservations: Stopwatches::new(tuning.tick),
             holds: Stopwatches::new(tuning.tick),
-            mover: Mover::new(tuning),
+            move_planner: MovePlanner::new(tuning),
             watermarks_checked: Time::ZERO,
             all_watermarks_checked: None,
             watermarks_due: Time::ZERO,
@@ -100,12 +100,12 @@ impl Balancer {
             })
         });
         let reservations = state.members().filter_map(|(node, member)| {
-            let held = member.maintenance?;
+            let reservation = member.maintenance?;
             Some(Wait {
                 key: node,
-                since: held.since,
-                logged: held.elapsed,
-                limit: held.lasts,
+                since: reservation.since,
+                logged: reservation.elapsed,
+                limit: reservation.lasts,
                 run: Some(Epoch::default()),
             })
         });
@@ -116,20 +116,28 @@ impl Balancer {
             limit: state.settings().hold,
             run: Some(Epoch::default()),
         });
-        let mut events = self.mover.poll(now, state, reports);
-        let absences =
-            self.absences.read(now, absences, |node, since, used| Elapsed { node, since, elapsed: used });
-        events.extend(absences.map(Event::GraceElapsed));
-        let reservations = self.reservations.read(now, reservations, |node, since, used| Elapsed {
-            node,
-            since,
-            elapsed: used,
-        });
-        events.extend(reservations.map(Event::MaintenanceElapsed));
-        let holds = self.holds.read(now, holds, |since, (), used| HoldElapsed { since, elapsed: used });
-        events.extend(holds.map(Event::HoldsElapsed));
-        events.extend(self.watermarks(now, state, reports));
-        events.extend(self.raise_format(now, state, reports));
+        let mut events = self.move_planner.poll(now, state, reports);
+        if let Some(readings) =
+            self.absences.read(now, absences, |node, since, elapsed| Elapsed { node, since, elapsed })
+        {
+            events.push(Event::GraceElapsed(readings));
+        }
+        if let Some(readings) =
+            self.reservations.read(now, reservations, |node, since, elapsed| Elapsed { node, since, elapsed })
+        {
+            events.push(Event::MaintenanceElapsed(readings));
+        }
+        if let Some(readings) =
+            self.holds.read(now, holds, |since, (), elapsed| HoldElapsed { since, elapsed })
+        {
+            events.push(Event::HoldsElapsed(readings));
+        }
+        if let Some(event) = self.watermarks(now, state, reports) {
+            events.push(event);
+        }
+        if let Some(event) = self.raise_format(now, state, reports) {
+            events.push(event);
+        }
         events
     }
 
@@ -138,7 +146,7 @@ impl Balancer {
             .deadline()
             .min(self.reservations.deadline())
             .min(self.holds.deadline())
-            .min(self.mover.deadline())
+            .min(self.move_planner.deadline())
             .min(self.watermarks_due)
     }
 
@@ -177,12 +185,12 @@ impl Balancer {
             self.all_watermarks_checked = Some(now);
         }
         let wanted = state.members().filter(|(_, member)| takes_all || just_rejoined(member));
-        let news = wanted.filter_map(|(node, member)| {
+        let advanced = wanted.filter_map(|(node, member)| {
             store_of(reports, node)
                 .filter(|store| member.is_newer_watermark(store.watermark))
                 .map(|store| (node, store.watermark))
         });
-        let watermarks: Vec<_> = news.collect();
+        let watermarks: Vec<_> = advanced.collect();
         (!watermarks.is_empty()).then_some(Event::Watermarks(watermarks))
     }
 }

@@ -8,15 +8,15 @@ use paddock_types::{NodeId, SlotId};
 use crate::State;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Survey {
+pub(super) struct Scan {
     next: SlotId,
-    urgent: Vec<Want>,
-    routine: Vec<Want>,
+    urgent: Vec<NeededMove>,
+    routine: Vec<NeededMove>,
 }
 
 /// A node of a slot's target that does not hold the slot.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Want {
+pub(super) struct NeededMove {
     pub(super) slot: SlotId,
     pub(super) incoming_replica: NodeId,
     pub(super) target: [NodeId; 3],
@@ -24,16 +24,16 @@ pub(super) struct Want {
     pub(super) urgent: bool,
 }
 
-impl Survey {
+impl Scan {
     /// Scans the next slice. After the last one it returns all the needed moves, the urgent ones first.
-    pub(super) fn advance(&mut self, state: &State, slice: usize) -> Option<Vec<Want>> {
+    pub(super) fn advance(&mut self, state: &State, slice: usize) -> Option<Vec<NeededMove>> {
         let mut slots = state.slots.starting_at(self.next);
         for (slot, replicas) in slots.by_ref().take(slice) {
             let Some(target) = state.placement().target(slot) else { return Some(Vec::new()) };
             for incoming_replica in target.into_iter().filter(|node| !replicas.contains(node)) {
                 let urgent = replicas.iter().any(|&node| state.is_out(node) || !state.trusts(node, slot));
-                let wants = if urgent { &mut self.urgent } else { &mut self.routine };
-                wants.push(Want { slot, incoming_replica, target, urgent });
+                let needed_moves = if urgent { &mut self.urgent } else { &mut self.routine };
+                needed_moves.push(NeededMove { slot, incoming_replica, target, urgent });
             }
         }
         if let Some((next, _)) = slots.next() {

@@ -31,7 +31,7 @@ pub(super) struct Wait<Key, Since> {
 #[derive(Clone, Copy, Debug)]
 struct Watch<Key, Since> {
     wait: Wait<Key, Since>,
-    used: Duration,
+    elapsed: Duration,
     /// The last reading that was proposed in the present run.
     proposed: Option<Duration>,
 }
@@ -56,22 +56,24 @@ impl<Key: Copy + Ord, Since: Copy + Eq> Stopwatches<Key, Since> {
             Some(watch) if watch.wait.since == wait.since => {
                 // Any number of entries may pass between two readings, so only an unbroken run counts.
                 let ran = wait.run.is_some() && wait.run == watch.wait.run;
-                let used = watch.used + if ran { elapsed } else { Duration::ZERO };
-                Watch { wait, used: used.max(wait.logged), proposed: watch.proposed.filter(|_| ran) }
+                let elapsed = watch.elapsed + if ran { elapsed } else { Duration::ZERO };
+                Watch { wait, elapsed: elapsed.max(wait.logged), proposed: watch.proposed.filter(|_| ran) }
             }
-            _ => Watch { wait, used: wait.logged, proposed: None },
+            _ => Watch { wait, elapsed: wait.logged, proposed: None },
         };
         self.watches = waits.map(|wait| (wait.key, advance(wait))).collect();
         if !self.watches.values().any(|watch| watch.runs() && watch.until_due(self.tick).is_zero()) {
             return None;
         }
         // Propose all readings together, so that the log grows with time and not with the size of a wave.
-        let worth_logging = |watch: &&mut Watch<Key, Since>| watch.runs() || watch.used > watch.wait.logged;
-        let readings = self.watches.values_mut().filter(worth_logging).map(|watch| {
-            watch.proposed = Some(watch.used);
-            reading(watch.wait.key, watch.wait.since, watch.used)
-        });
-        Some(readings.collect())
+        let mut readings = Vec::new();
+        for watch in self.watches.values_mut() {
+            if watch.runs() || watch.elapsed > watch.wait.logged {
+                watch.proposed = Some(watch.elapsed);
+                readings.push(reading(watch.wait.key, watch.wait.since, watch.elapsed));
+            }
+        }
+        Some(readings)
     }
 
     pub(super) fn deadline(&self) -> Time {
@@ -94,6 +96,6 @@ impl<Key, Since> Watch<Key, Since> {
             Some(proposed) if proposed >= limit => proposed + tick,
             proposed => (proposed.unwrap_or(logged) + (limit / 10).clamp(tick, tick * 10)).min(limit),
         };
-        due.saturating_sub(self.used)
+        due.saturating_sub(self.elapsed)
     }
 }

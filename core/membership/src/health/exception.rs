@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Findings, Health, Level, hints, running};
 use crate::report::store_of;
-use crate::space::Space;
+use crate::space::SpaceEstimate;
 use crate::words::{count, list, natural, span};
 use crate::{BlockId, Disk, Intent, Member, MemberState, Reports, State};
 
@@ -85,11 +85,11 @@ impl fmt::Display for Code {
 pub(super) fn find(
     state: &State,
     reports: &Reports,
-    space: &Space,
+    space: &SpaceEstimate,
     health: &Health,
     findings: &Findings,
 ) -> Vec<Exception> {
-    let mut found = Found { state, list: Vec::new() };
+    let mut found = ExceptionList { state, list: Vec::new() };
     found.in_slots(reports, health, findings);
     found.in_drives(reports);
     found.in_blocks();
@@ -102,26 +102,26 @@ pub(super) fn find(
     found.list
 }
 
-struct Found<'a> {
+struct ExceptionList<'a> {
     state: &'a State,
     list: Vec<Exception>,
 }
 
-impl Found<'_> {
+impl ExceptionList<'_> {
     fn in_slots(&mut self, reports: &Reports, health: &Health, findings: &Findings) {
         let (slots, zones) = (health.slots, self.state.placement().zones());
         let some = |number| count(number, "slot");
-        self.note(Code::DataLost, slots.lost > 0, || {
+        self.add(Code::DataLost, slots.lost > 0, || {
             format!("too few trusted copies are left of {}", some(slots.lost))
         });
-        self.note(Code::DisksStalled, slots.stalled > 0, || {
+        self.add(Code::DisksStalled, slots.stalled > 0, || {
             format!("stalled: {}", list(&health.stalled_disks))
         });
         // Only a gateway knows that a replica missed its write, so it is believed, and named in case it lies.
         let names = |ids: BTreeSet<_>| Vec::from_iter(ids.into_iter().map(|id| self.state.host_name(id)));
         let (owing, unheard) =
             (names(hints::senders(self.state, reports)), names(hints::unheard(self.state, reports)));
-        self.note(Code::WritesMissed, findings.behind > 0 && health.nodes.catching_up == 0, || {
+        self.add(Code::WritesMissed, findings.behind > 0 && health.nodes.catching_up == 0, || {
             let mut message = format!("a running replica is behind in up to {}", some(findings.behind));
             if !unheard.is_empty() {
                 message += &format!(", or more, since the leader does not hear {}", list(&unheard));
@@ -131,13 +131,11 @@ impl Found<'_> {
             }
             message
         });
-        self.note(Code::TooFewZones, zones < crate::ReplicaSet::COPIES, || {
+        self.add(Code::TooFewZones, zones < crate::ReplicaSet::COPIES, || {
             format!("3 copies need 3 zones, and nodes serve in {zones}")
         });
-        self.note(Code::RecoveryPaused, self.state.settings().recovery.paused, || {
-            "recovery is paused".into()
-        });
-        self.note(Code::Rebalancing, slots.moving > 0, || format!("{} to move", some(slots.moving)));
+        self.add(Code::RecoveryPaused, self.state.settings().recovery.paused, || "recovery is paused".into());
+        self.add(Code::Rebalancing, slots.moving > 0, || format!("{} to move", some(slots.moving)));
     }
 
     /// Names the drives that may be old, and the replicas that reads wait for because of that (rejoin rule).
@@ -152,23 +150,24 @@ impl Found<'_> {
             }
         }
         let awaited = list(&Vec::from_iter(awaited.into_iter().map(|node| state.name_of(node))));
-        let lead =
+        let prefix =
             format!("after a blackout only {awaited} can show that no write was lost from the drives of");
-        self.nodes(Code::DrivesUnverified, &lead, |node, _| unverified.contains(&node));
+        self.nodes(Code::DrivesUnverified, &prefix, |node, _| unverified.contains(&node));
 
         let (mut gateways, mut rolled_back) = (Vec::new(), BTreeSet::new());
         for peer in running(state) {
-            let Some(node) = reports.get(&peer).and_then(|heard| heard.report.gateway.rolled_back) else {
+            let Some(node) = reports.get(&peer).and_then(|received| received.report.gateway.rolled_back)
+            else {
                 continue;
             };
             rolled_back.insert(node);
-            gateways.extend(match peer {
-                Peer::Node(host) => Some(state.name_of(host)),
-                Peer::Gateway(gateway) => state.gateway(gateway).map(|gateway| gateway.name.clone()),
+            gateways.push(match peer {
+                Peer::Node(node) => state.name_of(node),
+                Peer::Gateway(gateway) => state.host_name(gateway),
             });
         }
-        let lead = format!("reads on {} need both other replicas, after a rollback of", list(&gateways));
-        self.nodes(Code::RollbackSeen, &lead, |node, _| rolled_back.contains(&node));
+        let prefix = format!("reads on {} need both other replicas, after a rollback of", list(&gateways));
+        self.nodes(Code::RollbackSeen, &prefix, |node, _| rolled_back.contains(&node));
     }
 
     fn in_blocks(&mut self) {
@@ -178,7 +177,7 @@ impl Found<'_> {
             format!("{}{snapshot} at byte {}", disk.name, block.offset())
         };
         let places = Vec::from_iter(self.state.lost_blocks().map(place));
-        self.note(Code::BlocksLost, !places.is_empty(), || {
+        self.add(Code::BlocksLost, !places.is_empty(), || {
             format!("no good copy is left of {}: {}", count(places.len(), "block"), list(&places))
         });
     }
@@ -224,7 +223,7 @@ impl Found<'_> {
         self.nodes(Code::Maintenance, "reserved for maintenance", |_, member| member.maintenance.is_some());
     }
 
-    fn in_space(&mut self, reports: &Reports, space: &Space, findings: &Findings) {
+    fn in_space(&mut self, reports: &Reports, space: &SpaceEstimate, findings: &Findings) {
         let near = |node, member: &Member| {
             let store = store_of(reports, node).filter(|_| member.state.is_present());
             let limits = store.into_iter().flat_map(|store| store.utilization.limits());
@@ -236,13 +235,13 @@ impl Found<'_> {
         self.nodes(Code::NearFull, &format!("over {NEAR_FULL_PERCENT}% full ({limits})"), |node, member| {
             near(node, member).next().is_some()
         });
-        if findings.givers.iter().any(|&node| space.holds_back(node)) {
+        if findings.outgoing.iter().any(|&node| space.must_keep_slots(node)) {
             self.nodes(Code::RecoveryHeld, "the other nodes could not hold the data of", |node, _| {
-                findings.givers.contains(&node) && space.holds_back(node)
+                findings.outgoing.contains(&node) && space.must_keep_slots(node)
             });
         } else {
-            self.nodes(Code::RecoveryHeld, "no room for more slots on", |node, _| {
-                findings.receivers.contains(&node) && space.room_on(node) == Some(0)
+            self.nodes(Code::RecoveryHeld, "no space for more slots on", |node, _| {
+                findings.incoming.contains(&node) && space.free_slots_on(node) == Some(0)
             });
         }
     }
@@ -255,7 +254,7 @@ impl Found<'_> {
         self.names(Code::Upgrading, &format!("the cluster uses {current}, and {offered} waits for"), names);
     }
 
-    fn note(&mut self, code: Code, applies: bool, message: impl FnOnce() -> String) {
+    fn add(&mut self, code: Code, applies: bool, message: impl FnOnce() -> String) {
         if applies {
             self.list.push(Exception {
                 code,
@@ -266,15 +265,15 @@ impl Found<'_> {
         }
     }
 
-    fn nodes(&mut self, code: Code, lead: &str, concerns: impl Fn(NodeId, &Member) -> bool) {
+    fn nodes(&mut self, code: Code, prefix: &str, concerns: impl Fn(NodeId, &Member) -> bool) {
         let concerned = self.state.members().filter(|&(node, member)| concerns(node, member));
-        self.names(code, lead, concerned.map(|(_, member)| member.name.clone()).collect());
+        self.names(code, prefix, concerned.map(|(_, member)| member.name.clone()).collect());
     }
 
-    fn names(&mut self, code: Code, lead: &str, mut nodes: Vec<String>) {
+    fn names(&mut self, code: Code, prefix: &str, mut nodes: Vec<String>) {
         nodes.sort_by(|a, b| natural(a).cmp(&natural(b)));
         if !nodes.is_empty() {
-            let message = format!("{lead}: {}", list(&nodes));
+            let message = format!("{prefix}: {}", list(&nodes));
             self.list.push(Exception { code, message, next: code.next_step().into(), names: nodes });
         }
     }

@@ -17,7 +17,7 @@ pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let owes = |id| reports.get(&Peer::Gateway(id)).is_some_and(|it| it.report.gateway.hints_owed > 0);
     let behind = reports.values().filter_map(|it| it.report.store).filter(|it| it.slots_behind > 0);
     let hinting = BTreeSet::from_iter(behind.filter_map(|store| store.hinted_by));
-    let senders = state.gateways().filter(|&(id, it)| it.live && owes(id) || hinting.contains(&id));
+    let senders = state.gateways().filter(|&(id, it)| (it.live && owes(id)) || hinting.contains(&id));
     senders.map(|(id, _)| id).collect()
 }
 
@@ -43,8 +43,8 @@ fn hosts_with_disks(state: &State) -> impl Iterator<Item = GatewayId> {
 
 /// Whether a wait that has lasted this long may disregard what those gateways say.
 ///
-/// A gateway that has disks may really be cut off from a node, and its guests would then stall when another zone
-/// stops. So its operator gets the grace period to repair that, as for a node that is away.
+/// A gateway that has disks may really be cut off from a node, and its guests would then stall when another
+/// zone stops. So its operator gets the grace period to repair that, as for a node that is away.
 pub(super) fn are_overruled(state: &State, reports: &Reports, waited: Duration) -> bool {
     // A report is a little older than the heartbeat that carries it.
     let margin = state.settings().lease;

@@ -12,7 +12,7 @@ use paddock_types::{Epoch, NodeId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
 
-use crate::space::Space;
+use crate::space::SpaceEstimate;
 use crate::words::count;
 use crate::{MemberState, Rates, ReceivedReport, Reports, State};
 
@@ -81,8 +81,8 @@ pub struct SlotCounts {
 struct Findings {
     copies_left: u64,
     /// The nodes that have slots still to receive, and to give up.
-    receivers: BTreeSet<NodeId>,
-    givers: BTreeSet<NodeId>,
+    incoming: BTreeSet<NodeId>,
+    outgoing: BTreeSet<NodeId>,
     /// Slots that the heartbeats say are behind. One slot may be counted by several processes.
     behind: usize,
 }
@@ -98,7 +98,7 @@ impl Health {
     pub fn after_waiting(state: &State, reports: &Reports, waited: Duration) -> Self {
         let mut health = Self { epoch: state.epoch(), disks: state.disks.len(), ..Self::default() };
         let mut findings = Findings::default();
-        let space = Space::of(state, reports);
+        let space = SpaceEstimate::of(state, reports);
         health.count_nodes(state, &mut findings);
         health.count_slots(state, &mut findings);
         health.add_reports(state, reports, &mut findings);
@@ -134,12 +134,12 @@ impl Health {
 
     fn count_nodes(&mut self, state: &State, findings: &mut Findings) {
         for (node, member) in state.members() {
-            *match member.state {
-                MemberState::Up => &mut self.nodes.up,
-                MemberState::Away => &mut self.nodes.away,
-                MemberState::CatchingUp => &mut self.nodes.catching_up,
-                MemberState::Out => &mut self.nodes.out,
-            } += 1;
+            match member.state {
+                MemberState::Up => self.nodes.up += 1,
+                MemberState::Away => self.nodes.away += 1,
+                MemberState::CatchingUp => self.nodes.catching_up += 1,
+                MemberState::Out => self.nodes.out += 1,
+            }
             self.removals_pending |= state.may_retire(node);
             if member.state.is_present() {
                 findings.copies_left += state.distrusted_slots(node).count() as u64;
@@ -156,7 +156,9 @@ impl Health {
             let is_whole = |node| state.trusts(node, slot) && state.is_verified(node, slot);
             if replicas.iter().any(|&node| not_up.contains(&node) || !is_whole(node)) {
                 self.slots.degraded += 1;
-                stalled.extend(state.is_stalled(slot).then_some(slot));
+                if state.is_stalled(slot) {
+                    stalled.push(slot);
+                }
             }
             let target = state.placement().target(slot).unwrap_or(replicas);
             let incoming_replicas = target.iter().filter(|node| !replicas.contains(node));
@@ -164,8 +166,8 @@ impl Health {
             if copies > 0 || state.slots.moving(slot).is_some() {
                 self.slots.moving += 1;
                 findings.copies_left += copies as u64;
-                findings.receivers.extend(incoming_replicas);
-                findings.givers.extend(replicas.iter().filter(|node| !target.contains(node)));
+                findings.incoming.extend(incoming_replicas);
+                findings.outgoing.extend(replicas.iter().filter(|node| !target.contains(node)));
             }
         }
         self.slots.stalled = stalled.len();
@@ -175,14 +177,14 @@ impl Health {
 
     fn add_reports(&mut self, state: &State, reports: &Reports, findings: &mut Findings) {
         self.longest_silence = Some(Duration::ZERO);
-        for (peer, heard) in running(state).map(|peer| (peer, reports.get(&peer))) {
-            let mut silence = heard.map(|heard| heard.age);
+        for (peer, received) in running(state).map(|peer| (peer, reports.get(&peer))) {
+            let mut silence = received.map(|received| received.age);
             if let Peer::Gateway(_) = peer {
                 let longest = hints::longest_silence(state);
                 silence = Some(silence.map_or(longest, |silence| silence.min(longest)));
             }
             self.longest_silence = self.longest_silence.zip(silence).map(|(longest, it)| longest.max(it));
-            let Some(&ReceivedReport { report, .. }) = heard else { continue };
+            let Some(&ReceivedReport { report, .. }) = received else { continue };
             let store = report.store.unwrap_or_default();
             findings.behind += store.slots_behind as usize + report.gateway.hints_owed as usize;
             self.used_bytes = self.used_bytes.saturating_add(store.used_bytes);
@@ -216,6 +218,6 @@ impl Health {
 /// The processes that should be sending heartbeats: the present nodes and the live standalone gateways.
 fn running(state: &State) -> impl Iterator<Item = Peer> {
     let nodes = state.members().filter(|(_, member)| member.state.is_present());
-    let alone = state.standalone_gateways().map(|(gateway, _)| Peer::Gateway(gateway));
-    nodes.map(|(node, _)| Peer::Node(node)).chain(alone)
+    let standalone = state.standalone_gateways().map(|(gateway, _)| Peer::Gateway(gateway));
+    nodes.map(|(node, _)| Peer::Node(node)).chain(standalone)
 }

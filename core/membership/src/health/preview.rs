@@ -3,7 +3,7 @@
 use paddock_types::{Losses, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::space::Space;
+use crate::space::SpaceEstimate;
 use crate::{Arrival, Command, Refusal, Reports, Session, State};
 
 /// What a command would set moving, beyond what is to move anyway.
@@ -20,7 +20,7 @@ pub struct Preview {
 impl Preview {
     /// Fails as the command itself would now. Like [`Health::of`](crate::Health::of), it places every slot.
     pub fn of(state: &State, reports: &Reports, command: &Command) -> Result<Self, Refusal> {
-        Ok(Self::between(state, &state.supposing(command)?, reports))
+        Ok(Self::between(state, &state.dry_run_command(command)?, reports))
     }
 
     /// The same for the join of a node that the cluster does not know yet.
@@ -43,7 +43,7 @@ impl Preview {
             losses: Losses::None,
             is_remembered: false,
         };
-        Ok(Self::between(state, &state.supposing_join(&arrival)?, reports))
+        Ok(Self::between(state, &state.dry_run_join(&arrival)?, reports))
     }
 
     fn between(state: &State, after: &State, reports: &Reports) -> Self {
@@ -53,7 +53,7 @@ impl Preview {
             let incoming_replicas = target(after).into_iter().filter(|node| !replicas.contains(node));
             copies += incoming_replicas.filter(|node| !target(state).contains(node)).count() as u64;
         }
-        let space = Space::of(after, reports);
+        let space = SpaceEstimate::of(after, reports);
         Self { copies, bytes: copies.saturating_mul(space.slot_bytes), fits: !space.overcommitted }
     }
 }

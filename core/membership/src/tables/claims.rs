@@ -13,7 +13,7 @@ pub(crate) struct Claims {
     by_host: OrdSet<(GatewayId, DiskId)>,
     /// The holds that began in one entry, such as all those of a host that died, are timed as one.
     by_hold: OrdSet<(Position, DiskId)>,
-    hold_used: OrdMap<Position, Duration>,
+    hold_elapsed: OrdMap<Position, Duration>,
 }
 
 impl Claims {
@@ -30,11 +30,11 @@ impl Claims {
         }
         for since in running_holds(after) {
             self.by_hold.insert((since, disk));
-            self.hold_used.entry(since).or_default();
+            self.hold_elapsed.entry(since).or_default();
         }
         for since in running_holds(before) {
             if self.held_since(since).next().is_none() {
-                self.hold_used.remove(&since);
+                self.hold_elapsed.remove(&since);
             }
         }
     }
@@ -53,15 +53,15 @@ impl Claims {
 
     /// When each running hold began, and how much of it is known to have passed.
     pub(crate) fn holds(&self) -> impl Iterator<Item = (Position, Duration)> {
-        self.hold_used.iter().map(|(&since, &used)| (since, used))
+        self.hold_elapsed.iter().map(|(&since, &elapsed)| (since, elapsed))
     }
 
-    pub(crate) fn hold_used(&self, since: Position) -> Option<Duration> {
-        self.hold_used.get(&since).copied()
+    pub(crate) fn hold_elapsed(&self, since: Position) -> Option<Duration> {
+        self.hold_elapsed.get(&since).copied()
     }
 
-    pub(crate) fn hold_used_mut(&mut self, since: Position) -> Option<&mut Duration> {
-        self.hold_used.get_mut(&since)
+    pub(crate) fn hold_elapsed_mut(&mut self, since: Position) -> Option<&mut Duration> {
+        self.hold_elapsed.get_mut(&since)
     }
 }
 

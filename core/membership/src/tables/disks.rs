@@ -52,7 +52,9 @@ impl Disks {
 impl From<Vec<Arc<Disk>>> for Disks {
     fn from(list: Vec<Arc<Disk>>) -> Self {
         let mut disks = Self::default();
-        list.into_iter().for_each(|disk| disks.insert(disk));
+        for disk in list {
+            disks.insert(disk);
+        }
         disks
     }
 }

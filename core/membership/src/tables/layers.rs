@@ -28,7 +28,9 @@ impl Layers {
     pub(crate) fn insert(&mut self, id: LayerId, layer: Layer) {
         self.remove(id);
         self.by_id.insert(id, layer);
-        self.clones.extend(base_of(&self.by_id, layer).map(|base| (base, id)));
+        if let Some(base) = base_of(&self.by_id, layer) {
+            self.clones.insert((base, id));
+        }
     }
 
     pub(crate) fn remove(&mut self, id: LayerId) {

@@ -15,7 +15,7 @@ pub(crate) struct Slots {
     rows: Rows,
     moves: OrdMap<SlotId, Move>,
     /// Of how many slots each node is an old replica.
-    held: OrdMap<NodeId, u32>,
+    counts: OrdMap<NodeId, u32>,
     digest: Digest,
 }
 
@@ -29,7 +29,7 @@ impl Slots {
     }
 
     pub(crate) fn slot_count(&self, node: NodeId) -> u32 {
-        self.held.get(&node).copied().unwrap_or(0)
+        self.counts.get(&node).copied().unwrap_or(0)
     }
 
     pub(crate) fn nodes(&self, slot: SlotId) -> Option<[NodeId; 3]> {
@@ -63,7 +63,9 @@ impl Slots {
         });
         for slot in unused {
             let row = Row { users: 1, nodes: first(slot), assignments: [Assignment::since(assignment); 3] };
-            replicas_in(&row).into_iter().for_each(|replica| self.count_in(slot, replica));
+            for replica in replicas_in(&row) {
+                self.add_replica(slot, replica);
+            }
             self.rows.set(slot, row);
         }
     }
@@ -76,14 +78,17 @@ impl Slots {
             *users -= u32::from(is_shared);
             is_shared
         });
-        let forget = |slot| {
+        let mut forgotten = Vec::new();
+        for slot in unshared {
             let row = *self.rows.get(slot).expect("a disk's slots are in use");
             self.rows.set(slot, Row { users: 0, ..row });
-            replicas_in(&row).into_iter().for_each(|replica| self.count_out(slot, replica));
+            for replica in replicas_in(&row) {
+                self.remove_replica(slot, replica);
+            }
             self.set_move(slot, None);
-            (slot, row.nodes)
-        };
-        unshared.into_iter().map(forget).collect()
+            forgotten.push((slot, row.nodes));
+        }
+        forgotten
     }
 
     pub(crate) fn replace(
@@ -99,21 +104,21 @@ impl Slots {
             .iter()
             .position(|&node| node == outgoing_replica)
             .expect("the outgoing replica is an old replica");
-        self.count_out(slot, replicas_in(&row)[i]);
-        self.count_in(slot, incoming_replica);
+        self.remove_replica(slot, replicas_in(&row)[i]);
+        self.add_replica(slot, incoming_replica);
         (row.nodes[i], row.assignments[i]) =
             (incoming_replica.node, Assignment::since(incoming_replica.assignment));
         self.rows.set(slot, row);
     }
 
-    fn count_in(&mut self, slot: SlotId, replica: AssignedReplica) {
+    fn add_replica(&mut self, slot: SlotId, replica: AssignedReplica) {
         self.digest += share_of(slot, replica);
-        *self.held.entry(replica.node).or_insert(0) += 1;
+        *self.counts.entry(replica.node).or_insert(0) += 1;
     }
 
-    fn count_out(&mut self, slot: SlotId, replica: AssignedReplica) {
+    fn remove_replica(&mut self, slot: SlotId, replica: AssignedReplica) {
         self.digest -= share_of(slot, replica);
-        self.held[&replica.node] -= 1;
+        self.counts[&replica.node] -= 1;
     }
 
     pub(crate) fn moving(&self, slot: SlotId) -> Option<Move> {

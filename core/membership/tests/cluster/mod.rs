@@ -25,7 +25,7 @@ pub struct Cluster {
     pub reports: Reports,
     /// Every entry so far, and what came of it.
     pub log: Vec<(Entry, Applied)>,
-    /// Whether incoming replicas fill their moves as time passes.
+    /// Whether incoming replicas backfill their moves as time passes.
     pub fills: bool,
     proposals: u128,
 }
@@ -158,8 +158,8 @@ impl Cluster {
         self.order(Event::Rebuilt { node, rejoin_epoch, slots: self.state.distrusted_slots(node).collect() })
     }
 
-    /// A notice from each incoming replica, for all its moves.
-    pub fn fill_notices(&self) -> Vec<Event> {
+    /// A `Backfilled` event from each incoming replica, for all its moves.
+    pub fn backfill_events(&self) -> Vec<Event> {
         let mut unfilled: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.backfilled) {
             unfilled.entry(moving.incoming_replica).or_default().push((slot, moving.epoch));
@@ -226,7 +226,7 @@ impl Cluster {
         let end = self.now + span;
         loop {
             let mut events = self.balancer.poll(self.now, &self.state, &self.reports);
-            events.extend(if self.fills { self.fill_notices() } else { Vec::new() });
+            events.extend(if self.fills { self.backfill_events() } else { Vec::new() });
             if !events.is_empty() {
                 self.order_all(events);
             } else if self.now < end {

@@ -27,14 +27,14 @@ pub(super) struct Rows {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Page {
-    used: Places,
+    used: SlotBits,
     /// One row for each slot in `used`, in order, and then default rows up to the [`capacity_for`] that many.
     rows: Arc<[Row]>,
 }
 
 /// Some of a page's slots, a bit for each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Places([u64; (PAGE_SLOTS / u64::BITS) as usize]);
+struct SlotBits([u64; (PAGE_SLOTS / u64::BITS) as usize]);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Row {
@@ -72,7 +72,9 @@ impl Rows {
         self.len -= page.used.count();
         page.set(slot, row);
         self.len += page.used.count();
-        place.take_if(|page| page.rows.is_empty());
+        if page.rows.is_empty() {
+            *place = None;
+        }
     }
 
     /// Offers `change` the number of users of each of these slots that has a row. It must leave at least one.
@@ -116,8 +118,8 @@ impl Rows {
         let differing = pairs.filter(move |(_, (now, then))| address(now) != address(then));
         differing.flat_map(|(number, (now, then))| {
             let [now, then] =
-                [now, then].map(|page| page.as_ref().map_or_else(Places::default, |page| page.used));
-            Places(array::from_fn(|word| now.0[word] | then.0[word])).slots(number)
+                [now, then].map(|page| page.as_ref().map_or_else(SlotBits::default, |page| page.used));
+            SlotBits(array::from_fn(|word| now.0[word] | then.0[word])).slots(number)
         })
     }
 }
@@ -145,14 +147,15 @@ impl Page {
     }
 
     fn resize(&mut self, count: usize) {
-        if self.rows.len() != room_for(count) {
-            self.rows =
-                (0..room_for(count)).map(|index| self.rows.get(index).copied().unwrap_or_default()).collect();
+        if self.rows.len() != capacity_for(count) {
+            self.rows = (0..capacity_for(count))
+                .map(|index| self.rows.get(index).copied().unwrap_or_default())
+                .collect();
         }
     }
 }
 
-fn room_for(rows: usize) -> usize {
+fn capacity_for(rows: usize) -> usize {
     rows.next_multiple_of(rows.next_power_of_two().min(GROWTH_ROWS))
 }
 
@@ -170,7 +173,7 @@ impl Assignment {
     }
 }
 
-impl Places {
+impl SlotBits {
     fn count(&self) -> usize {
         self.0.iter().map(|bits| bits.count_ones() as usize).sum()
     }
