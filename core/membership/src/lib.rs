@@ -25,6 +25,7 @@ mod export;
 mod format;
 mod health;
 mod history;
+mod invariants;
 mod lazy_box;
 mod member;
 mod ownership;

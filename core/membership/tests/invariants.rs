@@ -55,6 +55,7 @@ impl History {
         let Cluster { balancer, now, state, reports, .. } = &mut self.cluster;
         *now += Duration::from_millis(self.rng.u64(..1500));
         let mut events = balancer.poll(*now, state, reports);
+        balancer.check_invariants();
         events.extend(self.cluster.backfill_events().into_iter().filter(|_| self.rng.bool()));
         events.extend(self.random_event());
         self.pending.extend(events.into_iter().map(|event| self.cluster.propose(event)));
@@ -143,6 +144,7 @@ impl History {
 }
 
 fn check_state(state: &State, in_three_zones: bool) {
+    state.check_invariants();
     let used: BTreeSet<_> = state.disks().flat_map(Disk::slots).collect();
     assert!(state.slots().map(|(slot, _)| slot).eq(used), "exactly the slots of disks have rows");
     for (id, replicas) in state.slots() {

@@ -103,6 +103,16 @@ impl Batch {
         self.next == needed_moves.len()
     }
 
+    pub(super) fn check_invariants(&self, needed_moves: &[NeededMove]) {
+        assert!(self.next <= needed_moves.len(), "the batch has run past the needed moves");
+        assert_eq!(self.open, self.incoming.values().sum::<usize>(), "the counts of open moves disagree");
+        assert_eq!(self.opened.len(), self.steps.open.len(), "the batch opens two moves in one slot");
+        assert!(
+            self.opened.len() <= self.max_steps && self.first_moves <= MAX_FIRST_MOVES,
+            "the batch is too large"
+        );
+    }
+
     fn try_open(
         &mut self,
         state: &State,

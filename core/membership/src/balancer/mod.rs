@@ -150,6 +150,15 @@ impl Balancer {
             .min(self.watermarks_due)
     }
 
+    /// # Panics
+    /// If the balancer's own records contradict each other. The simulator calls this after every step.
+    pub fn check_invariants(&self) {
+        self.absences.check_invariants();
+        self.reservations.check_invariants();
+        self.holds.check_invariants();
+        self.move_planner.check_invariants();
+    }
+
     /// Proposes the latest format that every process understands, if the cluster's is lower. This needs no
     /// deadline: it waits only for new reports, and those cause a poll.
     fn raise_format(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {

@@ -85,6 +85,29 @@ impl MovePlanner {
         }
     }
 
+    pub(super) fn check_invariants(&self) {
+        match &self.phase {
+            Phase::Settling { since, until } => {
+                assert!(
+                    *until <= *since + self.tuning.max_settle,
+                    "moves wait too long for the targets to settle"
+                );
+            }
+            Phase::Scanning { .. } => {}
+            Phase::Moving(needed_moves) => {
+                assert!(
+                    needed_moves.is_sorted_by_key(|needed| !needed.urgent),
+                    "an urgent move waits behind others"
+                );
+            }
+        }
+        if let Some(batch) = &self.batch {
+            let Phase::Moving(needed_moves) = &self.phase else { panic!("a batch has outlasted its scan") };
+            batch.check_invariants(needed_moves);
+            assert_ne!(self.next_batch, Time::NEVER, "a batch would never be finished");
+        }
+    }
+
     fn follow_targets(&mut self, now: Time, state: &State) {
         // Compare by identity and not by value. If the targets changed and changed back, disks that were
         // created in between are misplaced now.

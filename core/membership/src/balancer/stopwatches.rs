@@ -76,6 +76,13 @@ impl<Key: Copy + Ord, Since: Copy + Eq> Stopwatches<Key, Since> {
         Some(readings)
     }
 
+    pub(super) fn check_invariants(&self) {
+        for watch in self.watches.values() {
+            assert!(watch.elapsed >= watch.wait.logged, "a stopwatch has fallen behind the log");
+            assert!(watch.proposed <= Some(watch.elapsed), "more time was proposed than has passed");
+        }
+    }
+
     pub(super) fn deadline(&self) -> Time {
         let running = self.watches.values().filter(|watch| watch.runs());
         let soonest = running.map(|watch| watch.until_due(self.tick)).min();

@@ -39,6 +39,13 @@ impl Claims {
         }
     }
 
+    /// Whether the two list the same claims and holds, however long those holds have lasted.
+    pub(crate) fn indexes_the_same_as(&self, other: &Self) -> bool {
+        self.by_host == other.by_host
+            && self.by_hold == other.by_hold
+            && self.hold_elapsed.keys().eq(other.hold_elapsed.keys())
+    }
+
     pub(crate) fn of_host(&self, host: GatewayId) -> impl Iterator<Item = DiskId> {
         self.by_host.range((host, DiskId(0))..=(host, DiskId(u64::MAX))).map(|&(_, disk)| disk)
     }

@@ -20,6 +20,13 @@ impl Disks {
         self.by_id.len()
     }
 
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(self.by_name.len(), self.by_id.len(), "the index of disks' names has the wrong size");
+        for (id, disk) in &self.by_id {
+            assert_eq!(self.by_name.get(disk.name.as_str()), Some(id), "{} is not found by name", disk.name);
+        }
+    }
+
     pub(crate) fn get(&self, disk: DiskId) -> Option<&Disk> {
         self.by_id.get(&disk).map(Arc::as_ref)
     }

@@ -1,5 +1,7 @@
 //! Every layer, and which clones lie on each, so that removing a snapshot need not visit them all.
 
+use std::collections::BTreeSet;
+
 use imbl::{OrdMap, OrdSet};
 use paddock_types::LayerId;
 use serde::{Deserialize, Serialize};
@@ -31,6 +33,18 @@ impl Layers {
         if let Some(base) = base_of(&self.by_id, layer) {
             self.clones.insert((base, id));
         }
+    }
+
+    /// `of_disks` are the layers that the disks list.
+    pub(crate) fn check_invariants(&self, of_disks: &BTreeSet<LayerId>) {
+        assert!(self.by_id.keys().eq(of_disks), "a layer belongs to no disk");
+        for (id, layer) in &self.by_id {
+            assert!(
+                layer.parent.is_none_or(|parent| self.get(parent).is_some()),
+                "layer {id} has lost its parent"
+            );
+        }
+        assert_eq!(self.clones, Self::from(self.by_id.clone()).clones, "the index of clones is wrong");
     }
 
     pub(crate) fn remove(&mut self, id: LayerId) {

@@ -49,6 +49,13 @@ impl Members {
         }
     }
 
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(self.digest, Self::from(self.by_id.clone()).digest, "the members' digest is wrong");
+        if let Some(placement) = self.placement.get() {
+            assert_eq!(*placement, placement_of(&self.by_id), "the placement is out of date");
+        }
+    }
+
     pub(crate) fn update(&mut self, node: NodeId, change: impl FnOnce(&mut Member)) {
         let mut member = self.get(node).expect("the event was checked to name a member").clone();
         change(&mut member);

@@ -1,6 +1,7 @@
 //! The replicas of every slot in use, and the open moves.
 
 use std::array;
+use std::collections::BTreeMap;
 
 use imbl::OrdMap;
 use paddock_types::{Digest, Epoch, NodeId, SlotId};
@@ -111,6 +112,30 @@ impl Slots {
         self.rows.set(slot, row);
     }
 
+    /// `users` says how many disks use each slot.
+    pub(crate) fn check_invariants(&self, users: &BTreeMap<SlotId, u32>) {
+        let rows = || self.rows.starting_at(SlotId(0));
+        assert!(
+            rows().map(|(slot, row)| (slot, row.users)).eq(users.iter().map(|(&slot, &users)| (slot, users))),
+            "the slots in use are not those of the disks"
+        );
+        let (mut digest, mut counts) = (Digest::EMPTY, BTreeMap::new());
+        for (slot, row) in rows() {
+            let [a, b, c] = row.nodes;
+            assert!(a != b && a != c && b != c, "a node has two copies of slot {slot}");
+            for replica in replicas_in(row) {
+                digest += share_of(slot, replica);
+                *counts.entry(replica.node).or_insert(0) += 1;
+            }
+        }
+        digest += self.moves().map(|(slot, moving)| share_of_move(slot, moving)).sum();
+        assert_eq!(self.digest, digest, "the slots' digest is wrong");
+        assert!(
+            self.counts.iter().filter(|&(_, &count)| count > 0).eq(&counts),
+            "a node's count of slots is wrong"
+        );
+    }
+
     fn add_replica(&mut self, slot: SlotId, replica: AssignedReplica) {
         self.digest += share_of(slot, replica);
         *self.counts.entry(replica.node).or_insert(0) += 1;
@@ -130,11 +155,8 @@ impl Slots {
     }
 
     pub(crate) fn set_move(&mut self, slot: SlotId, moving: Option<Move>) {
-        let share_of = |moving: Option<Move>| {
-            moving.map_or(Digest::EMPTY, |Move { epoch, outgoing_replica, incoming_replica, .. }| {
-                share([slot.0.into(), epoch.0, outgoing_replica.0.into(), incoming_replica.0.into()])
-            })
-        };
+        let share_of =
+            |moving: Option<Move>| moving.map_or(Digest::EMPTY, |moving| share_of_move(slot, moving));
         let before = match moving {
             Some(moving) => self.moves.insert(slot, moving),
             None => self.moves.remove(&slot),
@@ -149,4 +171,8 @@ fn replicas_in(row: &Row) -> [AssignedReplica; 3] {
 
 fn share_of(slot: SlotId, replica: AssignedReplica) -> Digest {
     share([slot.0.into(), replica.node.0.into(), replica.assignment.0])
+}
+
+fn share_of_move(slot: SlotId, Move { epoch, outgoing_replica, incoming_replica, .. }: Move) -> Digest {
+    share([slot.0.into(), epoch.0, outgoing_replica.0.into(), incoming_replica.0.into()])
 }

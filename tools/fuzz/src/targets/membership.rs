@@ -124,6 +124,8 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
         }
     }
+    state.check_invariants();
+    balancer.check_invariants();
     let health = Health::of(&state, &reports);
     _ = (health.eta(), state.waves());
     let traffic = reports.values().filter_map(|heard| heard.report.gateway.traffic).reduce(Traffic::plus);

@@ -76,6 +76,8 @@ impl LogCheck {
         if position <= self.head.position() {
             return Ok(None);
         }
+        // The states at one position are all equal, so checking the first of them is enough.
+        view.check_invariants();
         let earlier = std::mem::replace(&mut self.head, Arc::clone(view));
         self.began.entry(view.epoch()).or_insert(now);
         self.check_grace(now, &earlier)?;

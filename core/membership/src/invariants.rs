@@ -1,0 +1,165 @@
+//! The relations between the parts of the [`State`] that every applied entry must preserve.
+//!
+//! The simulator and the tests check them after each entry. The product does not, because the check visits
+//! every slot and every disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_types::{NodeId, SlotId};
+
+use crate::tables::Claims;
+use crate::{Disk, Hold, MemberState, Ownership, State};
+
+impl State {
+    /// # Panics
+    /// If the state contradicts itself, or an index differs from what it is derived from.
+    pub fn check_invariants(&self) {
+        self.check_members();
+        self.check_slots();
+        self.check_trust();
+        self.check_disks();
+    }
+
+    fn check_members(&self) {
+        self.members.check_invariants();
+        for (node, member) in self.members() {
+            let name = &member.name;
+            assert_eq!(node, NodeId::of(name), "{name} is listed under another id");
+            assert!(member.rejoin_epoch <= self.epoch(), "{name} rejoined without an epoch");
+            match member.state {
+                MemberState::Up => assert!(
+                    member.absence.is_none() && member.continuity.behind_since.is_none(),
+                    "{name} is up, but counts as absent or behind"
+                ),
+                MemberState::CatchingUp => {}
+                MemberState::Away => assert!(member.absence.is_some(), "{name} is away with no grace period"),
+                MemberState::Out => assert!(
+                    member.maintenance.is_none() && self.damage_on(node).is_empty(),
+                    "{name} is out, but is reserved or lists damage"
+                ),
+            }
+        }
+    }
+
+    fn check_slots(&self) {
+        let mut users = BTreeMap::new();
+        for slot in self.disks().flat_map(Disk::slots) {
+            *users.entry(slot).or_default() += 1;
+        }
+        self.slots.check_invariants(&users);
+
+        let conflicts = users.keys().filter(|&&slot| self.has_zone_conflict(slot));
+        assert!(conflicts.eq(&self.zone_conflicts), "the index of zone conflicts is wrong");
+
+        for (slot, moving) in self.moves() {
+            assert!(
+                self.is_old_replica(moving.outgoing_replica, slot)
+                    && !self.is_old_replica(moving.incoming_replica, slot),
+                "the move of slot {slot} does not replace one of its replicas"
+            );
+            // A backfill counts only for the run of the store that made it (joint-quorum rule).
+            let incoming = self.expect_member(moving.incoming_replica);
+            assert!(
+                incoming.state.is_present() && incoming.rejoin_epoch <= moving.epoch,
+                "the move of slot {slot} has outlasted its incoming replica's process"
+            );
+            assert!(incoming.maintenance.is_none(), "slot {slot} moves to a node that is about to stop");
+        }
+    }
+
+    fn check_trust(&self) {
+        for &(node, slot) in self.distrusted.keys() {
+            assert!(
+                self.is_old_replica(node, slot),
+                "{node} is distrusted in slot {slot}, but is no replica"
+            );
+        }
+        let are_two_replicas =
+            |a, b, slot| a != b && self.is_old_replica(a, slot) && self.is_old_replica(b, slot);
+        for &(node, slot, verifier) in &self.unverified {
+            assert!(are_two_replicas(node, verifier, slot), "{verifier} cannot verify {node} in slot {slot}");
+            assert!(self.trusts(node, slot), "{node} is both distrusted and unverified in slot {slot}");
+        }
+        for &(slot, verifier, node) in &self.lost_verifiers {
+            assert!(
+                are_two_replicas(node, verifier, slot),
+                "a lost verifier has outlasted a replica of {slot}"
+            );
+        }
+        for slot in &self.loss_accepted {
+            assert!(self.accepted_losses.contains_key(slot), "the loss of slot {slot} has no epoch");
+        }
+        for &slot in self.accepted_losses.keys() {
+            assert!(self.slot(slot).is_some(), "the loss of slot {slot} has outlasted its disks");
+        }
+    }
+
+    fn is_old_replica(&self, node: NodeId, slot: SlotId) -> bool {
+        self.slots.nodes(slot).is_some_and(|replicas| replicas.contains(&node))
+    }
+
+    fn check_disks(&self) {
+        self.disks.check_invariants();
+        let (mut layers, mut jobs, mut claims) = (BTreeSet::new(), BTreeSet::new(), Claims::default());
+        for disk in self.disks() {
+            let name = &disk.name;
+            assert!(disk.id.0 <= self.last_id, "the id of {name} could be given out again");
+            assert!(disk.generation.position() <= self.position, "{name} has a generation from the future");
+            assert!(disk.probes_answered <= disk.probes, "{name} has more answers than probes");
+            self.check_layers(disk);
+            self.check_claims(disk);
+
+            for &layer in disk.history.sealed.iter().chain([&disk.top]) {
+                assert!(layers.insert(layer), "layer {layer} of {name} is listed twice");
+            }
+            if disk.history.needs_background_job() {
+                jobs.insert(disk.id);
+            }
+            claims.replace(disk.id, &Ownership::Free, &disk.ownership);
+        }
+        self.layers.check_invariants(&layers);
+        assert!(jobs.iter().eq(&self.background_jobs), "the index of background jobs is wrong");
+        assert!(self.claims.indexes_the_same_as(&claims), "the index of claims is wrong");
+    }
+
+    fn check_layers(&self, disk: &Disk) {
+        let (name, history) = (&disk.name, &*disk.history);
+        for &id in history.sealed.iter().chain([&disk.top]) {
+            let layer = self.layer(id).unwrap_or_else(|| panic!("layer {id} of {name} does not exist"));
+            assert_eq!(layer.lineage, disk.lineage, "layer {id} of {name} lies in other slots");
+            assert_ne!(layer.parent, Some(disk.top), "a sealed layer of {name} lies on the writable one");
+        }
+        for snapshot in &history.snapshots {
+            assert!(history.sealed.contains(&snapshot.layer), "{name}@{} is not sealed", snapshot.name);
+        }
+        // Reads of snapshots rely on this to skip the search for unreconciled layers (reconciliation rule).
+        assert!(
+            history.transfer.is_some() || self.unreconciled_since(history.sealed.iter().copied()).is_none(),
+            "{name} has an unreconciled layer, and no transfer"
+        );
+    }
+
+    fn check_claims(&self, disk: &Disk) {
+        let name = &disk.name;
+        for claim in disk.ownership.claims() {
+            assert!(!claim.clients.is_empty(), "{name} has a claim without clients");
+            assert!(disk.is_open_to(claim.host()), "{name} is claimed by a host that may not use it");
+            // Otherwise a dead host's disk would never come free, or a running guest's could be taken.
+            let is_connected = claim.has_connections && self.live_process(claim.by).is_some();
+            assert_eq!(claim.hold == Hold::Unneeded, is_connected, "{name} has the wrong hold");
+        }
+        if let Some(migration) = disk.ownership.migration() {
+            assert_ne!(migration.from, Some(migration.to), "{name} migrates to its own source");
+            if let Some(source) = &migration.source {
+                assert_eq!(
+                    Some(source.host()),
+                    migration.from,
+                    "{name} migrates from a host that is not its owner"
+                );
+            }
+            if let Some(destination) = &migration.destination {
+                assert_eq!(destination.host(), migration.to, "{name} is claimed by a third host");
+            }
+        }
+    }
+}
