@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use paddock_consensus::{Exit, LivenessUpdate, Message, QuorumStatus};
+use paddock_learner::{Exit, LivenessUpdate, Message, QuorumStatus};
 use paddock_membership::{Event, Format, Outcome, ProposalId, StoreReport, View};
 use paddock_types::{Epoch, Peer, Position, SlotId, Time};
 

@@ -19,13 +19,11 @@
 //!
 //! What only a storage node needs, which is Raft and the replica, is behind the cargo feature `node`.
 
-#[cfg(feature = "node")]
 mod control;
 mod enrolment;
 mod gateway;
-#[cfg(feature = "node")]
+mod gateway_control;
 mod liveness;
-#[cfg(feature = "node")]
 mod machine;
 #[cfg(feature = "node")]
 mod node_control;
@@ -33,17 +31,13 @@ mod node_control;
 mod replica;
 mod reports;
 mod request;
-#[cfg(feature = "node")]
 mod seed_peers;
 mod workers;
 
-#[cfg(feature = "node")]
 pub use control::{ControlEffect, ControlTask, NoContacts, Stop, ToControl};
 pub use enrolment::{TokenRefusal, TokenTerms, contacts_for_new_host};
 pub use gateway::{BackgroundJob, GatewayEffect};
-#[cfg(feature = "node")]
 pub use liveness::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
-#[cfg(feature = "node")]
 pub use machine::ControlMachine;
 #[cfg(feature = "node")]
 pub use node_control::{RecoveryError, StorageEffect, ToNodeControl};

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use paddock_consensus::{Config, ControlUpdate, Liveness, LivenessMessage, LivenessOutput};
+use paddock_learner::{Config, ControlUpdate, Liveness, LivenessMessage, LivenessOutput};
 use paddock_membership::{Format, View};
 use paddock_types::{NodeId, Peer, Time};
 
@@ -79,7 +79,7 @@ impl LivenessTask {
         match input {
             ToLiveness::Message(from, message) => self.machine.receive(now, from, message),
             ToLiveness::LinkLost(peer, loss) => self.link_lost(now, peer, loss),
-            ToLiveness::FromControl(notice) => self.machine.control_update(now, notice),
+            ToLiveness::FromControl(update) => self.machine.control_update(now, update),
         }
     }
 
@@ -101,7 +101,7 @@ impl LivenessTask {
         Some(match self.machine.poll(now)? {
             LivenessOutput::Send { to, message } => LivenessEffect::Send { to, message },
             LivenessOutput::Lease(until) => LivenessEffect::Lease(until),
-            LivenessOutput::Control(news) => LivenessEffect::ToControl(ToControl::FromLiveness(news)),
+            LivenessOutput::Control(update) => LivenessEffect::ToControl(ToControl::FromLiveness(update)),
         })
     }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use paddock_consensus::{LivenessUpdate, Message};
+use paddock_learner::{LivenessUpdate, Message};
 use paddock_membership::{Entry, Event, ProposalId, View};
 use paddock_types::{Losses, NodeId, Peer, Position, Time, Watermark};
 

@@ -61,10 +61,6 @@ impl ControlTask<Control> {
             ToNodeControl::ForceQuorum => self.machine.force_quorum(now),
         }
     }
-
-    pub fn for_gateway(config: Config, now: Time) -> Result<Self, NoContacts> {
-        Self::recover(config, &[], Vec::new, now).map_err(|_| NoContacts)
-    }
 }
 
 impl ControlMachine for Control {

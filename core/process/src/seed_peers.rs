@@ -6,7 +6,8 @@
 //! addresses outside its data folder as soon as there are several. At later starts it takes these *seed peers* for its
 //! contacts, and a sole voter does not vote until all its contacts have answered.
 
-use paddock_consensus::{Config, Role};
+#[cfg(feature = "node")]
+use paddock_learner::{Config, Role};
 use paddock_membership::State;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +21,7 @@ pub(crate) enum SeedPeers {
 
 impl SeedPeers {
     /// Gives a node with no contacts the addresses that it saved, which `load` reads.
+    #[cfg(feature = "node")]
     pub(crate) fn restore(config: &mut Config, load: impl FnOnce() -> Vec<String>) -> Self {
         if matches!(config.role, Role::Gateway) || !config.contacts.is_empty() {
             return Self::NotNeeded;

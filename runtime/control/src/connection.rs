@@ -7,9 +7,9 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use paddock_client::Environment;
-use paddock_consensus::{Config, Control as GatewayControl, Exit, Role, Tuning};
 use paddock_credentials::{Credential, Identity};
 use paddock_event_loop::Clock;
+use paddock_learner::{Config, Exit, GatewayControl, Role, Tuning};
 use paddock_membership::{Format, Session};
 use paddock_process::{ControlTask, NoContacts, Stop};
 

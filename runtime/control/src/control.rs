@@ -6,8 +6,8 @@ use std::time::Duration;
 use std::{io, mem};
 
 use bytes::Bytes;
-use paddock_consensus::{Message, QuorumStatus};
 use paddock_event_loop::EventLoop;
+use paddock_learner::{Message, QuorumStatus};
 use paddock_membership::{Event, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Accepted, Lane, LinkEvent, Links};
 use paddock_process::{ControlEffect, ControlMachine, ControlRequest, ControlTask, Stop, ToControl};

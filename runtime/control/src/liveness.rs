@@ -7,8 +7,8 @@ use std::time::Duration;
 use std::{io, thread};
 
 use bytes::Bytes;
-use paddock_consensus::LivenessMessage;
 use paddock_event_loop::EventLoop;
+use paddock_learner::LivenessMessage;
 use paddock_net::{Accepted, Lane, LinkEvent, Links, Loss};
 use paddock_process::{ControlMachine, LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
 use paddock_types::{Peer, Time};

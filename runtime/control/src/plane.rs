@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use paddock_client::{Environment, Ordered};
-use paddock_consensus::{Config, QuorumStatus};
 use paddock_credentials::Credential;
 use paddock_event_loop::{Clock, EventLoop, LoopHandle, Views};
+use paddock_learner::{Config, QuorumStatus};
 use paddock_membership::{Attachment, Event, Format, GatewayReport, Outcome, ProposalId, Session};
 use paddock_net::{Accepted, Endpoint};
 use paddock_process::{ControlMachine, ControlRequest, ControlTask, LivenessTask, Reports, ToControl};

@@ -1,0 +1,93 @@
+//! The control task of a process with no store. Its machine is only a learner, so it needs no Raft.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use paddock_learner::{Config, GatewayControl, LivenessUpdate, Message, Output};
+use paddock_membership::{Entry, Event, ProposalId, View};
+use paddock_types::{Losses, NodeId, Peer, Position, Time, Watermark};
+
+use crate::seed_peers::SeedPeers;
+use crate::{ControlEffect, ControlMachine, ControlTask, NoContacts, Stop, ToLiveness};
+
+impl ControlTask<GatewayControl> {
+    pub fn for_gateway(config: Config, now: Time) -> Result<Self, NoContacts> {
+        if config.contacts.is_empty() {
+            return Err(NoContacts);
+        }
+        Ok(Self::new(GatewayControl::new(config, now), SeedPeers::NotNeeded))
+    }
+}
+
+impl ControlMachine for GatewayControl {
+    type StorageEffect = Infallible;
+
+    fn receive(&mut self, now: Time, from: Peer, message: Message) {
+        self.receive(now, from, message);
+    }
+
+    fn disconnected(&mut self, now: Time, peer: Peer) {
+        self.disconnected(now, peer);
+    }
+
+    fn liveness_update(&mut self, now: Time, update: LivenessUpdate) {
+        self.liveness_update(now, update);
+    }
+
+    fn propose(&mut self, _: Time, event: Event) -> ProposalId {
+        self.propose(event)
+    }
+
+    fn propose_once(&mut self, _: Time, event: Event) {
+        self.propose_once(event);
+    }
+
+    fn propose_as(&mut self, _: Time, id: ProposalId, event: Event) {
+        self.propose_as(id, event);
+    }
+
+    fn offer(&mut self, now: Time, entries: &[Arc<Entry>]) {
+        self.offer(now, entries);
+    }
+
+    fn behind(&mut self, now: Time, position: Position, hint: Option<NodeId>) {
+        self.behind(now, position, hint);
+    }
+
+    fn request_rejoin(&mut self, _: Time, _: Watermark, _: Losses) {
+        unreachable!("only a replica asks to rejoin, and a gateway has none");
+    }
+
+    fn request_quorum_status(&mut self, now: Time) {
+        self.request_quorum_status(now);
+    }
+
+    fn goodbye(&mut self, now: Time, _: Option<Watermark>) {
+        self.goodbye(now);
+    }
+
+    fn poll(&mut self, now: Time) -> Option<ControlEffect<Infallible>> {
+        Some(match self.poll(now)? {
+            Output::Send { to, message } => ControlEffect::Send { to, message },
+            Output::Contact { address, message } => ControlEffect::Contact { address, message },
+            Output::Install(view) => ControlEffect::Install(view),
+            Output::Ordered { id, position, outcome } => ControlEffect::Committed { id, position, outcome },
+            Output::Rejoined { epoch, forfeited } => ControlEffect::Rejoined { epoch, forfeited },
+            Output::QuorumStatus(status) => ControlEffect::QuorumStatus(status),
+            Output::Liveness(update) => ControlEffect::ToLiveness(ToLiveness::FromControl(update)),
+            Output::Exit(exit) => ControlEffect::Stop(Stop::Exit(exit)),
+        })
+    }
+
+    fn deadline(&self) -> Time {
+        self.deadline()
+    }
+
+    fn view(&self) -> Option<&Arc<View>> {
+        self.view()
+    }
+
+    fn address_of(&self, peer: Peer) -> Option<&str> {
+        self.address_of(peer)
+    }
+}
