@@ -67,7 +67,9 @@ fn deb(shell: &Shell) -> xshell::Result<()> {
 
 fn lint(shell: &Shell) -> xshell::Result<()> {
     cmd!(shell, "cargo fmt --all --check").run()?;
-    cmd!(shell, "cargo clippy --workspace --all-targets --locked -- -D warnings").run()
+    cmd!(shell, "cargo clippy --workspace --all-targets --locked -- -D warnings").run()?;
+    // In a build of the whole workspace the daemon turns on `paddock-process`'s feature `node` for every crate.
+    cmd!(shell, "cargo clippy --package paddock-control --locked -- -D warnings").run()
 }
 
 /// Cargo runs one test on each core. Tests of real clusters take turns on top of that, by themselves.
