@@ -38,8 +38,8 @@ super::json! {
         pub exceptions: Vec<Exception>,
         /// Every member that is not out is up, every voter votes, and no slot is degraded, moving or stalled.
         pub settled: bool,
-        /// The age of the oldest latest heartbeat among the running nodes and gateways. Absent if one of them
-        /// has sent none.
+        /// Every running node and gateway has sent a heartbeat within this time. Absent if one of them has
+        /// sent none at all.
         pub heard_within_ms: Option<u64>,
     }
 
