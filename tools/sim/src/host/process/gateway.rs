@@ -1,0 +1,127 @@
+//! The simulated gateway thread, which runs all of a process's workers.
+
+use std::sync::Arc;
+
+use paddock_gateway::Gateway;
+use paddock_membership::{ClientIdentity, Disk, View};
+use paddock_process::{BackgroundJob, GatewayEffect};
+use paddock_types::{Peer, Time};
+
+use super::{Admission, Process};
+use crate::host::{Effect, Input, Link, Packet, ToControl, ToGateway};
+use crate::network::Lane;
+
+impl Process {
+    pub(super) fn handle_gateway(&mut self, now: Time, input: ToGateway) {
+        if let ToGateway::Install(view) = &input {
+            self.record_claims(view);
+            self.gateway_view = Some(Arc::clone(view));
+            self.gateways.resize_with(self.worker_count, || {
+                Gateway::new(self.attachment, Arc::clone(view), self.tunings.gateway.clone())
+            });
+        }
+        let Some(view) = &self.gateway_view else { return };
+        self.meters.watch(now, view, &input);
+        let gateways = &mut self.gateways;
+        // A client that the process does not know, such as one of an earlier process, may go to any worker.
+        let worker_of = |client| self.worker_of_client.get(&client).copied().unwrap_or(0);
+        match input {
+            ToGateway::Install(view) => {
+                for gateway in gateways.iter_mut() {
+                    gateway.install(now, Arc::clone(&view));
+                }
+                if let Some(node) = self.node {
+                    for job in BackgroundJob::due_at(node, &view) {
+                        job.start(now, &mut gateways[self.workers.worker_for(&job.disk_name, |_| 0)]);
+                    }
+                }
+            }
+            ToGateway::Open(client, name, identity) => {
+                let worker = self.workers.worker_for(&name, |_| 0);
+                self.workers.check_invariants();
+                self.worker_of_client.insert(client, worker);
+                gateways[worker].open(now, client, &name, identity);
+            }
+            ToGateway::Submit(client, tag, io) => gateways[worker_of(client)].submit(now, client, tag, io),
+            ToGateway::Close(client, ending) => gateways[worker_of(client)].close(now, client, ending),
+            ToGateway::ClientExited(export, identity) => {
+                gateways[self.workers.worker_for(&export, |_| 0)].client_exited(now, &export, identity);
+            }
+            ToGateway::PrepareToStop => {
+                for gateway in gateways {
+                    gateway.prepare_to_stop();
+                }
+            }
+            ToGateway::ConfirmAlive { client, raised_by } => {
+                gateways[worker_of(client)].confirm_alive(now, client, raised_by);
+            }
+            ToGateway::ForgetExited { client, running } => {
+                gateways[worker_of(client)].forget_exited(now, client, |identity| {
+                    matches!(identity, ClientIdentity::Process { .. }) && !running.contains(&identity)
+                });
+            }
+            ToGateway::Reply { worker, from, reply } => {
+                if reply.epoch == view.epoch() && !reply.body.is_refusal() {
+                    let seen = self.watermarks_seen.entry(from).or_default();
+                    *seen = reply.watermark.max(*seen);
+                }
+                gateways[worker].reply(now, from, reply);
+            }
+            ToGateway::Disconnected(node) => {
+                for gateway in gateways {
+                    gateway.disconnected(now, node);
+                }
+            }
+        }
+    }
+
+    /// Records, for the checks, the attachments and claims that this process gains with a view.
+    fn record_claims(&mut self, view: &View) {
+        let is_mine = |disk: &Disk| disk.attachment == Some(self.attachment);
+        for disk in view.disks() {
+            let before = self.gateway_view.as_ref().and_then(|view| view.disk(disk.id));
+            if is_mine(disk) && !before.is_some_and(is_mine) {
+                self.generations.insert(disk.id, disk.generation);
+            }
+            if let Some(claim) = disk.ownership.claims().find(|claim| claim.by == self.attachment)
+                && self.admissions.get(&disk.id).is_none_or(|admission| admission.claim != claim.since)
+            {
+                self.admissions.insert(disk.id, Admission { claim: claim.since, seen_at: view.position() });
+            }
+        }
+    }
+
+    pub(super) fn poll_gateways(&mut self, now: Time, out: &mut Vec<Effect>) -> Time {
+        let mut deadline = Time::NEVER;
+        for worker in 0..self.gateways.len() {
+            deadline = deadline.min(self.poll_gateway(worker, now, out));
+        }
+        deadline
+    }
+
+    fn poll_gateway(&mut self, worker: usize, now: Time, out: &mut Vec<Effect>) -> Time {
+        let gateway = &mut self.gateways[worker];
+        let link = Link { host: self.host, life: self.life, lane: Lane::Guest, worker };
+        while let Some(output) = gateway.poll(now) {
+            let effect = GatewayEffect::from(output);
+            if let GatewayEffect::Done { client, tag, result: Ok(_) } = effect
+                && let Some(kept_to_limits) = self.meters.judge(now, client, tag)
+            {
+                out.push(Effect::Metered { tag, kept_to_limits });
+            }
+            out.push(match effect {
+                GatewayEffect::Request { to, request } => {
+                    Effect::Send(Peer::Node(to), Packet::Request(link, request))
+                }
+                GatewayEffect::ToControl(request) => {
+                    Effect::Enqueue(Input::Control(ToControl::Request(request)))
+                }
+                GatewayEffect::Doubt { client, raised_by } => Effect::Doubt { client, raised_by },
+                GatewayEffect::Opened { client, result } => Effect::Opened(client, result),
+                GatewayEffect::Done { tag, result, .. } => Effect::Done(tag, result),
+            });
+        }
+        gateway.check_invariants();
+        gateway.deadline()
+    }
+}

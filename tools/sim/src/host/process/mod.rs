@@ -1,0 +1,198 @@
+//! One simulated process: the production tasks, each on a simulated thread, and what the checks record about them.
+//!
+//! *True time* is the simulator's own. The process's clock may differ from it in origin and in pace.
+
+mod control;
+mod data;
+mod gateway;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use paddock_consensus::{Config, Control};
+use paddock_gateway::{ClientId, Gateway};
+use paddock_membership::{Attachment, Disk, Format, View};
+use paddock_process::{ControlRequest, ControlTask, LivenessTask, ReplicaTask, Reports, WorkerAssignment};
+use paddock_replica::Replica;
+use paddock_store::Store;
+use paddock_store_api::MemoryDevice;
+use paddock_types::{DiskId, GatewayId, Generation, NodeId, Peer, Position, Time, Watermark};
+
+use super::{Effect, Host, HostId, Input, Thread, ToControl};
+use crate::check::Meters;
+use crate::clock::Clock;
+use crate::network::Lane;
+use crate::setup::{Setup, Tunings};
+
+pub(crate) struct Process {
+    host: HostId,
+    pub(crate) life: usize,
+    pub(crate) attachment: Attachment,
+    tunings: Tunings,
+    pub(crate) clock: Clock,
+    pub(crate) threads: [Schedule; 4],
+    pub(crate) control: ControlTask<Control>,
+    pub(crate) liveness: LivenessTask,
+    reports: Reports,
+    /// `None` on a host that runs only a gateway.
+    node: Option<NodeId>,
+    /// The store, until the first view lets a replica take it.
+    store: Option<Store>,
+    replica: Option<ReplicaTask<Store>>,
+    /// The latest lease to have reached the data thread.
+    replica_lease: Time,
+    /// One for each worker, once the process has a view.
+    pub(crate) gateways: Vec<Gateway>,
+    worker_count: usize,
+    workers: WorkerAssignment,
+    worker_of_client: BTreeMap<ClientId, usize>,
+    pub(crate) gateway_view: Option<Arc<View>>,
+    meters: Meters,
+    /// The generation in which the gateway last gained each disk. A new attachment made to fail a write does not count.
+    pub(crate) generations: BTreeMap<DiskId, Generation>,
+    /// The latest claim that this process has had on each disk.
+    pub(crate) admissions: BTreeMap<DiskId, Admission>,
+    /// When the latest lease ends, by the process's own clock.
+    pub(crate) lease: Time,
+    /// When the process last had no lease, in true time.
+    pub(crate) last_without_lease: Time,
+    /// The watermarks that recent heartbeats carried. Each has the time when it was read, first by the process's clock
+    /// and then in true time.
+    watermarks_sent: VecDeque<(Time, Time, Watermark)>,
+    /// The latest of those watermarks that a majority of voters have heard, as a lease proves, with its true time.
+    pub(crate) watermark_heard: Option<(Time, Watermark)>,
+    /// The highest watermark in each node's replies to the gateway, among the replies of the gateway's own epoch.
+    pub(crate) watermarks_seen: BTreeMap<NodeId, Watermark>,
+    /// The device finishes nothing before this true time.
+    pub(crate) drive_hung_until: Time,
+    /// The process has been asked to stop, and is still running.
+    pub(crate) is_leaving: bool,
+    /// Peers with an open link for consensus or heartbeats, which need no address.
+    pub(crate) linked: BTreeSet<(Peer, Lane)>,
+}
+
+/// The claim under which a gateway process admits a disk's clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Admission {
+    /// Where the host's claim began, which may have been under an earlier process.
+    pub(crate) claim: Position,
+    /// Where this process first saw the claim as its own. Its writes come after those of every earlier one.
+    pub(crate) seen_at: Position,
+}
+
+/// A thread's inbox, and when the thread next runs, in true time.
+#[derive(Debug)]
+pub(crate) struct Schedule {
+    pub(crate) inbox: VecDeque<Input>,
+    pub(crate) wakes_at: Time,
+    pub(crate) suspended_until: Time,
+}
+
+impl Process {
+    pub(crate) fn new(
+        (id, host): (HostId, &Host),
+        config: Config,
+        setup: &Setup,
+        clock: Clock,
+        now: Time,
+        store: Option<Store>,
+    ) -> Self {
+        let idle =
+            |_| Schedule { inbox: VecDeque::new(), wakes_at: Time::NEVER, suspended_until: Time::ZERO };
+        Self {
+            host: id,
+            life: host.life(),
+            attachment: Attachment { gateway: GatewayId::of(&config.name), session: config.session },
+            tunings: setup.tunings.clone(),
+            clock,
+            threads: std::array::from_fn(idle),
+            store,
+            reports: Reports::default(),
+            node: host.node(),
+            liveness: LivenessTask::new(&config, Format::default(), clock.read(now)),
+            control: ControlTask::recover(
+                config,
+                &host.media.log,
+                || host.seed_peers.clone(),
+                clock.read(now),
+            )
+            .expect("it can find the cluster, and a damaged log counts as an old one"),
+            replica: None,
+            replica_lease: Time::ZERO,
+            gateways: Vec::new(),
+            worker_count: setup.gateway_workers,
+            workers: WorkerAssignment::new(setup.gateway_workers),
+            worker_of_client: BTreeMap::new(),
+            gateway_view: None,
+            meters: Meters::default(),
+            generations: BTreeMap::new(),
+            admissions: BTreeMap::new(),
+            lease: Time::ZERO,
+            last_without_lease: now,
+            watermarks_sent: VecDeque::new(),
+            watermark_heard: None,
+            watermarks_seen: BTreeMap::new(),
+            drive_hung_until: Time::ZERO,
+            is_leaving: false,
+            linked: BTreeSet::new(),
+        }
+    }
+
+    /// Whether the disk is attached to this process, and has been without a break since that generation.
+    pub(crate) fn is_attached_since(&self, disk: &Disk, since: Option<Generation>) -> bool {
+        disk.attachment == Some(self.attachment) && self.generations.get(&disk.id).copied() == since
+    }
+
+    /// Whether this process still has the claim under which it admitted a client.
+    pub(crate) fn has_claim(&self, disk: &Disk, admission: Admission) -> bool {
+        disk.ownership.claims().any(|claim| claim.by == self.attachment && claim.since == admission.claim)
+    }
+
+    /// `None` on a gateway, and until the process has a view.
+    pub(crate) fn replica(&self) -> Option<&Replica<Store>> {
+        self.replica.as_ref().map(ReplicaTask::machine)
+    }
+
+    /// A node that a gateway worker has seen lose writes, while that is_attached_since up some of its reads.
+    pub(crate) fn rolled_back(&self) -> Option<NodeId> {
+        self.gateways.iter().find_map(|gateway| gateway.report().rolled_back)
+    }
+
+    pub(crate) fn schedule(&mut self, thread: Thread) -> &mut Schedule {
+        &mut self.threads[thread as usize]
+    }
+
+    /// Gives a thread its inbox and lets it work until it is idle. Returns the true time at which it next has work.
+    pub(crate) fn turn(
+        &mut self,
+        thread: Thread,
+        now: Time,
+        device: &mut MemoryDevice,
+        out: &mut Vec<Effect>,
+    ) -> Time {
+        let local_now = self.clock.read(now);
+        if thread == Thread::Liveness {
+            self.begin_liveness_turn(now, local_now);
+        }
+        while let Some(input) = self.schedule(thread).inbox.pop_front() {
+            match input {
+                Input::Control(input) => self.handle_control(local_now, input),
+                Input::NodeControl(input) => self.control.handle_node_input(local_now, input),
+                Input::ReplicaProposal(event) => {
+                    self.handle_control(local_now, ToControl::Request(ControlRequest::Propose(event)));
+                }
+                Input::Liveness(input) => self.liveness.handle(local_now, input),
+                Input::Data(input) => self.handle_data(local_now, input, out),
+                Input::Gateway(input) => self.handle_gateway(local_now, input),
+            }
+        }
+        let (deadline, device_deadline) = match thread {
+            Thread::Control => (self.poll_control(local_now, out), Time::NEVER),
+            Thread::Liveness => (self.poll_liveness(local_now, out), Time::NEVER),
+            Thread::Data => self.poll_replica(now, device, out),
+            Thread::Gateway => (self.poll_gateways(local_now, out), Time::NEVER),
+        };
+        assert!(deadline > local_now, "the {thread:?} thread would spin: it has nothing to do, yet is due");
+        self.clock.reaches(deadline).min(device_deadline)
+    }
+}
