@@ -62,16 +62,16 @@ pub(crate) fn check_epoch(view: &View, epoch: Epoch) -> Result<(), Blocked> {
 
 /// The disk that the fencing token names, once this node has applied the entry that began the token's
 /// generation.
-fn installed_disk(view: &View, fence: FencingToken) -> Result<&Disk, Blocked> {
-    if fence.generation.position() > view.position() {
+fn installed_disk(view: &View, token: FencingToken) -> Result<&Disk, Blocked> {
+    if token.generation.position() > view.position() {
         return Err(Blocked::Behind);
     }
-    view.disk(fence.disk).ok_or(Blocked::Stale)
+    view.disk(token.disk).ok_or(Blocked::Stale)
 }
 
-pub(crate) fn check_generation(view: &View, fence: FencingToken) -> Result<&Disk, Blocked> {
-    let disk = installed_disk(view, fence)?;
-    match fence.generation.cmp(&disk.generation) {
+pub(crate) fn check_generation(view: &View, token: FencingToken) -> Result<&Disk, Blocked> {
+    let disk = installed_disk(view, token)?;
+    match token.generation.cmp(&disk.generation) {
         Ordering::Less => Err(Blocked::Stale),
         Ordering::Equal => Ok(disk),
         Ordering::Greater => Err(Blocked::Refuse(Refusal::Invalid)),
@@ -98,16 +98,16 @@ pub(crate) fn check_writer(view: &View, disk: &Disk, peer: Peer) -> Result<(), B
 /// could rewrite those snapshots, and with them their clones on other hosts.
 pub(crate) fn check_transfer(
     view: &View,
-    fence: FencingToken,
+    token: FencingToken,
     into: LayerId,
     peer: Peer,
 ) -> Result<&Disk, Blocked> {
     if matches!(peer, Peer::Gateway(_)) {
         return Err(Blocked::Refuse(Refusal::Invalid));
     }
-    let disk = installed_disk(view, fence)?;
+    let disk = installed_disk(view, token)?;
     match disk.history.transfer {
-        Some(transfer) if (transfer.generation(), transfer.into) == (fence.generation, into) => Ok(disk),
+        Some(transfer) if (transfer.generation(), transfer.into) == (token.generation, into) => Ok(disk),
         _ => Err(Blocked::Stale),
     }
 }
@@ -117,7 +117,7 @@ pub(crate) fn check_transfer(
 pub(crate) fn check_reader(view: &View, target: Target, peer: Peer, sender: Position) -> Result<(), Blocked> {
     let Peer::Gateway(gateway) = peer else { return Ok(()) };
     let may_read = match target {
-        Target::Disk(fence) => view.disk(fence.disk).is_some_and(|disk| view.may_read(gateway, disk)),
+        Target::Disk(token) => view.disk(token.disk).is_some_and(|disk| view.may_read(gateway, disk)),
         Target::Sealed(layer) | Target::Layer(layer) => !view.is_withheld(gateway, layer),
         Target::Base { clone, layer } => view.may_read_base(gateway, clone, layer),
     };

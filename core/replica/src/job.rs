@@ -22,7 +22,7 @@ pub(crate) struct AdmittedRequest {
     pub to: ReplyAddress,
     pub epoch: Epoch,
     pub slot: SlotId,
-    pub fence: Option<FencingToken>,
+    pub token: Option<FencingToken>,
     pub reply_kind: ReplyKind,
 }
 
@@ -47,11 +47,11 @@ pub(crate) enum ReplyKind {
     /// Blocks from a copy that has not been resynced from both other replicas since it rejoined or was
     /// backfilled.
     Uncompared,
-    Survey {
+    ObjectDigests {
         layer: LayerId,
         from: ObjectIndex,
     },
-    List {
+    ListObjects {
         layer: LayerId,
         with_chain: bool,
         from: ObjectIndex,

@@ -20,8 +20,8 @@ pub struct Tuning {
     pub low_space_bytes: u64,
     /// How long a space reservation is kept for a write that does not arrive.
     pub reservation_timeout: Duration,
-    /// The most objects in one page of a survey.
-    pub survey_objects: usize,
+    /// The most objects in one reply that lists objects or their digests.
+    pub max_objects_per_page: usize,
     /// The most parts in one summary. At least 2.
     pub summary_parts: usize,
     /// The most blocks that are fetched or scrubbed at once. This bounds how long a guest waits behind them.
@@ -64,7 +64,7 @@ impl Default for Tuning {
             hints: RateLimit { burst: 16_384, gap: Duration::from_millis(1) },
             low_space_bytes: 256 << 20,
             reservation_timeout: Duration::from_secs(10),
-            survey_objects: 256,
+            max_objects_per_page: 256,
             summary_parts: 48,
             page_blocks: 32,
             max_sessions: 8,

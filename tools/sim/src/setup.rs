@@ -181,7 +181,7 @@ impl Tunings {
             hold_timeout: lease / rng.pick(&[2, 10]),
             max_held_bytes: rng.pick(&[16 << 10, 64 << 20, 64 << 20]),
             reservation_timeout: lease * 2,
-            survey_objects: rng.pick(&[1, 3, 256]),
+            max_objects_per_page: rng.pick(&[1, 3, 256]),
             summary_parts: rng.pick(&[2, 3, 48]),
             page_blocks: rng.pick(&[1, 4, 32]),
             max_sessions: rng.pick(&[1, 2, 8]),

@@ -33,13 +33,13 @@ pub(super) fn admit(
     let resync = resync.as_deref_mut().ok_or(Blocked::NotRejoined)?;
     check_capacity(cx, rejoin, caller.peer, &request.body)?;
     let to = ReplyAddress::of(caller, request);
-    let Plan { slot, fence, reply_kind, op } = match &request.body {
+    let Plan { slot, token, reply_kind, op } = match &request.body {
         RequestBody::Ping => {
             // The barrier puts this reply behind the replies to all earlier writes. A gateway that gets it
             // therefore knows that any earlier write without a reply was lost.
             let (epoch, slot) = (request.epoch, SlotId::default());
             cx.submit(
-                Job::Request(AdmittedRequest { to, epoch, slot, fence: None, reply_kind: ReplyKind::Stored }),
+                Job::Request(AdmittedRequest { to, epoch, slot, token: None, reply_kind: ReplyKind::Stored }),
                 Op::Barrier,
             );
             return Ok(());
@@ -56,34 +56,35 @@ pub(super) fn admit(
             reply(cx, to, request.epoch, ReplyBody::Resynced(resynced));
             return Ok(());
         }
-        &RequestBody::Write { token: fence, index, ref blocks, kind } => {
-            let object = destination(cx, caller, request.position, (fence, index, blocks), kind)?;
-            let reserve_access = match kind {
-                WriteKind::Ordinary => ReserveAccess::Ordinary,
-                WriteKind::Transfer(_) => ReserveAccess::HalfReserve,
-                WriteKind::Reserved => ReserveAccess::WholeReserve,
-            };
+        &RequestBody::Write { token, index, ref blocks, kind } => {
+            let object = destination(cx, caller, request.position, (token, index, blocks), kind)?;
+            let reserve_access = reserve_access_for(kind);
             let op = Op::Write { object, blocks: blocks.clone(), reserve_access };
-            Plan { slot: object.slot, fence: Some(fence), reply_kind: ReplyKind::Stored, op }
+            Plan { slot: object.slot, token: Some(token), reply_kind: ReplyKind::Stored, op }
         }
-        &RequestBody::ReserveSpace { token: fence, index, ref versions, kind, reserve_access } => {
-            let object = destination(cx, caller, request.position, (fence, index, versions), kind)?;
+        &RequestBody::ReserveSpace { token, index, ref versions, kind, reserve_access } => {
+            let object = destination(cx, caller, request.position, (token, index, versions), kind)?;
             let (versions, until) = (versions.clone(), cx.now + cx.tuning.reservation_timeout);
             let op = match reserve_access {
                 None => Op::Release { object, versions },
                 Some(reserve_access) => Op::Reserve { object, versions, reserve_access, until },
             };
-            Plan { slot: object.slot, fence: Some(fence), reply_kind: ReplyKind::Reserved, op }
+            Plan { slot: object.slot, token: Some(token), reply_kind: ReplyKind::Reserved, op }
         }
         &RequestBody::Read { target, index, range, with_data } => {
             check_reader(&cx.view, target, caller.peer, request.position)?;
             plan_read(cx, resync, request.position, target, (index, range, with_data))?
         }
-        &RequestBody::ObjectDigests { token: fence, slot, from } => {
-            let layer = check_generation(&cx.view, fence)?.top;
-            check_reader(&cx.view, Target::Disk(fence), caller.peer, request.position)?;
-            check_can_survey(cx, resync, slot)?;
-            Plan { slot, fence: Some(fence), reply_kind: ReplyKind::Survey { layer, from }, op: Op::Barrier }
+        &RequestBody::ObjectDigests { token, slot, from } => {
+            let layer = check_generation(&cx.view, token)?.top;
+            check_reader(&cx.view, Target::Disk(token), caller.peer, request.position)?;
+            check_can_report_digests(cx, resync, slot)?;
+            Plan {
+                slot,
+                token: Some(token),
+                reply_kind: ReplyKind::ObjectDigests { layer, from },
+                op: Op::Barrier,
+            }
         }
         RequestBody::Resync(_) | RequestBody::List { .. } if matches!(caller.peer, Peer::Gateway(_)) => {
             return Err(INVALID);
@@ -99,8 +100,8 @@ pub(super) fn admit(
             }
             Plan {
                 slot,
-                fence: None,
-                reply_kind: ReplyKind::List { layer, with_chain, from },
+                token: None,
+                reply_kind: ReplyKind::ListObjects { layer, with_chain, from },
                 op: Op::Barrier,
             }
         }
@@ -108,9 +109,18 @@ pub(super) fn admit(
     };
     cx.ensure_assignment(slot, cx.assignment(slot).ok_or(NOT_ASSIGNED)?);
     count_guest_io(cx, reply_kind, request);
-    let job = Job::Request(AdmittedRequest { to, epoch: request.epoch, slot, fence, reply_kind });
+    let job = Job::Request(AdmittedRequest { to, epoch: request.epoch, slot, token, reply_kind });
     cx.submit_for(Requester::Gateway(caller.peer), job, op);
     Ok(())
+}
+
+/// How much of the store's reserve a write of this kind may use.
+fn reserve_access_for(kind: WriteKind) -> ReserveAccess {
+    match kind {
+        WriteKind::Ordinary => ReserveAccess::Ordinary,
+        WriteKind::Transfer(_) => ReserveAccess::HalfReserve,
+        WriteKind::Reserved => ReserveAccess::WholeReserve,
+    }
 }
 
 fn count_guest_io(cx: &mut Context<impl BlockStore>, reply_kind: ReplyKind, request: &Request) {
@@ -151,7 +161,7 @@ fn check_capacity(
 /// The store operation for a request, and what is needed to reply afterwards.
 struct Plan {
     slot: SlotId,
-    fence: Option<FencingToken>,
+    token: Option<FencingToken>,
     reply_kind: ReplyKind,
     op: Op,
 }
@@ -161,13 +171,13 @@ fn destination(
     cx: &Context<impl BlockStore>,
     caller: Caller,
     sender: Position,
-    (fence, index, blocks): (FencingToken, ObjectIndex, &Blocks),
+    (token, index, blocks): (FencingToken, ObjectIndex, &Blocks),
     kind: WriteKind,
 ) -> Result<ObjectId, Blocked> {
     let (disk, layer) = match kind {
-        WriteKind::Transfer(into) => (check_transfer(&cx.view, fence, into, caller.peer)?, into),
+        WriteKind::Transfer(into) => (check_transfer(&cx.view, token, into, caller.peer)?, into),
         WriteKind::Ordinary | WriteKind::Reserved => {
-            let disk = check_generation(&cx.view, fence)?;
+            let disk = check_generation(&cx.view, token)?;
             check_writer(&cx.view, disk, caller.peer)?;
             let oldest = cx.view.oldest_writable_generation(disk);
             let is_reserved = |version: Version| version.stamp.sequence > Stamp::LAST_GATEWAY_SEQUENCE;
@@ -179,7 +189,7 @@ fn destination(
             (disk, disk.top)
         }
     };
-    if index.offset() >= disk.size || blocks.highest_stamp().generation > fence.generation {
+    if index.offset() >= disk.size || blocks.highest_stamp().generation > token.generation {
         // A disk can grow without a new epoch, so a sender that is ahead in the log may be right.
         return Err(if sender > cx.view.position() { Blocked::Behind } else { INVALID });
     }
@@ -193,8 +203,8 @@ fn plan_read(
     target: Target,
     (index, range, with_data): (ObjectIndex, BlockRange, bool),
 ) -> Result<Plan, Blocked> {
-    let (top, fence) = match target {
-        Target::Disk(fence) => (check_generation(&cx.view, fence)?.top, Some(fence)),
+    let (top, token) = match target {
+        Target::Disk(token) => (check_generation(&cx.view, token)?.top, Some(token)),
         Target::Sealed(layer) | Target::Layer(layer) | Target::Base { layer, .. } => (layer, None),
     };
     let unknown = if sender > cx.view.position() { Blocked::Behind } else { Blocked::Stale };
@@ -202,7 +212,7 @@ fn plan_read(
     let disk = lineage.and_then(|lineage| cx.view.disk_of(lineage));
     // Sealing a layer makes no new epoch. Until this node has installed the seal, the disk's gateway can
     // still change the layer here, so the layer cannot be read as a snapshot yet (reconciliation rule).
-    let disk = disk.filter(|disk| fence.is_some() || disk.top != top).ok_or(unknown)?;
+    let disk = disk.filter(|disk| token.is_some() || disk.top != top).ok_or(unknown)?;
     // A node that is catching up resyncs every object that a read names, and remembers it. Without this
     // bound, a gateway could fill the node's memory by naming objects that do not exist.
     if index.offset() >= disk.size {
@@ -221,11 +231,15 @@ fn plan_read(
         Readiness::NoSpace => ReplyKind::NotResynced,
         Readiness::Resyncing => return Err(Blocked::Resyncing),
     };
-    Ok(Plan { slot, fence, reply_kind, op: Op::Read { slot, layers, index, range, with_data } })
+    Ok(Plan { slot, token, reply_kind, op: Op::Read { slot, layers, index, range, with_data } })
 }
 
-/// A survey speaks for a whole slot, so the slot must have caught up as a whole.
-fn check_can_survey(cx: &Context<impl BlockStore>, resync: &Resync, slot: SlotId) -> Result<(), Blocked> {
+/// A list of digests speaks for a whole slot, so the slot must have caught up as a whole.
+fn check_can_report_digests(
+    cx: &Context<impl BlockStore>,
+    resync: &Resync,
+    slot: SlotId,
+) -> Result<(), Blocked> {
     if !is_trusted_to_answer(cx, slot)? {
         return Err(UNTRUSTED);
     }
@@ -247,7 +261,7 @@ fn plan_query(cx: &Context<impl BlockStore>, query: Query) -> Result<Plan, Block
         Query::Runs { object } => read_one_layer(object, BlockRange::OBJECT, false),
         Query::Blocks { object, range, with_data } => read_one_layer(object, range, with_data),
     };
-    Ok(Plan { slot: id, fence: None, reply_kind: ReplyKind::Query(query), op })
+    Ok(Plan { slot: id, token: None, reply_kind: ReplyKind::Query(query), op })
 }
 
 /// An old replica must be trusted with the slot (rejoin rule). An incoming replica may always say what it

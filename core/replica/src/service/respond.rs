@@ -28,8 +28,8 @@ pub(super) fn build_reply(
         return Ok(cx.done_reply());
     }
     check_epoch(&cx.view, admitted.epoch)?;
-    if let Some(fence) = admitted.fence {
-        check_generation(&cx.view, fence)?;
+    if let Some(token) = admitted.token {
+        check_generation(&cx.view, token)?;
     }
     let resync = resync.as_deref_mut().ok_or(Blocked::Refuse(Refusal::NotServing))?;
     // A peer that reads only versions sees damage that is already known. If that started a repair, two
@@ -55,14 +55,14 @@ pub(super) fn build_reply(
         (ReplyKind::Query(Query::Summary { first, last, digest }), Done::Ok) => {
             ReplyBody::Summary(compare::summarise(&cx.store, first..=last, digest, cx.tuning.summary_parts))
         }
-        (ReplyKind::Survey { layer, from }, Done::Ok) => {
-            ReplyBody::Objects(survey(cx, admitted.slot, layer, from))
+        (ReplyKind::ObjectDigests { layer, from }, Done::Ok) => {
+            ReplyBody::Objects(object_digests(cx, admitted.slot, layer, from))
         }
-        (ReplyKind::List { layer, with_chain, from }, Done::Ok) => {
+        (ReplyKind::ListObjects { layer, with_chain, from }, Done::Ok) => {
             // A deleted layer has no objects either, and the caller must not mistake it for an empty one.
             cx.view.layer(layer).ok_or(Blocked::Stale)?;
             let layers = cx.view.chain(layer).take(if with_chain { usize::MAX } else { 1 });
-            let page = list(cx, admitted.slot, layers, from);
+            let page = list_objects(cx, admitted.slot, layers, from);
             ReplyBody::Listed { page, caught_up: !resync.is_behind(admitted.slot) }
         }
         (reply_kind, done) => unreachable!("the store answered {reply_kind:?} with {done:?}"),
@@ -70,15 +70,20 @@ pub(super) fn build_reply(
 }
 
 /// One page of a layer's objects in the slot, with their digests.
-fn survey(cx: &Context<impl BlockStore>, slot: SlotId, layer: LayerId, from: ObjectIndex) -> ObjectPage {
+fn object_digests(
+    cx: &Context<impl BlockStore>,
+    slot: SlotId,
+    layer: LayerId,
+    from: ObjectIndex,
+) -> ObjectPage {
     let range = ObjectId { slot, layer, index: from }..=*whole_layer(slot, layer).end();
     let mut objects = cx.store.objects(range).map(|(object, digest)| (object.index, digest));
-    let page = objects.by_ref().take(cx.tuning.survey_objects).collect();
+    let page = objects.by_ref().take(cx.tuning.max_objects_per_page).collect();
     ObjectPage { objects: page, next: objects.next().map(|(index, _)| index) }
 }
 
 /// One page of the indexes at which any of the layers has an object in the slot.
-fn list(
+fn list_objects(
     cx: &Context<impl BlockStore>,
     slot: SlotId,
     layers: impl Iterator<Item = LayerId>,
@@ -88,9 +93,9 @@ fn list(
     for layer in layers {
         let range = ObjectId { slot, layer, index: from }..=*whole_layer(slot, layer).end();
         found.extend(
-            cx.store.objects(range).map(|(object, _)| object.index).take(cx.tuning.survey_objects + 1),
+            cx.store.objects(range).map(|(object, _)| object.index).take(cx.tuning.max_objects_per_page + 1),
         );
     }
     let mut found = found.into_iter();
-    IndexPage { objects: found.by_ref().take(cx.tuning.survey_objects).collect(), next: found.next() }
+    IndexPage { objects: found.by_ref().take(cx.tuning.max_objects_per_page).collect(), next: found.next() }
 }

@@ -260,7 +260,7 @@ fn a_read_writes_nothing_back_to_a_replica_that_lacks_a_sealed_block() {
 
 #[test]
 fn a_coalesce_copies_an_object_that_one_replica_has_never_heard_of() {
-    let mut cluster = Sim::new().tune(|tunings| tunings.replica.survey_objects = 1).start();
+    let mut cluster = Sim::new().tune(|tunings| tunings.replica.max_objects_per_page = 1).start();
     let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), block);
     take_snapshot(&mut cluster, block, "first");
