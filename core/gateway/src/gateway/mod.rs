@@ -284,6 +284,10 @@ impl Gateway {
     }
 
     fn tick(&mut self) {
+        // This comes first: a piece that the other timers have just started would seem to wait for its lock.
+        if self.warn_at <= self.cx.now {
+            self.warn_of_slow_requests();
+        }
         self.tracker.tick(&mut self.cx);
         while self.claim_timers.first().is_some_and(|&(at, _)| at <= self.cx.now)
             && let Some((_, name)) = self.claim_timers.pop_first()
@@ -302,9 +306,6 @@ impl Gateway {
         }
         if self.review_stalls_at <= self.cx.now {
             self.review_stalls();
-        }
-        if self.warn_at <= self.cx.now {
-            self.warn_of_slow_requests();
         }
     }
 
