@@ -63,6 +63,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [One wiring for the daemon and the simulator](process-core.md) | Where do the rules that span several cores live, so that the simulator reaches them? |
 | [Fuzzing](fuzzing.md) | How do made-up messages get past the first check, and what did they find? |
 | [The audit's guests reconnect](audit-reconnection.md) | Why did the audit miss a fenced host that came back? |
+| [What a request waits for](slow-requests.md) | How does a request that hangs explain itself, at no cost to the others? |
 | [Waits beside a hung replica](hung-replica-trials.md) | Why did I/O wait although two replicas were running? |
 | [The soak](soak.md) | What counts as a leak, and how is an hour of answers judged? |
 | [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
