@@ -25,7 +25,7 @@ pub(crate) struct WorkerStats {
     kinds: [KindStats; IoKind::ALL.len()],
     pub(crate) turns: Count,
     /// Requests of busy disks that were throttled in favour of quiet disks.
-    pub(crate) gave_way: Count,
+    pub(crate) throttled_requests: Count,
     pub(crate) open_disks: Count,
     clients: Count,
     held_bytes: Count,
@@ -180,8 +180,8 @@ impl Collector for Stats {
         )?;
         out.counters("gateway_errors", "Requests that failed", "kind", self.by_kind(|it| &it.errors))?;
         out.counters("gateway_requests", "Requests answered", "worker", each(WorkerStats::operations))?;
-        let help = "Requests of busy disks that gave way to quiet ones";
-        out.counters("gateway_gave_way", help, "worker", each(|it| it.gave_way.get()))?;
+        let help = "Requests of busy disks that were throttled in favour of quiet ones";
+        out.counters("gateway_throttled_requests", help, "worker", each(|it| it.throttled_requests.get()))?;
         out.counters("gateway_turns", "Turns of the event loop", "worker", each(|it| it.turns.get()))?;
         out.gauges("gateway_disks", "Disks with a client", "worker", each(|it| it.open_disks.get()))?;
         out.gauges("gateway_clients", "Connections to disks", "worker", each(|it| it.clients.get()))?;

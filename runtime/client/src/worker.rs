@@ -131,7 +131,7 @@ impl Worker {
         // would time out nodes whose replies are waiting in its sockets.
         self.read_links(now);
         self.run_core(now);
-        if self.core.is_giving_way() {
+        if self.core.is_throttling() {
             // A quiet disk's reply must not wait until a busy disk's next requests have gone to every node.
             self.clients.send(now, &mut self.core);
         }
@@ -202,7 +202,7 @@ impl Worker {
             self.traffic.ensure_open(now);
         }
         if now >= self.report_at {
-            self.stats.gave_way.set(self.core.gave_way());
+            self.stats.throttled_requests.set(self.core.throttled_requests());
             let report = GatewayReport { traffic: self.traffic.latest(), ..self.core.report() };
             self.environment.report(self.index, report);
             self.report_at = Time::NEVER;

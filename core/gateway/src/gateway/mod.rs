@@ -62,7 +62,7 @@ pub struct Gateway {
     warn_at: Time,
     /// How many requests have been scheduled, which is also the number of the latest.
     submitted: u64,
-    gave_way: u64,
+    throttled_requests: u64,
     /// The furthest position that a refusal has named.
     heard_of: Position,
 }
@@ -117,7 +117,7 @@ impl Gateway {
             review_stalls_at: Time::NEVER,
             warn_at: Time::NEVER,
             submitted: 0,
-            gave_way: 0,
+            throttled_requests: 0,
             heard_of: Position(0),
         }
     }
@@ -261,8 +261,8 @@ impl Gateway {
     }
 
     /// How many requests of busy disks have given way to quiet ones.
-    pub fn gave_way(&self) -> u64 {
-        self.gave_way
+    pub fn throttled_requests(&self) -> u64 {
+        self.throttled_requests
     }
 
     /// Does one thing that is due, and returns whether there was one.

@@ -48,14 +48,14 @@ impl Gateway {
 
     /// Whether a busy disk of this gateway gives way to a quiet one, with which it shares the caller's
     /// thread.
-    pub fn is_giving_way(&self) -> bool {
-        self.scheduler.is_giving_way(self.cx.now)
+    pub fn is_throttling(&self) -> bool {
+        self.scheduler.is_throttling(self.cx.now)
     }
 
     /// How many bytes of this client's data the front end should copy at a stretch, if its disk gives way to
     /// another on this thread.
     pub fn slice_bytes(&self, client: ClientId) -> Option<usize> {
-        let flow = self.is_giving_way().then(|| self.scheduler.flow_of(client))??;
+        let flow = self.is_throttling().then(|| self.scheduler.flow_of(client))??;
         Some(usize::from(self.scheduler.slice_blocks(self.cx.now, flow)?) * BLOCK_BYTES)
     }
 
@@ -133,7 +133,7 @@ impl Gateway {
         let mut request = GuestRequest::new(now, client, tag, flow, io);
         let pieces = request.split(io, size, slice_blocks.unwrap_or(MAX_DATA_BLOCKS))?;
         self.submitted += 1;
-        self.gave_way += u64::from(slice_blocks.is_some());
+        self.throttled_requests += u64::from(slice_blocks.is_some());
         let mut paid_object = None;
         for (part, piece) in pieces.into_iter().enumerate() {
             // A discard or a block status has no bytes to pay for, but makes the nodes work on every object.

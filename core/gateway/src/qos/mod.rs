@@ -326,7 +326,7 @@ impl<T> Scheduler<T> {
         self.timers.first().map_or(Time::NEVER, |&(at, _)| at)
     }
 
-    pub(crate) fn is_giving_way(&self, now: Time) -> bool {
+    pub(crate) fn is_throttling(&self, now: Time) -> bool {
         now < self.given_way_until
     }
 

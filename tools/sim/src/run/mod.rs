@@ -68,8 +68,10 @@ pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
             .iter()
             .filter_map(|host| host.process.as_ref())
             .flat_map(|process| &process.gateways);
-        let gave_way: u64 = hosts.map(Gateway::gave_way).sum();
-        run.world.totals.add_work(Work::RequestsThrottled, gave_way.try_into().expect("runs are short"));
+        let throttled_requests: u64 = hosts.map(Gateway::throttled_requests).sum();
+        run.world
+            .totals
+            .add_work(Work::RequestsThrottled, throttled_requests.try_into().expect("runs are short"));
         let simulated_millis = run.world.now().as_micros() / 1000;
         Ok(Totals { seeds: 1, simulated_millis, ..run.world.totals })
     });
