@@ -5,14 +5,14 @@
 //! clock: the daemon with real ones, and the simulator with simulated ones. So the simulator tests the wiring that
 //! production uses.
 //!
-//! ```text
-//!            ToLiveness                      lease
-//!  control <------------> liveness ------------------------> replica
-//!   |   ^     ToControl       ^                               |  ^
-//!   |   |                     +---------- Reports ------------+  |
-//!   |   +---------- ControlRequest (replica, gateways) -------+  |
-//!   +-------------- views (replica, gateways), Rejoined ---------+
-//! ```
+//! | From              | To                | What passes                                      |
+//! |-------------------|-------------------|--------------------------------------------------|
+//! | control           | replica, gateways | each new view, and then the news of a rejoin     |
+//! | control           | liveness          | [`ToLiveness::FromControl`]                      |
+//! | liveness          | control           | [`ToControl::FromLiveness`]                      |
+//! | liveness          | replica           | the lease                                        |
+//! | replica, gateways | control           | [`ControlRequest`]                               |
+//! | replica, gateways | liveness          | [`Reports`], which the next heartbeats carry     |
 //!
 //! Each `*Task` wraps one machine. The driver gives a task its inputs, calls `poll` until that returns `None`, carries
 //! out the effects in the order given, and sleeps until the next input or the task's deadline.

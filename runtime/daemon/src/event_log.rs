@@ -95,8 +95,8 @@ impl EventLog {
 
     /// Reads the log back from the drive, and writes it again if it is damaged or unreadable.
     ///
-    /// Nothing else reads the file while the node runs. Without scrubs, damage would build up on one voter after another, and
-    /// show only when a power cut restarts them all, too late for any of them to repair the others.
+    /// Nothing else reads the file while the node runs. Without scrubs, damage would build up on one voter after another.
+    /// It would show only when a power cut restarts them all, too late for any of them to repair the others.
     pub(crate) fn scrub(&self) -> io::Result<Scrubbed> {
         if let Ok(file) = File::open(&self.path) {
             let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);

@@ -96,7 +96,8 @@ impl SharedReplica {
         self.enqueue(me, to, Outgoing::TakeOver(link));
     }
 
-    /// Until when a thread may sleep. Only the first thread watches the replica's timers, so that the others can stay asleep.
+    /// Until when a thread may sleep. Only the first thread watches the replica's timers, so that the others can stay
+    /// asleep.
     pub(super) fn deadline(&mut self, me: usize) -> Time {
         let due = self.replica.deadline();
         if me == FIRST_THREAD {

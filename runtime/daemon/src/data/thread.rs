@@ -215,11 +215,15 @@ impl DataThread<'_> {
         let mut shared = self.context.lock();
         shared.collect(self.me, &mut self.outgoing);
         self.send_outgoing();
-        shared.moved_links.retain(|&link, owner| *owner != self.me || self.links.has(link));
+        shared.moved_links.retain(|&link, thread| *thread != self.me || self.links.has(link));
         let cores = || thread::available_parallelism().map_or(1, usize::from);
         let (to, links): (_, Vec<_>) = match shared.loads.decide(now, self.me, sample, cores) {
             Decision::Stay => return,
-            Decision::MeasureLinks => return drop(self.links.take_traffic()),
+            Decision::MeasureLinks => {
+                // Taking the counts resets them, so that a split goes by the traffic of the coming window.
+                self.links.take_traffic();
+                return;
+            }
             Decision::Split(to) => (to, lighter_half(self.links.take_traffic()).collect()),
             Decision::Join(to) => (to, self.links.accepted().collect()),
         };
