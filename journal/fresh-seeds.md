@@ -113,7 +113,7 @@ Of seeds 100,000,000 to 100,999,999, 47 failed. A seed means the same run only f
 | Failure | Seeds | Outcome |
 | --- | --- | --- |
 | A stale read: a refilled replica ended a gateway's wait. | 100381982, 100746518 | [Fixed](old-drives.md), unless the replica leaves the slot twice while the gateway is cut off. |
-| A stale read: a discard relied on a read that promise 7 excepts. | 100187376 | [Open](old-drives.md#open-a-discard-that-relies-on-a-stale-read). |
+| A stale read: a discard relied on a read that promise 7 excepts. | 100187376 | [Fixed later](old-drives.md#a-discard-that-relied-on-a-stale-read). |
 | A wiped verifier was rebuilt from the copy that it should have verified. | 100594728 | [Fixed](old-drives.md). |
 | The simulator did not match a failure with the rollback that caused it. | 100938891, 100234298, 100248427, 100599823, 100082253, 100613340, 100530649 | [The checks were corrected](old-drives.md). |
 | I/O waited for a paused node. | 15 seeds | [The causes of all but one are fixed](hung-replica-trials.md). Most queued behind a request that had to wait. In 100726847 [the check was wrong](wrong-checks.md). |
