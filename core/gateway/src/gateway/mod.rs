@@ -260,7 +260,7 @@ impl Gateway {
         }
     }
 
-    /// How many requests of busy disks have given way to quiet ones.
+    /// How many requests of busy disks have been throttled for quiet ones.
     pub fn throttled_requests(&self) -> u64 {
         self.throttled_requests
     }

@@ -46,14 +46,14 @@ impl Gateway {
         self.scheduler.flow_of(client).is_none_or(|flow| self.scheduler.admit_no_op(now, flow))
     }
 
-    /// Whether a busy disk of this gateway gives way to a quiet one, with which it shares the caller's
+    /// Whether a busy disk of this gateway is throttled for a quiet one, with which it shares the caller's
     /// thread.
     pub fn is_throttling(&self) -> bool {
         self.scheduler.is_throttling(self.cx.now)
     }
 
-    /// How many bytes of this client's data the front end should copy at a stretch, if its disk gives way to
-    /// another on this thread.
+    /// How many bytes of this client's data the front end should copy at a stretch, if its disk is throttled
+    /// for another on this thread.
     pub fn slice_bytes(&self, client: ClientId) -> Option<usize> {
         let flow = self.is_throttling().then(|| self.scheduler.flow_of(client))??;
         Some(usize::from(self.scheduler.slice_blocks(self.cx.now, flow)?) * BLOCK_BYTES)

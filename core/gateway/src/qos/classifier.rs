@@ -5,8 +5,8 @@
 //! *credit* for the work that it does while it keeps up, spends credit while it does not, and is busy when
 //! none is left.
 //!
-//! A quiet disk gets a backlog too when its neighbours slow it down, which is just when it needs them to give
-//! way. So it stays quiet until it has done a good deal of work with a backlog.
+//! A quiet disk gets a backlog too when its neighbours slow it down, which is just when it needs them
+//! throttled. So it stays quiet until it has done a good deal of work with a backlog.
 
 use std::time::Duration;
 
@@ -65,7 +65,7 @@ impl LoadClassifier {
         }
         let eighth = (now - began) / 8;
         // A busy disk must be without a backlog for half the time to keep up. It has short gaps anyway while
-        // it gives way, in which the data of its next request arrives.
+        // it is throttled, in which the data of its next request arrives.
         let keeps_up = backlogged_for <= eighth * if self.is_busy() { 4 } else { 7 };
         self.credit = match keeps_up {
             true => (self.credit + work).min(fairness.max_credit),

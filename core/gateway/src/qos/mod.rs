@@ -7,17 +7,17 @@
 //!
 //! - Every disk may always have a small *window* of work under way.
 //! - The disks that want more, the *deep* ones, get equal parts of a *shared window*.
-//! - A *busy* disk *gives way* while another is *quiet*. It then keeps to an adaptive [`window`], which
+//! - A *busy* disk is *throttled* while another is *quiet*. It then keeps to an adaptive [`window`], which
 //!   widens only as far as that builds no queue, and its large requests are cut into slices. When no disk is
 //!   quiet, nobody would gain from that. The [`classifier`] says which disks are busy and which are quiet.
 //! - A piece that has *stalled* on a fault in its slot makes no work for the nodes, and leaves the window.
 //!
-//! Limits that an operator has set are enforced by the [`throttle`].
+//! Limits that an operator has set are enforced by the [`rate_limiter`].
 
 mod classifier;
+mod rate_limiter;
 #[cfg(test)]
 mod tests;
-mod throttle;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,7 +29,7 @@ use paddock_wire::MAX_DATA_BLOCKS;
 use slab::Slab;
 
 use self::classifier::LoadClassifier;
-use self::throttle::Throttle;
+use self::rate_limiter::RateLimiter;
 use self::window::Window;
 use crate::ClientId;
 
@@ -42,9 +42,9 @@ pub(crate) struct Scheduler<T> {
     flows: Slab<Flow<T>>,
     by_export: BTreeMap<String, FlowId>,
     by_client: BTreeMap<ClientId, FlowId>,
-    /// The throttles of disks that were closed before their buckets had refilled. If a disk got a new
-    /// throttle whenever it was opened, it could have a burst for each reconnection.
-    closed: BTreeMap<String, Throttle>,
+    /// The rate limiters of disks that were closed before their buckets had refilled. If a disk got a new
+    /// one whenever it was opened, it could have a burst for each reconnection.
+    closed: BTreeMap<String, RateLimiter>,
     /// How many flows are deep, and how many jobs wait in all.
     deep_flows: u64,
     waiting_jobs: usize,
@@ -53,8 +53,8 @@ pub(crate) struct Scheduler<T> {
     quiet: [(Time, Option<FlowId>); 2],
     /// Until when a disk of another gateway in this process counts as quiet.
     quiet_elsewhere: Time,
-    /// Until when a flow counts as giving way to one of this scheduler's own.
-    given_way_until: Time,
+    /// Until when a flow counts as being throttled for one of this scheduler's own.
+    throttling_until: Time,
     /// When a limit lets a flow go on.
     timers: BTreeSet<(Time, FlowId)>,
 }
@@ -76,11 +76,11 @@ pub struct Fairness {
     pub max_credit: u64,
     /// How much work a quiet disk may do while it is not in light use, and still count as quiet.
     pub quiet_allowance: u64,
-    /// Busy disks give way for this long after each answer to a quiet one.
+    /// Busy disks are throttled for this long after each answer to a quiet one.
     pub quiet_memory: Duration,
     /// The size of a slice at the narrowest window. Slices grow with the window.
     pub slice_blocks: u16,
-    /// A disk that gives way may widen its window until its latency is this percentage of its minimum.
+    /// A disk that is throttled may widen its window until its latency is this percentage of its minimum.
     pub slowing_percent: u64,
     /// The same for small pieces, if no quiet disk shares the thread. Those wait mostly for their own thread,
     /// which costs a quiet disk on another thread nothing.
@@ -103,7 +103,7 @@ pub(crate) struct Job<T> {
 struct Flow<T> {
     export: String,
     clients: usize,
-    throttle: Throttle,
+    rate_limiter: RateLimiter,
     waiting: VecDeque<Job<T>>,
     under_way: u64,
     /// The weight of the pieces that are under way or waiting.
@@ -113,7 +113,7 @@ struct Flow<T> {
     /// A large request is on its way from a client.
     is_receiving: bool,
     classifier: LoadClassifier,
-    /// Set while the flow gives way.
+    /// Set while the flow is throttled.
     window: Option<Window>,
 }
 
@@ -147,19 +147,19 @@ impl<T> Scheduler<T> {
             waiting_jobs: 0,
             quiet: Default::default(),
             quiet_elsewhere: Time::ZERO,
-            given_way_until: Time::ZERO,
+            throttling_until: Time::ZERO,
             timers: BTreeSet::new(),
         }
     }
 
     pub(crate) fn join(&mut self, now: Time, client: ClientId, export: &str, limits: Limits) {
-        self.closed.retain(|_, throttle| !throttle.is_full(now));
+        self.closed.retain(|_, rate_limiter| !rate_limiter.is_full(now));
         let id = *self.by_export.entry(export.to_owned()).or_insert_with_key(|export| {
-            let mut throttle = self.closed.remove(export).unwrap_or_default();
-            throttle.set(limits);
+            let mut rate_limiter = self.closed.remove(export).unwrap_or_default();
+            rate_limiter.set(limits);
             FlowId(self.flows.insert(Flow::new(
                 export.clone(),
-                throttle,
+                rate_limiter,
                 LoadClassifier::new(now, &self.fairness),
             )))
         });
@@ -181,7 +181,7 @@ impl<T> Scheduler<T> {
     /// Takes in the disks' current limits.
     pub(crate) fn follow(&mut self, now: Time, limits_of: impl Fn(&str) -> Limits) {
         for (key, flow) in &mut self.flows {
-            if flow.throttle.set(limits_of(&flow.export)) {
+            if flow.rate_limiter.set(limits_of(&flow.export)) {
                 self.timers.insert((now, FlowId(key)));
             }
         }
@@ -192,8 +192,8 @@ impl<T> Scheduler<T> {
         self.flows[id.0].is_receiving = true;
     }
 
-    /// Notes that a request of this weight has arrived. If its disk gives way, returns how many blocks each
-    /// of its pieces may have.
+    /// Notes that a request of this weight has arrived. If its disk is throttled, returns how many blocks
+    /// each of its pieces may have.
     pub(crate) fn expect(&mut self, now: Time, id: FlowId, weight: u64) -> Option<u16> {
         let flow = &mut self.flows[id.0];
         flow.count_time(now, &self.fairness);
@@ -223,7 +223,8 @@ impl<T> Scheduler<T> {
         if self.is_window_full(now, id) {
             return None;
         }
-        if let Some(Err(ready_at)) = charged_bytes.map(|bytes| self.flows[id.0].throttle.pass(now, bytes)) {
+        if let Some(Err(ready_at)) = charged_bytes.map(|bytes| self.flows[id.0].rate_limiter.pass(now, bytes))
+        {
             self.timers.insert((ready_at, id));
             return None;
         }
@@ -255,17 +256,17 @@ impl<T> Scheduler<T> {
 
     pub(crate) fn end(&mut self, now: Time, id: FlowId, weight: u64) {
         self.set_load(now, id, self.flows[id.0].load - weight);
-        let (gives_way, is_alone) = (self.gives_way(now, id), !self.has_quiet_neighbour(now, id));
+        let (is_throttled, is_alone) = (self.is_throttled(now, id), !self.has_quiet_neighbour(now, id));
         let (flow, fairness) = (&mut self.flows[id.0], &self.fairness);
         flow.under_way -= weight;
-        if gives_way {
+        if is_throttled {
             let is_harmless = is_alone && weight <= SMALL_WEIGHT;
             let percent = if is_harmless { fairness.slowing_alone_percent } else { fairness.slowing_percent };
             flow.window
                 .get_or_insert_with(|| Window::new(now, fairness))
                 .worked(now, weight, percent, fairness);
             if !is_alone {
-                self.given_way_until = now + fairness.period;
+                self.throttling_until = now + fairness.period;
             }
         } else {
             flow.window = None;
@@ -298,7 +299,7 @@ impl<T> Scheduler<T> {
 
     /// Whether a request that needs no I/O may be answered now. If not, the flow will be [`due`](Self::due).
     pub(crate) fn admit_no_op(&mut self, now: Time, id: FlowId) -> bool {
-        let passed = self.flows[id.0].throttle.pass_no_op(now);
+        let passed = self.flows[id.0].rate_limiter.pass_no_op(now);
         if let Err(ready_at) = passed {
             self.timers.insert((ready_at, id));
         }
@@ -327,7 +328,7 @@ impl<T> Scheduler<T> {
     }
 
     pub(crate) fn is_throttling(&self, now: Time) -> bool {
-        now < self.given_way_until
+        now < self.throttling_until
     }
 
     pub(crate) fn quiet_until(&self) -> Time {
@@ -338,7 +339,7 @@ impl<T> Scheduler<T> {
         self.quiet_elsewhere = until;
     }
 
-    fn gives_way(&self, now: Time, id: FlowId) -> bool {
+    fn is_throttled(&self, now: Time, id: FlowId) -> bool {
         self.flows[id.0].classifier.is_busy()
             && (now < self.quiet_elsewhere || self.has_quiet_neighbour(now, id))
     }
@@ -347,10 +348,10 @@ impl<T> Scheduler<T> {
         self.quiet.iter().any(|&(until, flow)| now < until && flow != Some(id))
     }
 
-    /// How much work the flow may have under way, if it gives way.
+    /// How much work the flow may have under way, if it is throttled.
     fn width(&self, now: Time, id: FlowId) -> Option<u64> {
         let (window, fairness) = (self.flows[id.0].window.as_ref(), &self.fairness);
-        self.gives_way(now, id).then(|| window.map_or(fairness.window, |window| window.width(fairness)))
+        self.is_throttled(now, id).then(|| window.map_or(fairness.window, |window| window.width(fairness)))
     }
 
     fn set_load(&mut self, now: Time, id: FlowId, load: u64) {
@@ -363,9 +364,9 @@ impl<T> Scheduler<T> {
 
     fn forget_if_unused(&mut self, id: FlowId) {
         if let Flow { clients: 0, load: 0, stalled: 0, .. } = self.flows[id.0] {
-            let Flow { export, throttle, .. } = self.flows.remove(id.0);
+            let Flow { export, rate_limiter, .. } = self.flows.remove(id.0);
             self.by_export.remove(&export);
-            self.closed.insert(export, throttle);
+            self.closed.insert(export, rate_limiter);
             self.timers.retain(|&(_, flow)| flow != id);
         }
     }
@@ -398,11 +399,11 @@ impl<T> Scheduler<T> {
 }
 
 impl<T> Flow<T> {
-    fn new(export: String, throttle: Throttle, classifier: LoadClassifier) -> Self {
+    fn new(export: String, rate_limiter: RateLimiter, classifier: LoadClassifier) -> Self {
         Self {
             export,
             clients: 0,
-            throttle,
+            rate_limiter,
             waiting: VecDeque::new(),
             under_way: 0,
             load: 0,

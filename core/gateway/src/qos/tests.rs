@@ -96,7 +96,7 @@ fn a_popular_disk_works_off_a_long_hiccup_at_full_depth() {
 }
 
 #[test]
-fn a_request_larger_than_the_spare_gives_way_at_once_but_not_to_its_own_disk() {
+fn a_request_larger_than_the_shared_window_is_throttled_at_once_but_not_for_its_own_disk() {
     let (mut scheduler, now) = (Scheduler::new(Fairness::default()), Time::ZERO);
     let [first, second] = [0, 1].map(|it| {
         scheduler.join(now, ClientId(it), &it.to_string(), Limits::default());
@@ -111,7 +111,7 @@ fn a_request_larger_than_the_spare_gives_way_at_once_but_not_to_its_own_disk() {
 }
 
 #[test]
-fn a_quiet_disk_whose_requests_pile_up_behind_its_neighbours_is_still_given_way_to() {
+fn a_quiet_disk_whose_requests_pile_up_behind_its_neighbours_still_has_them_throttled() {
     let piles_up = |micros| if micros < SECOND * 9 / 10 { 1 } else { 40 };
     let mut guests: Vec<Guest> = vec![(&|_| 200, 8); 50];
     guests.push((&piles_up, 1));
@@ -128,11 +128,11 @@ fn a_disk_whose_writes_are_slow_to_arrive_does_not_pass_for_one_that_keeps_up() 
     let mut write = |number: u64| {
         let [begins, arrives, ends] = [0, 2000, 4000].map(|it| Time::from_micros(number * 4000 + it));
         scheduler.begin_receiving(begins, FlowId(0));
-        let gives_way = scheduler.expect(arrives, FlowId(0), 172).is_some();
+        let is_throttled = scheduler.expect(arrives, FlowId(0), 172).is_some();
         scheduler.push(arrives, FlowId(0), Job { weight: 172, charged_bytes: None, piece: () });
         scheduler.pop(arrives, FlowId(0));
         scheduler.end(ends, FlowId(0), 172);
-        gives_way
+        is_throttled
     };
     assert!((0..250).any(&mut write));
 }

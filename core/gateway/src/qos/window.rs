@@ -1,4 +1,4 @@
-//! How much work a disk that gives way may have under way.
+//! How much work a disk that is throttled may have under way.
 //!
 //! Its neighbours feel the queues that it builds, and it waits in those queues itself. So it may have as much
 //! as does not make its own pieces much slower than they are at the narrowest window. That is little where

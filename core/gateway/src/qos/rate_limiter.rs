@@ -11,7 +11,7 @@ use paddock_types::Time;
 const MIN_BURST: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Default)]
-pub(super) struct Throttle {
+pub(super) struct RateLimiter {
     limits: Limits,
     operations: Bucket,
     bytes: Bucket,
@@ -30,7 +30,7 @@ struct Bucket {
     spent_until: Option<i128>,
 }
 
-impl Throttle {
+impl RateLimiter {
     fn new(limits: Limits) -> Self {
         Self { limits, ..Self::default() }
     }
@@ -56,7 +56,7 @@ impl Throttle {
         Ok(())
     }
 
-    /// Whether all the buckets are full, so that the throttle is as good as a new one.
+    /// Whether all the buckets are full, so that the rate limiter is as good as a new one.
     pub(super) fn is_full(&self, now: Time) -> bool {
         let full = Bucket::full_until(now, self.burst());
         [&self.operations, &self.bytes, &self.no_ops].iter().all(|bucket| bucket.spent_until <= Some(full))
@@ -100,29 +100,30 @@ mod tests {
     use super::*;
 
     /// How many requests start in each second, for a client that asks every millisecond for all it can get.
-    fn rates(throttle: &mut Throttle, seconds: std::ops::Range<u64>, bytes: u32) -> Vec<usize> {
-        let mut at =
-            |now| (0..10_000).take_while(|_| throttle.pass(Time::from_micros(now), bytes).is_ok()).count();
+    fn rates(rate_limiter: &mut RateLimiter, seconds: std::ops::Range<u64>, bytes: u32) -> Vec<usize> {
+        let mut at = |now| {
+            (0..10_000).take_while(|_| rate_limiter.pass(Time::from_micros(now), bytes).is_ok()).count()
+        };
         seconds.map(|second| (1..=1000).map(|milli| at(second * 1_000_000 + milli * 1000)).sum()).collect()
     }
 
     #[test]
     fn a_disk_spends_what_it_saved_and_then_runs_at_its_rate() {
-        let mut throttle = Throttle::default();
-        throttle.set(Limits {
+        let mut rate_limiter = RateLimiter::default();
+        rate_limiter.set(Limits {
             operations_per_second: NonZeroU64::new(200),
             burst: Duration::from_secs(5),
             ..Limits::default()
         });
-        assert_eq!(rates(&mut throttle, 0..3, 4096), [1200, 200, 200]);
-        assert_eq!(rates(&mut throttle, 5..7, 4096), [600, 200], "two seconds were saved");
-        assert_eq!(rates(&mut throttle, 100..102, 4096), [1200, 200], "no more than the burst is saved");
+        assert_eq!(rates(&mut rate_limiter, 0..3, 4096), [1200, 200, 200]);
+        assert_eq!(rates(&mut rate_limiter, 5..7, 4096), [600, 200], "two seconds were saved");
+        assert_eq!(rates(&mut rate_limiter, 100..102, 4096), [1200, 200], "no more than the burst is saved");
     }
 
     #[test]
     fn a_request_larger_than_the_burst_starts_and_is_paid_off_afterwards() {
-        let mut throttle = Throttle::default();
-        throttle.set(Limits { bytes_per_second: NonZeroU64::new(1 << 20), ..Limits::default() });
-        assert_eq!(rates(&mut throttle, 0..6, 3 << 20), [1, 0, 1, 0, 0, 1]);
+        let mut rate_limiter = RateLimiter::default();
+        rate_limiter.set(Limits { bytes_per_second: NonZeroU64::new(1 << 20), ..Limits::default() });
+        assert_eq!(rates(&mut rate_limiter, 0..6, 3 << 20), [1, 0, 1, 0, 0, 1]);
     }
 }
