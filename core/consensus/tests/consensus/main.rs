@@ -1,14 +1,14 @@
 //! Whole clusters of the group layer, on a simulated clock, network and disk.
 
-mod attesters;
+mod attestation;
 mod cluster;
 mod floods;
-mod following;
 mod forks;
+mod learners;
 mod leases;
 mod process;
 mod random;
-mod restarts;
+mod recovery;
 mod size;
 mod voters;
 
