@@ -1,4 +1,4 @@
-//! Faults at random that are aimed at attesters: brief deafness, voters that die together, and a disk that
+//! Faults at random that are aimed at attesters: brief deafness, voters that die together, and a drive that
 //! goes back to any moment at all. No entry that was installed anywhere is ever undone. `SEEDS=100..200`
 //! picks other seeds.
 
@@ -10,7 +10,7 @@ use crate::random::try_seeds;
 use crate::{millis, seconds};
 
 #[test]
-fn no_attester_is_deceived_by_a_disk_of_any_age() {
+fn no_attester_is_deceived_by_a_drive_of_any_age() {
     try_seeds(0..150, run);
 }
 
@@ -18,7 +18,7 @@ fn run(seed: u64) {
     let mut random = fastrand::Rng::with_seed(seed);
     let nodes = [3, 3, 3, 5, 7][random.usize(..5)];
     let mut cluster = Cluster::new(seed, nodes, nodes, Tuning::default());
-    // The voter-recovery rule allows for one old disk at a time.
+    // The voter-recovery rule allows for one old drive at a time.
     let forgetful = random.usize(..nodes);
     let mut copy = cluster.hosts[forgetful].file.clone();
     for _ in 0..40 {

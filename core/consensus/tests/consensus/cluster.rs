@@ -37,7 +37,7 @@ pub(crate) struct Cluster {
     pub(crate) may_fork: bool,
     entries: BTreeMap<Position, Arc<Entry>>,
     by_peer: BTreeMap<Peer, usize>,
-    agenda: BTreeMap<(Time, u64), (usize, Happening)>,
+    schedule: BTreeMap<(Time, u64), (usize, Happening)>,
     scheduled: u64,
 }
 
@@ -84,7 +84,7 @@ impl Cluster {
             may_fork: false,
             entries: BTreeMap::new(),
             by_peer: BTreeMap::new(),
-            agenda: BTreeMap::new(),
+            schedule: BTreeMap::new(),
             scheduled: 0,
         };
         (0..nodes).for_each(|node| _ = cluster.add_node(node * zones / nodes));
@@ -240,7 +240,7 @@ impl Cluster {
 
     /// Whatever is on its way to these hosts never arrives.
     pub(crate) fn lose_frames_for(&mut self, hosts: &[usize]) {
-        self.agenda
+        self.schedule
             .retain(|_, (to, happening)| !hosts.contains(to) || !matches!(happening, Happening::Frame(..)));
     }
 
@@ -298,7 +298,7 @@ impl Cluster {
         let process = self.process(host);
         let counted = match process.peer {
             Peer::Node(node) => self.newest.member(node).is_some_and(|member| {
-                member.state.is_present() && Some(member.rejoin_epoch) == process.returned
+                member.state.is_present() && Some(member.rejoin_epoch) == process.rejoined
             }),
             Peer::Gateway(gateway) => self.newest.gateway(gateway).is_some_and(|gateway| gateway.live),
         };
@@ -321,7 +321,7 @@ impl Cluster {
     }
 
     fn step(&mut self, end: Time) -> bool {
-        let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= end) else {
+        let Some(next) = self.schedule.first_entry().filter(|next| next.key().0 <= end) else {
             self.now = end;
             return false;
         };
@@ -433,7 +433,7 @@ impl Cluster {
 
     fn schedule(&mut self, at: Time, host: usize, happening: Happening) {
         self.scheduled += 1;
-        self.agenda.insert((at, self.scheduled), (host, happening));
+        self.schedule.insert((at, self.scheduled), (host, happening));
     }
 }
 

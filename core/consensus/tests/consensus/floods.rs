@@ -1,4 +1,4 @@
-//! Neither a gateway that keeps no rule nor an operator's large job holds up the order for others.
+//! Neither a gateway that keeps no rule nor an operator's large job keeps other events out of the log.
 
 use std::ops::Range;
 

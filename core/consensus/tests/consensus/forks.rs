@@ -7,7 +7,7 @@ use crate::cluster::Cluster;
 use crate::seconds;
 
 #[test]
-fn a_founder_that_began_again_in_solitude_stops_when_it_meets_the_cluster() {
+fn a_founder_that_began_again_alone_stops_when_it_meets_the_cluster() {
     let mut cluster = Cluster::of(3, 3);
     (0..10).for_each(|disk| cluster.create_disk(0, &format!("d{disk}")));
     cluster.kill([0]);
@@ -28,13 +28,13 @@ fn a_founder_that_began_again_in_solitude_stops_when_it_meets_the_cluster() {
 fn a_voter_whose_entries_an_operator_has_given_up_stops_when_it_returns() {
     for log_entries in [4, Tuning::default().log_entries] {
         let mut cluster = Cluster::new(1, 3, 3, Tuning { log_entries, ..Tuning::default() });
-        let old_disk = cluster.hosts[1].file.clone();
+        let old_file = cluster.hosts[1].file.clone();
         cluster.power_off([2]);
         cluster.wait(seconds(9), "it is gone", |cluster| !cluster.newest.is_present(cluster.id(2)));
         cluster.create_disk(0, "given-up");
         cluster.run_for(seconds(1));
         cluster.kill([0, 1]);
-        (cluster.hosts[1].file, cluster.may_fork) = (old_disk, true);
+        (cluster.hosts[1].file, cluster.may_fork) = (old_file, true);
         cluster.start([1, 2]);
         cluster.run_for(seconds(1));
         cluster.tell(1, |process, now| process.control.force_quorum(now));

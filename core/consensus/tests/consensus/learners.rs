@@ -137,7 +137,7 @@ fn a_gateway_cannot_answer_for_a_node_by_guessing_its_next_id() {
 }
 
 #[test]
-fn files_stay_bounded_and_a_node_away_longer_than_the_log_still_returns() {
+fn files_stay_bounded_and_a_node_away_longer_than_the_log_still_rejoins() {
     let tuning =
         Tuning { log_entries: 8, log_bytes: 1000, batch_bytes: 200, history_epochs: 20, ..Tuning::default() };
     let mut cluster = Cluster::new(1, 3, 3, tuning);
@@ -192,7 +192,7 @@ fn a_node_that_is_out_is_found_although_every_node_that_it_knew_is_gone() {
     cluster.run_for(seconds(10));
 
     cluster.start([3]);
-    cluster.wait(seconds(10), "it has returned", |cluster| cluster.newest.is_present(cluster.id(3)));
+    cluster.wait(seconds(10), "it has rejoined", |cluster| cluster.newest.is_present(cluster.id(3)));
 }
 
 #[test]

@@ -54,24 +54,24 @@ fn a_lease_that_the_former_voters_granted_runs_out_before_anyone_is_reported_gon
     let mut cluster = Cluster::of(4, 4);
     cluster.run_for(LEASE * 2);
     let leader = cluster.leader();
-    let incoming_replica = cluster.all().find(|host| !cluster.voters().contains(host)).unwrap();
+    let new_voter = cluster.all().find(|host| !cluster.voters().contains(host)).unwrap();
     let others: Vec<_> = cluster.voters().into_iter().filter(|&voter| voter != leader).collect();
     let command =
         Command::BeginMaintenance { nodes: vec![cluster.id(others[0])], lasts: seconds(60), grace: None };
     cluster.tell(leader, |process, now| process.control.propose(now, Event::Command(command)));
-    // The two acknowledge the incoming replica's voter, and never hear that it is committed.
+    // The two acknowledge the entry that adds a voter, and never hear that it is committed.
     cluster.latency = 20_000..20_001;
     cluster.wait(seconds(1), "it is reserved", |cluster| {
         cluster.newest.member(cluster.id(others[0])).unwrap().maintenance.is_some()
     });
-    cluster.wait(seconds(1), "it is seated", |cluster| cluster.voters().len() == 4);
+    cluster.wait(seconds(1), "it is a voter", |cluster| cluster.voters().len() == 4);
     cluster.cut_off(&others);
     cluster.lose_frames_for(&others);
     cluster.control_cuts.insert((others[0], others[1]));
     cluster.run_for(LEASE * 3);
-    assert!(cluster.voters().contains(&incoming_replica) && cluster.process(others[1]).lease > cluster.now);
+    assert!(cluster.voters().contains(&new_voter) && cluster.process(others[1]).lease > cluster.now);
 
-    // Only the node that gives up its voter is heard again.
+    // Only the node that ceases to be a voter is heard again.
     cluster.cuts.retain(|&(from, to)| from == others[1] || to == others[1]);
     cluster.wait(LEASE * 3, "it is gone", |cluster| !cluster.newest.is_present(cluster.id(others[1])));
     assert!(cluster.process(others[1]).lease < cluster.now);
@@ -161,7 +161,7 @@ fn a_store_that_is_behind_its_last_heartbeat_is_not_trusted() {
     for (commits, cause) in [(100, "n4 rejoined"), (99, "n4 rejoined with data missing")] {
         let mut cluster = Cluster::of(9, 3);
         let watermark =
-            Watermark { boot: cluster.process(4).returned.unwrap(), commits: 100, ..Watermark::default() };
+            Watermark { boot: cluster.process(4).rejoined.unwrap(), commits: 100, ..Watermark::default() };
         let report =
             Report { store: Some(StoreReport { watermark, ..StoreReport::default() }), ..Report::default() };
         cluster.tell(4, |process, _| process.liveness.set_report(report));
@@ -180,25 +180,25 @@ fn a_store_that_is_behind_its_last_heartbeat_is_not_trusted() {
 }
 
 #[test]
-fn a_returning_voter_learns_of_a_watermark_that_only_one_other_heard() {
+fn a_rejoining_voter_learns_of_a_watermark_that_only_one_other_heard() {
     let mut cluster = Cluster::of(3, 3);
     let leader = cluster.leader();
-    let (returner, informed) = ((leader + 1) % 3, (leader + 2) % 3);
+    let (rejoiner, informed) = ((leader + 1) % 3, (leader + 2) % 3);
     let watermark =
-        Watermark { boot: cluster.process(returner).returned.unwrap(), commits: 100, ..Watermark::default() };
+        Watermark { boot: cluster.process(rejoiner).rejoined.unwrap(), commits: 100, ..Watermark::default() };
     let report =
         Report { store: Some(StoreReport { watermark, ..StoreReport::default() }), ..Report::default() };
-    cluster.cuts.insert((returner, leader));
-    cluster.tell(returner, |process, _| process.liveness.set_report(report));
+    cluster.cuts.insert((rejoiner, leader));
+    cluster.tell(rejoiner, |process, _| process.liveness.set_report(report));
     cluster.run_for(LEASE / 8 + millis(1));
-    cluster.kill([returner]);
-    cluster.hosts[returner].watermark = Watermark { commits: 99, ..watermark };
-    cluster.cuts = [(informed, returner)].into();
-    cluster.start([returner]);
+    cluster.kill([rejoiner]);
+    cluster.hosts[rejoiner].watermark = Watermark { commits: 99, ..watermark };
+    cluster.cuts = [(informed, rejoiner)].into();
+    cluster.start([rejoiner]);
     cluster.run_for(millis(400));
     cluster.cuts.clear();
     cluster.settle(seconds(2));
-    assert_eq!(cluster.newest.epoch_record().cause, format!("n{returner} rejoined with data missing"));
+    assert_eq!(cluster.newest.epoch_record().cause, format!("n{rejoiner} rejoined with data missing"));
 }
 
 #[test]

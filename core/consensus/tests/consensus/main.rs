@@ -1,4 +1,4 @@
-//! Whole clusters of the group layer, on a simulated clock, network and disk.
+//! Whole clusters of control and liveness machines, on a simulated clock, network and drive.
 
 mod attestation;
 mod cluster;

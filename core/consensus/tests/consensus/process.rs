@@ -16,11 +16,11 @@ pub(crate) struct Process {
     /// What it says that it found in its store.
     pub(crate) found: Watermark,
     pub(crate) lease: Time,
-    pub(crate) returned: Option<Epoch>,
+    pub(crate) rejoined: Option<Epoch>,
     pub(crate) outcomes: BTreeMap<ProposalId, Outcome>,
     pub(crate) quorum_status: Option<Arc<QuorumStatus>>,
     pub(crate) writing: Option<Write>,
-    returning: bool,
+    is_rejoining: bool,
 }
 
 /// What a process does to the world.
@@ -51,11 +51,11 @@ impl Process {
             control: Control::new(config, file, now).expect("the file is of this version"),
             found,
             lease: Time::ZERO,
-            returned: None,
+            rejoined: None,
             outcomes: BTreeMap::new(),
             quorum_status: None,
             writing: None,
-            returning: false,
+            is_rejoining: false,
         }
     }
 
@@ -110,16 +110,16 @@ impl Process {
             }
             Output::Encode(snapshot) => return Some(Effect::Encode(snapshot)),
             Output::Install(view) => {
-                self.return_if_absent(now, &view);
+                self.rejoin_if_absent(now, &view);
                 return Some(Effect::Install(view));
             }
             Output::Exit(exit) => return Some(Effect::Exit(exit)),
             Output::Ordered { id, outcome, .. } => assert!(self.outcomes.insert(id, outcome).is_none()),
             Output::Rejoined { epoch, .. } => {
-                (self.returned, self.returning) = (Some(epoch), false);
-                let view = self.control.view().expect("it has returned").clone();
-                assert!(view.epoch() >= epoch, "a return is told of before it is installed");
-                self.return_if_absent(now, &view);
+                (self.rejoined, self.is_rejoining) = (Some(epoch), false);
+                let view = self.control.view().expect("it has rejoined").clone();
+                assert!(view.epoch() >= epoch, "a rejoin is reported before it is installed");
+                self.rejoin_if_absent(now, &view);
             }
             Output::QuorumStatus(quorum_status) => self.quorum_status = Some(quorum_status),
             Output::Liveness(update) => self.liveness.control_update(now, update),
@@ -128,10 +128,10 @@ impl Process {
     }
 
     /// As a replica would.
-    fn return_if_absent(&mut self, now: Time, view: &View) {
+    fn rejoin_if_absent(&mut self, now: Time, view: &View) {
         let Peer::Node(node) = self.peer else { return };
-        if !self.returning && (self.returned.is_none() || !view.is_present(node)) {
-            self.returning = true;
+        if !self.is_rejoining && (self.rejoined.is_none() || !view.is_present(node)) {
+            self.is_rejoining = true;
             self.control.request_rejoin(now, self.found, Losses::None);
         }
     }

@@ -48,7 +48,7 @@ struct Chaos {
     random: fastrand::Rng,
     nodes: usize,
     proposed: Vec<(usize, ProposalId)>,
-    /// One disk may go bad between two times at which all is well. This is what it will go back to.
+    /// One drive may go bad between two times at which all is well. This is what it will go back to.
     copy: Option<(usize, Vec<u8>)>,
 }
 
@@ -125,7 +125,7 @@ impl Chaos {
                 cluster.process(host).outcomes.contains_key(&id)
             });
         }
-        // A copy from before the voters' last word on the disk, as the voter-recovery rule requires.
+        // A copy from before the last watermark that the voters heard, as the voter-recovery rule requires.
         let host = self.random.usize(..self.nodes);
         self.copy = Some((host, cluster.hosts[host].file.clone()));
         cluster.order(host, Event::Barrier, seconds(3)).unwrap();

@@ -20,7 +20,7 @@ fn assert_stalls(cluster: &mut Cluster, asked: usize) {
 }
 
 /// Voter 0 has the disk named `committed`, voter 1 an old copy of its file, and voter 2 never heard of it.
-fn assert_the_old_disk_waits_for_the_good_one(cluster: &mut Cluster) {
+fn assert_the_old_drive_waits_for_the_good_one(cluster: &mut Cluster) {
     cluster.cuts.clear();
     cluster.start([1]);
     assert_stalls(cluster, 2);
@@ -82,7 +82,7 @@ fn a_cold_start_survives_a_wiped_founder_or_zone() {
 }
 
 #[test]
-fn a_rotten_or_torn_file_counts_as_an_old_disk() {
+fn a_corrupt_or_torn_file_counts_as_an_old_drive() {
     let mut cluster = Cluster::of(3, 3);
     for percent in (0..100).step_by(3) {
         cluster.create_disk(0, &format!("disk-{percent}"));
@@ -97,7 +97,7 @@ fn a_rotten_or_torn_file_counts_as_an_old_disk() {
 }
 
 #[test]
-fn rot_never_takes_the_founder_back_to_being_the_only_voter() {
+fn corruption_never_takes_the_founder_back_to_being_the_only_voter() {
     for at in (0..Cluster::of(3, 3).hosts[0].file.len()).step_by(3) {
         let mut cluster = Cluster::of(3, 3);
         cluster.kill([0]);
@@ -121,23 +121,23 @@ fn a_voter_that_saw_two_zones_stop_attests_to_the_one_that_returns() {
             cluster.run_for(LEASE * 3);
             cluster.start(zone(first));
             cluster.wait(seconds(3), "it is back", |cluster| {
-                zone(first).all(|host| cluster.process(host).returned.is_some())
+                zone(first).all(|host| cluster.process(host).rejoined.is_some())
             });
         }
     }
 }
 
 #[test]
-fn an_old_disk_never_helps_a_stale_voter_to_undo_what_was_committed() {
+fn an_old_drive_never_helps_a_stale_voter_to_undo_what_was_committed() {
     let mut cluster = Cluster::of(3, 3);
     cluster.run_for(seconds(2));
-    let old_disk = cluster.hosts[1].file.clone();
+    let old_file = cluster.hosts[1].file.clone();
     cluster.cut_off(&[2]);
     cluster.create_disk(0, "committed");
     cluster.kill([0, 1]);
-    cluster.hosts[1].file = old_disk;
+    cluster.hosts[1].file = old_file;
     cluster.run_for(LEASE);
-    assert_the_old_disk_waits_for_the_good_one(&mut cluster);
+    assert_the_old_drive_waits_for_the_good_one(&mut cluster);
 }
 
 #[test]
@@ -146,7 +146,7 @@ fn a_paused_leader_cannot_commit_on_an_acknowledgement_that_a_wiped_voter_has_fo
         let pairs = (0..5).flat_map(|a| (0..5).map(move |b| (a, b)));
         cluster.cuts = pairs.filter(|&(a, b)| !links.contains(&(a, b)) && !links.contains(&(b, a))).collect();
     };
-    // The moment that matters is between the wiped voter's being cleared and its standing for election.
+    // The moment that matters is between the wiped voter's recovery and its campaign.
     for moment in (2..40).step_by(2).map(millis) {
         let mut cluster = Cluster::of(5, 5);
         let (leader, wiped) = (0, 4);
@@ -173,11 +173,11 @@ fn a_paused_leader_cannot_commit_on_an_acknowledgement_that_a_wiped_voter_has_fo
 #[test]
 fn nobody_attests_to_a_drive_that_is_behind_its_watermark() {
     let mut cluster = Cluster::of(3, 3);
-    let old_disk = cluster.hosts[1].file.clone();
+    let old_file = cluster.hosts[1].file.clone();
     cluster.create_disk(0, "later");
     cluster.run_for(seconds(1));
     cluster.kill([0, 1]);
-    cluster.hosts[1].file = old_disk;
+    cluster.hosts[1].file = old_file;
     cluster.start([1]);
     assert_stalls(&mut cluster, 2);
 }
@@ -187,13 +187,13 @@ fn a_voter_that_was_deaf_for_a_moment_attests_to_no_drive_that_lacks_what_it_mis
     for deaf_for in [20, 300, 1000, 1500, 3000].map(millis) {
         let mut cluster = Cluster::of(3, 3);
         cluster.run_for(seconds(3));
-        let old_disk = cluster.hosts[1].file.clone();
+        let old_file = cluster.hosts[1].file.clone();
         cluster.cut_off(&[2]);
         cluster.tell(0, |process, now| process.control.propose(now, creation("perhaps-committed")));
         cluster.run_for(deaf_for);
         cluster.cuts.clear();
         cluster.kill([0, 1]);
-        cluster.hosts[1].file = old_disk;
+        cluster.hosts[1].file = old_file;
         cluster.start([1]);
         cluster.run_for(seconds(10));
 
@@ -203,18 +203,18 @@ fn a_voter_that_was_deaf_for_a_moment_attests_to_no_drive_that_lacks_what_it_mis
 }
 
 #[test]
-fn a_voter_that_saw_another_stop_does_not_attest_if_it_may_have_missed_its_next_life() {
+fn a_voter_that_saw_another_stop_does_not_attest_if_it_may_have_missed_its_next_run() {
     let mut cluster = Cluster::of(3, 3);
     cluster.run_for(seconds(1));
     cluster.kill([1]);
     cluster.run_for(seconds(1));
-    let old_disk = cluster.hosts[1].file.clone();
+    let old_file = cluster.hosts[1].file.clone();
     cluster.cut_off(&[2]);
     cluster.start([1]);
     cluster.order(0, creation("committed"), seconds(5)).unwrap();
     cluster.kill([0, 1]);
-    cluster.hosts[1].file = old_disk;
-    assert_the_old_disk_waits_for_the_good_one(&mut cluster);
+    cluster.hosts[1].file = old_file;
+    assert_the_old_drive_waits_for_the_good_one(&mut cluster);
 }
 
 #[test]
@@ -289,17 +289,17 @@ fn a_founder_with_its_first_file_waits_for_its_contacts_and_founds_nothing() {
 }
 
 #[test]
-fn a_disk_from_the_time_of_four_voters_does_not_go_on_without_the_fifth() {
+fn a_drive_from_the_time_of_four_voters_does_not_go_on_without_the_fifth() {
     let mut cluster = Cluster::of(3, 3);
     let joiners = [cluster.add_node(3), cluster.add_node(4)];
     cluster.start(joiners);
     cluster.wait(seconds(3), "there are five voters", |cluster| cluster.voters().len() == 5);
-    // These files have the fifth's seating, and none says yet that it is committed.
-    let old_disk = cluster.hosts[0].file.clone();
+    // These files have the entry that adds the fifth voter, and none says yet that it is committed.
+    let old_file = cluster.hosts[0].file.clone();
     cluster.power_off([1, 2]);
     cluster.create_disk(0, "committed");
     cluster.power_off([0]);
-    cluster.hosts[0].file = old_disk;
+    cluster.hosts[0].file = old_file;
     cluster.cut_off(&joiners);
     cluster.start(0..3);
     cluster.run_for(seconds(5));

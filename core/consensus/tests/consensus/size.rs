@@ -9,7 +9,7 @@ use crate::seconds;
 
 /// The quiet hours of each day are left out, since nothing is logged in them but watermarks.
 #[test]
-fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_through_it_returns() {
+fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_through_it_rejoins() {
     const DISKS: usize = 300;
     let (mut cluster, tuning) = (Cluster::of(6, 3), Tuning::default());
     let sleeper = cluster.add_node(0);
@@ -81,7 +81,7 @@ fn two_thousand_nodes_agree_and_no_traffic_grows_faster_than_their_number() {
     }
 }
 
-/// Thirty nodes without a voter reboot.
+/// Thirty nodes that are not voters reboot.
 fn traffic_of_a_wave(nodes: usize) -> (usize, usize) {
     let mut cluster = Cluster::of(nodes, 20);
     cluster.run_for(seconds(6));

@@ -1,4 +1,4 @@
-//! Voters fill, move and heal by themselves.
+//! The cluster adds, moves and replaces its voters by itself.
 
 use paddock_consensus::Exit;
 use paddock_membership::{Command, Event, Intent, Refusal};
@@ -6,7 +6,7 @@ use paddock_membership::{Command, Event, Intent, Refusal};
 use crate::cluster::{Cluster, creation};
 use crate::{LEASE, millis, seconds};
 
-/// How many voters each zone that has any holds, most first.
+/// How many voters each zone that has any contains, most first.
 fn spread(cluster: &Cluster) -> Vec<usize> {
     let mut zones: Vec<_> =
         cluster.newest.voters().map(|voter| &cluster.newest.member(voter).unwrap().zone).collect();
@@ -41,7 +41,7 @@ fn no_zone_of_three_holds_a_majority_however_large_it_is() {
 }
 
 #[test]
-fn a_leader_that_stops_hands_over_its_lead_and_its_voter_first() {
+fn a_leader_that_stops_transfers_its_leadership_and_is_replaced_as_a_voter_first() {
     let mut cluster = Cluster::of(12, 3);
     let leader = cluster.leader();
     assert!(cluster.stop([leader]) < millis(200));
@@ -76,7 +76,7 @@ fn lost_voters_are_replaced_so_that_all_seven_can_be_lost_in_turn() {
 }
 
 #[test]
-fn a_reservation_moves_voters_away_before_the_nodes_stop() {
+fn a_maintenance_reservation_moves_voters_away_before_the_nodes_stop() {
     let mut cluster = Cluster::of(20, 10);
     let leader = cluster.leader();
     let command =
@@ -87,7 +87,7 @@ fn a_reservation_moves_voters_away_before_the_nodes_stop() {
 }
 
 #[test]
-fn a_node_that_is_destroyed_as_it_gets_one_of_the_first_voters_takes_no_quorum_with_it() {
+fn a_node_that_is_destroyed_as_it_becomes_one_of_the_first_voters_takes_no_quorum_with_it() {
     let mut cluster = Cluster::of(1, 1);
     let joiners = [cluster.add_node(1), cluster.add_node(2)];
     cluster.start(joiners);
@@ -97,7 +97,7 @@ fn a_node_that_is_destroyed_as_it_gets_one_of_the_first_voters_takes_no_quorum_w
 }
 
 #[test]
-fn the_log_leaves_the_founder_s_disk_as_soon_as_two_nodes_of_three_can_hold_data() {
+fn the_log_leaves_the_founder_s_drive_as_soon_as_two_nodes_of_three_can_hold_data() {
     let mut cluster = Cluster::of(2, 2);
     cluster.stop([1]);
     let third = cluster.add_node(2);
@@ -112,7 +112,7 @@ fn the_log_leaves_the_founder_s_disk_as_soon_as_two_nodes_of_three_can_hold_data
 }
 
 #[test]
-fn a_cold_start_just_as_the_first_voters_are_given_needs_no_operator() {
+fn a_cold_start_just_as_the_first_voters_are_added_needs_no_operator() {
     let mut cluster = Cluster::of(1, 1);
     let joiners = [cluster.add_node(1), cluster.add_node(2)];
     cluster.start(joiners);
@@ -137,7 +137,7 @@ fn no_disk_is_made_while_the_founder_is_the_only_voter() {
 }
 
 #[test]
-fn a_removed_node_that_still_has_its_voter_can_be_put_back_in_service() {
+fn a_removed_node_that_is_still_a_voter_can_be_put_back_in_service() {
     let mut cluster = Cluster::of(3, 3);
     for intent in [Intent::Remove, Intent::Serve] {
         cluster
@@ -177,7 +177,7 @@ fn removing_a_voter_just_as_another_is_destroyed_takes_no_quorum_with_it() {
 }
 
 #[test]
-fn a_removed_node_gives_up_its_voter_and_learns_that_it_is_removed() {
+fn a_removed_node_ceases_to_be_a_voter_and_learns_that_it_is_removed() {
     for nodes in [2, 3, 4] {
         let mut cluster = Cluster::of(nodes, nodes);
         let leader = cluster.leader();

@@ -13,7 +13,7 @@ const WORDS: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday"
 /// The quiet hours of each day are left out, since nothing is logged in them but watermarks.
 #[test]
 #[ignore = "takes minutes"]
-fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_through_it_returns() {
+fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_through_it_rejoins() {
     const DISKS: usize = 100;
     let mut cluster = Sim::new().nodes(9).zones(4).tiny_stores().auditing_one_write_in(100).start();
     let tuning = Tuning::default();
