@@ -45,3 +45,29 @@ fn a_voter_whose_entries_an_operator_has_given_up_stops_when_it_returns() {
         cluster.create_disk(1, "later");
     }
 }
+
+#[test]
+fn a_gateway_that_followed_the_abandoned_history_stops() {
+    for log_entries in [4, Tuning::default().log_entries] {
+        let mut cluster = Cluster::new(1, 3, 3, Tuning { log_entries, ..Tuning::default() });
+        let gateway = cluster.add_gateway();
+        cluster.start([gateway]);
+        cluster.settle(seconds(3));
+        let old_file = cluster.hosts[1].file.clone();
+        cluster.power_off([2]);
+        cluster.wait(seconds(9), "it is gone", |cluster| !cluster.newest.is_present(cluster.id(2)));
+        cluster.create_disk(0, "given-up");
+        cluster.run_for(seconds(1));
+        cluster.cut_off(&[gateway]);
+        cluster.kill([0, 1]);
+        (cluster.hosts[1].file, cluster.may_fork) = (old_file, true);
+        cluster.start([1, 2]);
+        cluster.run_for(seconds(1));
+        cluster.tell(1, |process, now| process.control.force_quorum(now));
+        (0..30).for_each(|disk| cluster.create_disk(1, &format!("d{disk}")));
+
+        cluster.cuts.clear();
+        cluster.wait(seconds(2), "it stops", |cluster| cluster.hosts[gateway].exit == Some(Exit::Forked));
+        cluster.create_disk(1, "later");
+    }
+}
