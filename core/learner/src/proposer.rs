@@ -84,6 +84,7 @@ impl Proposer {
         self.unsent.retain(|&Proposal { id, ref event }| {
             if let (Event::Command(_), Some(outcome)) = (event, state.outcome_of(id)) {
                 settled.push((id, outcome.clone()));
+                self.open.remove(&checksum(event));
                 return false;
             }
             true
@@ -141,6 +142,7 @@ impl Proposer {
 
     pub(crate) fn check_invariants(&self) {
         assert!(self.sent.len() <= MAX_IN_FLIGHT, "too many proposals are in flight");
+        assert!(self.open.len() <= self.unsent.len() + self.sent.len(), "a finished proposal counts as open");
         assert!(
             self.sent.is_empty() || self.retry_at != Time::NEVER,
             "a lost proposal would never be sent again"
