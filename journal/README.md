@@ -15,6 +15,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The field's own words](vocabulary.md) | Why were things renamed, and what do the older files' words mean now? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |
 | [Witnesses](witnesses.md) | How can one seat be sure of another's disk, and what if it is wrong? |
+| [The learner](learner.md) | How does a gateway follow the log without Raft, and how is raft-rs kept in one place? |
 | [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? |
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |
