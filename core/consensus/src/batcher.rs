@@ -121,6 +121,9 @@ impl Batcher {
 
     pub(crate) fn check_invariants(&self) {
         self.queue.check_invariants();
+        if let Some(leader_state) = &self.leader_state {
+            leader_state.balancer.check_invariants();
+        }
     }
 
     /// Gateways' proposals keep their origin, so that the leader can apply each gateway's quota.
