@@ -69,6 +69,23 @@ fn grace_does_not_run_through_a_rejoin_that_the_balancer_never_saw() {
 }
 
 #[test]
+fn the_longest_reading_that_a_node_can_propose_does_not_crash_the_leader() {
+    let mut cluster = Cluster::new(9, 3);
+    cluster.stop("n1");
+    cluster.start("n1");
+    let since = cluster.member("n1").absence.unwrap().since;
+    let reading = Elapsed { node: id("n1"), since, elapsed: Duration::MAX };
+    cluster.order(Event::GraceElapsed(vec![reading])).unwrap();
+    cluster.stop("n1");
+
+    // The first proposal is lost, so that the stopwatch goes on running.
+    cluster.balancer.poll(cluster.now, &cluster.state, &cluster.reports);
+    cluster.now += seconds(1);
+    cluster.run_for(seconds(2));
+    assert_eq!(cluster.member("n1").state, MemberState::Out);
+}
+
+#[test]
 fn only_catching_up_restarts_grace() {
     let mut cluster = Cluster::new(9, 3);
     for _ in 0..149 {

@@ -56,7 +56,7 @@ impl<Key: Copy + Ord, Since: Copy + Eq> Stopwatches<Key, Since> {
             Some(watch) if watch.wait.since == wait.since => {
                 // Any number of entries may pass between two readings, so only an unbroken run counts.
                 let ran = wait.run.is_some() && wait.run == watch.wait.run;
-                let elapsed = watch.elapsed + if ran { elapsed } else { Duration::ZERO };
+                let elapsed = watch.elapsed.saturating_add(if ran { elapsed } else { Duration::ZERO });
                 Watch { wait, elapsed: elapsed.max(wait.logged), proposed: watch.proposed.filter(|_| ran) }
             }
             _ => Watch { wait, elapsed: wait.logged, proposed: None },
@@ -100,8 +100,10 @@ impl<Key, Since> Watch<Key, Since> {
     fn until_due(&self, tick: Duration) -> Duration {
         let Wait { logged, limit, .. } = self.wait;
         let due = match self.proposed {
-            Some(proposed) if proposed >= limit => proposed + tick,
-            proposed => (proposed.unwrap_or(logged) + (limit / 10).clamp(tick, tick * 10)).min(limit),
+            Some(proposed) if proposed >= limit => proposed.saturating_add(tick),
+            proposed => {
+                proposed.unwrap_or(logged).saturating_add((limit / 10).clamp(tick, tick * 10)).min(limit)
+            }
         };
         due.saturating_sub(self.elapsed)
     }
