@@ -199,14 +199,14 @@ fn a_node_that_replaces_its_background_attachment_gets_no_disk_that_was_detached
     cluster.open(guest).unwrap();
     cluster.command(Command::TakeOver { disk }).unwrap();
     cluster.command(Command::Snapshot { disk, name: "daily".into() }).unwrap();
-    let caretaker = Attachment { gateway: GatewayId::of("n1"), session: cluster.member("n1").session };
+    let background = Attachment { gateway: GatewayId::of("n1"), session: cluster.member("n1").session };
     cluster
-        .order(Event::AttachInBackground { disk, to: caretaker, replaces: cluster.disk("d1").generation })
+        .order(Event::AttachInBackground { disk, to: background, replaces: cluster.disk("d1").generation })
         .unwrap();
 
     set_access(&mut cluster, Access::Nobody).unwrap();
-    cluster.attach(caretaker).unwrap();
-    assert!(cluster.list_clients(caretaker, &[1]).is_err());
+    cluster.attach(background).unwrap();
+    assert!(cluster.list_clients(background, &[1]).is_err());
     assert_eq!(cluster.disk("d1").ownership, Ownership::Free);
 }
 

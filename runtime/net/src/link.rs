@@ -74,7 +74,7 @@ impl LinkError {
         }
     }
 
-    /// Whether this is more than a process or a network going down, so that trying again will not mend it.
+    /// Whether this is more than a process or a network going down, so that trying again will not help.
     pub(crate) fn needs_an_operator(&self) -> bool {
         use io::ErrorKind::{AddrInUse, AddrNotAvailable};
         match self {

@@ -1,4 +1,4 @@
-//! The project's own chores. `cargo xtask ci` is all that continuous integration runs.
+//! The project's own tasks. `cargo xtask ci` is all that continuous integration runs.
 
 mod fuzz;
 mod tools;
