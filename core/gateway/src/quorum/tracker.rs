@@ -107,7 +107,11 @@ impl TrackedReplica {
     /// Notes an answer to a request that was sent at `sent_at`.
     fn hear(&mut self, cx: &Context, sent_at: Time, reply: &Reply) {
         self.heard_at = cx.now;
-        if cx.now - sent_at >= cx.tuning.resend / 2 && !reply.body.is_refusal() {
+        // A read that was queued before an epoch change is refused as stale when its turn comes, so that
+        // refusal shows a queue too. Other slow refusals are of requests that were held beside the queue.
+        let was_queued =
+            !reply.body.is_refusal() || matches!(reply.body, ReplyBody::Refused(Refusal::Stale(_)));
+        if cx.now - sent_at >= cx.tuning.resend / 2 && was_queued {
             self.backlog = Some(Backlog { reached: sent_at, until: cx.now + cx.tuning.resend });
         }
     }

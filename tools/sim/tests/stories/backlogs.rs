@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use paddock_gateway::Tuning;
-use paddock_sim::story::{Ending, Sim, Thread, Traffic};
+use paddock_membership::Command;
+use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
 
 use crate::monday;
 
@@ -27,6 +28,34 @@ fn reads_in_the_queue_of_a_slow_replica_are_not_sent_again() {
     // A read may ask for the version first and the data later.
     let served = cluster.counters(slow).reads - before;
     assert!(served <= 2 * READS, "the replica has served {served} reads");
+}
+
+#[test]
+fn reads_are_not_sent_again_while_a_slow_replica_refuses_those_of_an_older_epoch() {
+    const READS: u64 = 500;
+    let sim = Sim::new().tiny_stores().drive_delay(Duration::from_millis(20));
+    let (mut cluster, guest, block) = monday(sim.tune(|it| it.gateway.resend = Duration::from_millis(50)));
+    let write = cluster.begin_long_write(guest, block, READS, "tuesday");
+    assert_eq!(cluster.finish(write), Ok(""));
+    cluster.settle();
+    let [away, first, second] = cluster.replicas(block);
+    cluster.pause(away, &[Thread::Data]);
+
+    let served = |cluster: &Cluster| cluster.counters(first).reads + cluster.counters(second).reads;
+    let before = served(&cluster);
+    let reads = Vec::from_iter((0..READS).map(|number| cluster.begin_read(guest, block.plus(number))));
+    cluster.run_for(Duration::from_millis(100));
+    let epoch = cluster.state().epoch();
+    cluster.command(Command::GrowDisk { disk: cluster.disk(block).id, size: cluster.disk(block).size * 2 });
+    cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
+    assert!(!cluster.has_ended(reads[reads.len() - 1]));
+    for read in reads {
+        assert_eq!(cluster.finish(read), Ok("tuesday"));
+    }
+    cluster.run_for(cluster.lease() * 4);
+    // A read asks both replicas in each of the two epochs, and may have to ask one of them again for the data.
+    let served = served(&cluster) - before;
+    assert!(served <= 5 * READS, "the replicas have served {served} reads");
 }
 
 #[test]
