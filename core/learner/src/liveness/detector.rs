@@ -104,11 +104,13 @@ impl FailureDetector {
         // If a new process succeeds the serving one, note whether this voter was hearing the old process
         // until it ended.
         let mut heard_until_end = last.and_then(|last| last.heard_until_end);
+        let mut remembered_at_end = last.is_some_and(|last| last.remembered_at_end);
         if let (Peer::Node(node), Some(last)) = (from, last)
             && state.member(node).is_some_and(|member| member.session == last.session)
         {
             let has_ended = restarted && last.is_within(max_heartbeat_gap(state), now);
             heard_until_end = has_ended.then_some(last.session);
+            remembered_at_end = has_ended && last.remembers(from, state);
         }
         let record = Record {
             at: now,
@@ -125,6 +127,7 @@ impl FailureDetector {
             closed_at,
             is_prompt: now - self.listening_since > heartbeat_interval(state),
             heard_until_end,
+            remembered_at_end,
         };
         self.records.insert(from, record);
         let accuses = !silent.is_empty();
@@ -173,7 +176,10 @@ impl FailureDetector {
     pub(super) fn reply(&self, to: Peer, state: &State) -> Option<HeartbeatReply> {
         let record @ &Record { session, sent, earlier_watermark, furthest, .. } = self.records.get(&to)?;
         let mut evidence = DriveEvidence::Nothing;
-        if record.remembers(to, state) || record.has_heard_rejoin(to, state) {
+        if record.remembers(to, state)
+            || record.has_heard_rejoin(to, state)
+            || record.has_heard_end(to, state)
+        {
             evidence = record.heard_until_end.map_or(DriveEvidence::Heartbeats, DriveEvidence::UntilEnd);
         }
         let position = state.position();

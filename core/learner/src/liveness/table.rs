@@ -62,6 +62,8 @@ pub(super) struct Record {
     /// The node's last serving process, if another has succeeded it and this voter was hearing it until it
     /// ended.
     pub(super) heard_until_end: Option<Session>,
+    /// Whether [`Self::remembers`] held when the successor of that process was first heard.
+    pub(super) remembered_at_end: bool,
 }
 
 impl Record {
@@ -90,6 +92,17 @@ impl Record {
         state.member(node).is_some_and(|member| {
             watermark.boot == member.rejoin_epoch && watermark.covers(member.heartbeat_watermark())
         })
+    }
+
+    /// Whether this voter remembered the node's last serving process when that ended.
+    ///
+    /// A successor reports its drive's watermark before it has rejoined, and the log may take it. That is
+    /// higher than any that the serving process reported, so [`Self::remembers`] stops holding, although
+    /// nothing has been served since. If the successor then dies, its drive must not wait for a verifier.
+    pub(super) fn has_heard_end(&self, peer: Peer, state: &State) -> bool {
+        let Peer::Node(node) = peer else { return false };
+        self.remembered_at_end
+            && state.member(node).is_some_and(|member| self.heard_until_end == Some(member.session))
     }
 
     /// Whether this voter had heard the node's process when the node's latest rejoin was installed, and has

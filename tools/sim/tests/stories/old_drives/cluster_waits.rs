@@ -171,6 +171,41 @@ fn a_node_that_dies_as_it_rejoins_needs_no_verifier_while_the_voters_run_on() {
 }
 
 #[test]
+fn a_node_that_dies_again_before_it_has_rejoined_needs_no_verifier_while_the_voters_run_on() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [node, partner, behind] = cluster.replicas(block);
+    // Voters that have restarted since the node joined know it only by its heartbeats.
+    for voter in cluster.nodes_but(&[node]) {
+        cluster.stop(voter, Ending::Goodbye);
+        cluster.start(voter);
+        cluster.settle();
+    }
+    cluster.run_for(cluster.lease());
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.run_for(cluster.lease() * 2);
+
+    // Only the second process, which never rejoins, reports the watermark of this write. The leader logs it.
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
+    let logged = cluster.member(node).watermark;
+    cluster.write(guest, block, "tuesday");
+    cluster.stop(node, Ending::Kill);
+    cluster.lose(heartbeats);
+    let arrival = cluster.intercept(Traffic::Events, &[node], &cluster.everyone());
+    cluster.launch(node);
+    cluster.wait_until(|cluster| cluster.member(node).watermark > logged);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.member(node).rejoin_epoch, logged.boot);
+    cluster.stop(node, Ending::Kill);
+    cluster.lose(arrival);
+
+    cluster.pause(partner, &[Thread::Data]);
+    cluster.start(node);
+    cluster.start(behind);
+    assert!(cluster.state().is_verified(cluster.id(node), cluster.slot_id(block)));
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
 fn a_node_that_dies_as_soon_as_it_has_caught_up_needs_no_verifier_while_the_voters_run_on() {
     let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
     cluster.stop(old, Ending::Kill);
