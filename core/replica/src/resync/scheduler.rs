@@ -24,6 +24,7 @@ use crate::context::{Context, StoreResult};
 use crate::job::{Job, SessionId, SessionJob, Step};
 
 /// Sessions with late sources do not count against `max_sessions`, until there are this many times as many.
+/// The sessions of waiting reads have that bound for each source: see [`Scheduler::has_too_many_late_reads`].
 const LATE_SESSION_FACTOR: usize = 8;
 
 #[derive(Debug, Default)]
@@ -370,7 +371,8 @@ impl Scheduler {
             let running = || self.sessions.values().filter(|session| session.reason.priority() == priority);
             running().filter(|session| !self.sources.is_late(cx, session.source)).count()
                 < cx.tuning.max_sessions
-                && running().count() < cx.tuning.max_sessions * LATE_SESSION_FACTOR
+                && (priority == Priority::Read
+                    || running().count() < cx.tuning.max_sessions * LATE_SESSION_FACTOR)
         };
         let (queue, scopes) = self
             .queued
@@ -384,11 +386,28 @@ impl Scheduler {
         scopes.take(&scope)
     }
 
+    /// Whether the source is late, and has as many sessions for waiting reads as it may have.
+    ///
+    /// A task that needs a hung verifier keeps its session for as long as the verifier hangs. If the bound
+    /// were on all sessions, a few such tasks would hold up the reads of slots that have a prompt source.
+    fn has_too_many_late_reads(&self, cx: &Context<impl BlockStore>, source: NodeId) -> bool {
+        let sessions = self.sessions.values().filter(|it| it.reason == Reason::Read && it.source == source);
+        self.sources.is_late(cx, source) && sessions.count() >= cx.tuning.max_sessions * LATE_SESSION_FACTOR
+    }
+
     /// Starts the task's next session, parks the task, or ends it.
     fn advance(&mut self, cx: &mut Context<impl BlockStore>, scope: Scope) {
-        let Some(task) = self.tasks.get_mut(&scope) else { return };
+        let Some(task) = self.tasks.get(&scope) else { return };
         let slot = cx.view.slot(scope.slot()).filter(|slot| slot.assignment(cx.me) == Some(task.assignment));
-        match slot.map(|slot| task.next(cx, scope.slot(), slot, &self.sources)) {
+        let next = slot.map(|slot| task.next(cx, scope.slot(), slot, &self.sources));
+        if let Some(Next::StartSession(source)) = next
+            && task.reason == Reason::Read
+            && self.has_too_many_late_reads(cx, source)
+        {
+            return self.park(cx, scope, cx.tuning.retry_delay);
+        }
+        let task = self.tasks.get_mut(&scope).expect("the task was just looked at");
+        match next {
             Some(Next::StartSession(source)) => {
                 let id = SessionId(cx.new_request_id().0);
                 task.running.push((source, id));

@@ -663,6 +663,40 @@ fn after_a_blackout_during_a_reboot_the_two_replicas_that_ran_verify_each_other(
 }
 
 #[test]
+fn reads_that_wait_for_a_hung_verifier_do_not_hold_up_a_read_of_another_slot() {
+    let mut cluster = Sim::new().nodes(4).zones(4).tune(|it| it.replica.max_sessions = 1).start();
+    let disks = Vec::from_iter((0..8).map(|n| cluster.create_disk_of(&format!("web-{n}"), 16 << 22)));
+    cluster.settle();
+    let [node, verifier, behind] = cluster.replicas(disks[0]);
+    let objects = disks.iter().flat_map(|first| (0..16).map(|object| first.plus(object * 1024)));
+    let shared =
+        objects.filter(|&block| [node, verifier].iter().all(|host| cluster.replicas(block).contains(host)));
+    let (unverified, others): (Vec<_>, Vec<_>) =
+        shared.partition(|&block| cluster.replicas(block).contains(&behind));
+    // The catch-up takes the slots in order, so it does not reach this one before a read asks for it.
+    let other = others.into_iter().max_by_key(|&block| cluster.slot_id(block)).unwrap();
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.run_for(cluster.lease() * 2);
+
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.intercept(Traffic::Resyncs, &[node], &[verifier]);
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
+    cluster.wait_until(|cluster| cluster.nodes().iter().all(|&host| cluster.takes_requests(host)));
+    cluster.pause(verifier, &[Thread::Data]);
+    assert!(unverified.len() > 8 && cluster.state().is_verified(cluster.id(node), cluster.slot_id(other)));
+
+    let guests = Vec::from_iter(disks.iter().map(|&first| cluster.open(cluster.gateway(1), first)));
+    let guest_of = |block: Block| guests[disks.iter().position(|first| first.disk == block.disk).unwrap()];
+    let reads = Vec::from_iter(unverified.iter().map(|&block| cluster.begin_read(guest_of(block), block)));
+    assert!(cluster.stalls(reads[0]));
+    let read = cluster.begin_read(guest_of(other), other);
+    assert!(!cluster.stalls(read));
+    assert_eq!(cluster.finish(read), Ok(""));
+}
+
+#[test]
 fn a_drive_whose_watermark_the_voters_remember_serves_beside_a_replica_that_missed_writes() {
     let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
     cluster.stop_all(&[old, partner], Ending::PowerLoss);
