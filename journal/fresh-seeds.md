@@ -163,3 +163,26 @@ Of seeds 500,000,000 to 500,999,999, none gave a wrong answer, and 8 failed.
 
 What brought the count down from 47 was to run a sample after each batch of fixes. The sample at 10b6bd8 showed that two of those fixes had
 new faults of their own: a queue for reads had begun a storm of resends, and a stricter rule for heartbeats lost slots needlessly.
+
+Five of the eight were bugs, with three causes. Each cure has a story that fails without it. With the cures patched into c862b4e, those five seeds pass.
+
+**Resends behind a queue of stale reads (500474632, 500628063).** These read 4 MiB in slices of one block, from slow drives, across many epochs. A replica refuses a read
+of an older epoch only when the read's turn comes. The gateway took no refusal as a sign of a queue, so it sent its new reads again and again behind that queue.
+A slow refusal for being stale now counts. In the story the replicas served 4,092 requests for 500 reads before, and 1,974 after.
+
+**The voters forgot a node that they had heard to its end (500310970, 500678976).** The node was killed, and its next process died before it had rejoined. The log had taken
+that process's watermark, which was higher than any that the serving process had reported. So no voter counted as remembering the node, and its sound drive waited for a hung verifier.
+A voter now keeps what it knew when the serving process ended. A voter that did not hear that process until its end still forgets it in this way.
+
+**Reads of other slots waited for a hung verifier (500368710).** Eight resyncs for waiting reads rightly needed the verifier, and took every session that the node allowed for reads.
+A ninth, with a prompt source, never began. The bound is now for each late source. Catch-ups of whole slots can still queue in that way, but a read does not wait for them.
+
+**The check was wrong (500441837, 500548359).** A gateway had seen a later watermark than a drive came back with, and so had to hear both other replicas, as promise 7 says. The trial hung one of them.
+It does not begin while a loss is open, but the simulator's record had no disk of that gateway as guarded by the evidence, and so did not wait for the gateway to learn of the rollback.
+We could have skipped the trial in such runs. Instead it runs, and allows a wait only on a host that the simulator saw receive the later watermark, in a slot that the hung
+replica shared with that drive, and while the gateway reports a rollback. Both seeds pass with that check, and fail without it. No story tests its limits yet.
+
+**Open: `EIO` for a corrupt orphan write (500137326).** After a blackout n1 and n2 were each other's verifiers, and n1 had no space to catch up. The only copy of an unacknowledged
+write was corrupt on n3. An orphan is not undone while an unverified replica has not resynced, so the read failed. Promise 7 allows that during the wait for a verifier, but the check
+allows it only if the corrupt copy is the verifier's. With space, n1 would have been verified and the orphan undone, so the error can be avoided. A read could undo an orphan that is on no
+verifier of the unverified replica, but it would then return older data if that replica had acknowledged the write and lost it. We have changed neither the rule nor the check.
