@@ -63,6 +63,16 @@ The simulator now records which heartbeats its network delivers, and excuses a s
 That rule also replaced the two conditions on a voter that heard a node only up to its return. One of them, that the log has no later mark, caused a needless wait: `CaughtUp`
 raises the logged mark before any heartbeat has reported one. The simulator found that as soon as it kept its own record of which copies may be unverified.
 
+### A witness that replied last
+
+The audit's `vhost_migrations_in_a_random_mix` ended with `DATA_LOST` at commit e6a9d88, although only one drive had lost anything. Three of five voters had restarted while a node was down.
+They replied first to its next process, just after a firewall rule that reset its links was lifted. The two other voters could not meet every majority, so the node did not wait for them, and rejoined as unchecked.
+Its verifier was the drive that had been rolled back. But one voter that heard a process until it ended is enough, and the wait had overlooked that.
+A node that is not remembered now waits for every voter that counts as running, even one whose link has closed, for the same two heartbeat intervals at most.
+The price is that much delay after a blackout from which a voter does not return. A reply that is later still is not used.
+
+Another run ended in the same way after every voter had restarted, with one node wiped. That is the limit of promise 7 which needs an operator, and the audit's random faults can reach it.
+
 ## A verifier that is wiped while the other replica counts as running
 
 The state recorded a verifier's loss only if the other replica's node might be down. But a node counts as running for a lease after it has died, and one that does

@@ -31,8 +31,8 @@ pub(super) struct Lease {
     remembering: BTreeSet<NodeId>,
     /// The node's earlier processes that some voter heard until they ended.
     heard_until_end: BTreeSet<Session>,
-    /// The voters whose process has ended. They have forgotten what they heard, so they are not worth waiting
-    /// for.
+    /// The voters whose process seems to have ended. They have then forgotten what they heard, so a node that
+    /// is remembered does not wait for them.
     closed: BTreeSet<NodeId>,
     first_granted: Option<Time>,
     until: Time,
@@ -153,13 +153,15 @@ impl Lease {
             || meets_every_majority(state, |voter| self.remembering.contains(&voter))
     }
 
-    /// Whether the voters that have yet to reply could still make [`Self::is_remembered`] true.
+    /// Whether a voter that has yet to reply could still make [`Self::is_remembered`] true.
+    ///
+    /// Any one of them could, because it may have heard the last process until that ended. That includes a
+    /// voter whose link has closed, since a firewall can close a link too. A node that rejoins without that
+    /// reply waits for a verifier, and its slot is lost if the verifier has lost its data.
     fn may_yet_be_remembered(&self, me: Peer, state: &State) -> bool {
-        meets_every_majority(state, |voter| {
-            let is_awaited =
-                Peer::Node(voter) != me && !self.is_answered_by(voter) && self.may_answer(voter, state);
-            self.remembering.contains(&voter) || is_awaited
-        })
+        let Peer::Node(node) = me else { return false };
+        let is_awaited = |voter| voter != node && !self.is_answered_by(voter) && state.is_present(voter);
+        state.member(node).is_some() && state.voters().any(is_awaited)
     }
 
     fn may_answer(&self, voter: NodeId, state: &State) -> bool {

@@ -205,6 +205,57 @@ fn a_node_that_dies_again_before_it_has_rejoined_needs_no_verifier_while_the_vot
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
 
+/// `node` is killed with a majority of the voters, while another node is away. The other voters hear it until it
+/// ends, but their replies to its next process come last. If `links_close`, it has also lost its links to them.
+fn rejoin_with_late_witnesses(mut cluster: Cluster, node: HostId, links_close: bool) {
+    let disk = cluster.create_disk_of("web-2", 64 << 22);
+    cluster.settle();
+    let slots = (0..64).map(|object| cluster.replicas(disk.plus(object * 1024)));
+    let mut partners = slots.filter(|replicas| replicas.contains(&node)).flatten();
+    let behind = partners.find(|&host| host != node).unwrap();
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.run_for(cluster.lease() * 2);
+
+    let others = Vec::from_iter(cluster.voters().into_iter().filter(|&voter| voter != node));
+    let (witnesses, restarted) = others.split_at(2);
+    cluster.stop_all(&[restarted, &[node]].concat(), Ending::Kill);
+    for &voter in restarted {
+        cluster.launch(voter);
+    }
+    cluster.wait_until(|cluster| restarted.iter().all(|&voter| cluster.takes_requests(voter)));
+    assert!(cluster.member(node).state.is_present(), "its departure has logged its last watermark");
+
+    let rejoin_epoch = cluster.member(node).rejoin_epoch;
+    let replies = cluster.intercept(Traffic::Heartbeats, witnesses, &[node]);
+    // A resync would soon verify the copies, and so hide that they had been made to wait.
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.launch(node);
+    cluster.run_for(cluster.lease() / 16);
+    if links_close {
+        for &witness in witnesses {
+            cluster.hang_up(witness, node);
+        }
+    }
+    cluster.run_for(cluster.lease() / 8);
+    cluster.release(replies);
+    cluster.wait_until(|cluster| cluster.member(node).rejoin_epoch > rejoin_epoch);
+    assert!(cluster.state().unverified_copies().all(|(copy, ..)| copy != cluster.id(node)));
+}
+
+#[test]
+fn a_node_awaits_the_minority_of_voters_that_heard_it_end_and_so_needs_no_verifier() {
+    let (cluster, ..) = monday(Sim::new().nodes(9));
+    let node = *cluster.nodes_but(&cluster.voters()).last().unwrap();
+    rejoin_with_late_witnesses(cluster, node, false);
+}
+
+#[test]
+fn a_voter_awaits_those_that_heard_it_end_although_its_links_to_them_have_closed() {
+    let (cluster, ..) = monday(Sim::new().nodes(9));
+    let node = cluster.voters()[0];
+    rejoin_with_late_witnesses(cluster, node, true);
+}
+
 #[test]
 fn a_node_that_dies_as_soon_as_it_has_caught_up_needs_no_verifier_while_the_voters_run_on() {
     let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
