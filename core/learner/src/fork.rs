@@ -48,6 +48,10 @@ impl Learner {
             return false;
         }
         let own = self.state().epoch_record();
+        // Epochs never decrease along a log.
+        if snapshot.state.epoch() < own.epoch {
+            return true;
+        }
         snapshot.history.iter().any(|theirs| theirs.epoch == own.epoch && theirs.digest != own.digest)
     }
 }
