@@ -236,6 +236,8 @@ impl Store {
         let is_worth_a_request = self.is_large(range.bytes()) || range.end == OBJECT_BLOCKS;
         match range.start {
             _ if !is_worth_a_request => None,
+            // A shadow's pages are new to the file system. Going on with a few shadows would use up the overflow area.
+            _ if self.space.limits.is_low_on_space() => None,
             0 => self.space.lend(),
             start => self.contents.shadows.progress(base).filter(|it| it.blocks == start).map(|it| it.extent),
         }

@@ -56,3 +56,35 @@ fn a_store_whose_checkpoint_finds_no_space_refuses_writes_serves_reads_and_goes_
     bench.device.run(Time::ZERO + Duration::from_secs(2), &mut bench.store).unwrap();
     bench.apply(overwrite(1000));
 }
+
+#[test]
+fn overwrites_in_order_that_began_before_the_file_system_filled_do_not_use_up_the_overflow_area() {
+    const STREAMS: u32 = 16;
+    let mut bench = Bench::new(settings(1024 * MIB));
+    for index in 0..STREAMS {
+        bench.apply(write(object(0, 0, index), 0..1024, version(1, Data)));
+    }
+    // Each of these begins a shadow extent, whose pages the file system has yet to allocate.
+    for index in 0..STREAMS {
+        bench.apply(write(object(0, 0, index), 0..64, version(2, Data)));
+    }
+    let overflow_bytes =
+        bench.store.wanted_overflow_bytes() + bench.store.backlog_bytes() / (4 * MIB) * (4 * MIB);
+    bench.device.fill_file_system(
+        Time::ZERO,
+        FileSystemSpace { free_bytes: 0, overflow_bytes },
+        Duration::ZERO,
+    );
+    bench.run_until_idle();
+
+    for start in (64..1024).step_by(64) {
+        for index in 0..STREAMS {
+            bench.store.submit(0, write(object(0, 0, index), start..start + 64, version(2, Data)));
+            while !bench.store.has_done() {
+                bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+                assert!(!bench.store.waits_for_space(), "the overflow area is used up");
+            }
+            bench.store.poll_done().unwrap().1.unwrap();
+        }
+    }
+}
