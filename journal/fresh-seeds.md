@@ -177,12 +177,19 @@ A voter now keeps what it knew when the serving process ended. A voter that did 
 **Reads of other slots waited for a hung verifier (500368710).** Eight resyncs for waiting reads rightly needed the verifier, and took every session that the node allowed for reads.
 A ninth, with a prompt source, never began. The bound is now for each late source. Catch-ups of whole slots can still queue in that way, but a read does not wait for them.
 
-**The check was wrong (500441837, 500548359).** A gateway had seen a later watermark than a drive came back with, and so had to hear both other replicas, as promise 7 says. The trial hung one of them.
-It does not begin while a loss is open, but the simulator's record had no disk of that gateway as guarded by the evidence, and so did not wait for the gateway to learn of the rollback.
-We could have skipped the trial in such runs. Instead it runs, and allows a wait only on a host that the simulator saw receive the later watermark, in a slot that the hung
-replica shared with that drive, and while the gateway reports a rollback. Both seeds pass with that check, and fail without it. No story tests its limits yet.
+**Open: a gateway waits longer than it must (500441837, 500548359).** A gateway had seen a later watermark than a drive came back with, and so read from both other replicas, one of which the trial hung.
+We first let the trial excuse that wait. A reviewer found the excuse less strict than the check before it, and found that promise 7 does not require the wait, because the gateway's evidence guarded none of its disks.
+So we took the excuse out again, and such seeds still fail.
 
 **Open: `EIO` for a corrupt orphan write (500137326).** After a blackout n1 and n2 were each other's verifiers, and n1 had no space to catch up. The only copy of an unacknowledged
 write was corrupt on n3. An orphan is not undone while an unverified replica has not resynced, so the read failed. Promise 7 allows that during the wait for a verifier, but the check
 allows it only if the corrupt copy is the verifier's. With space, n1 would have been verified and the orphan undone, so the error can be avoided. A read could undo an orphan that is on no
 verifier of the unverified replica, but it would then return older data if that replica had acknowledged the write and lost it. We have changed neither the rule nor the check.
+
+## After the renaming, at e6a9d88
+
+Of seeds 600,000,000 to 600,199,999, none gave a wrong answer, and one failed: 600148922 got an `EIO` that no fault explains, after an accepted loss. It has not been diagnosed.
+
+The audit passed 115 of its 116 scenarios. `vhost_migrations_in_a_random_mix` failed, and its log was not kept. In 105 more runs it failed twice, each time with `DATA_LOST`.
+With seed 501 a node had rejoined before the voters that remembered it had answered, which [is fixed](old-drives.md). With seed 603 every voter had restarted and a node was wiped. That seems to be
+the wait that promise 7 describes, and it is open.

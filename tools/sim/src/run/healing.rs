@@ -252,7 +252,7 @@ impl Run {
 
     /// Whether every waiting request touches a slot in which an unverified copy waits for `silent`. After a
     /// blackout, a drive that cannot be checked must wait for the one replica that shares all its writes (rejoin
-    /// rule). By the same rule a gateway that has seen a drive's rollback must hear both other replicas.
+    /// rule).
     fn awaits_only_verification_by(&self, silent: HostId) -> bool {
         let (world, node) = (&self.world, self.world.host(silent).node());
         let awaits = |slot| world.justified_waits().any(|(_, of, by)| of == slot && Some(by) == node);
@@ -260,10 +260,7 @@ impl Run {
             let objects =
                 operation.sectors.clone().map(|it| ObjectIndex::containing(world.guests.sectors.offset(it)));
             let disk = world.head().disk(operation.disk);
-            let must_wait = |slot| {
-                awaits(slot) || node.is_some_and(|node| world.may_await_last_copy(operation.host, slot, node))
-            };
-            disk.is_some_and(|disk| objects.map(|index| disk.slot_of(index)).any(must_wait))
+            disk.is_some_and(|disk| objects.map(|index| disk.slot_of(index)).any(awaits))
         };
         let mut unopened = self.unopened_disks();
         world.guests.pending.values().all(touches)

@@ -50,8 +50,6 @@ pub(super) struct Exposure {
     /// The disks whose gateway had seen a later watermark than the drive came back with. That gateway must prevent
     /// stale reads for as long as it keeps the disk.
     guarded: BTreeMap<DiskId, (HostId, Option<Generation>)>,
-    /// The hosts whose gateway had seen such a watermark, whichever disks it had then.
-    seen_by: Vec<HostId>,
     /// The epoch of the rejoin. A gateway learns of the rollback only when it installs that epoch.
     epoch: Epoch,
     /// The disks that were removed since, while no gateway's evidence protected them. A read can outlast its disk.
@@ -68,11 +66,10 @@ impl World {
     pub(super) fn expose(&mut self, host: HostId, had: Option<Versions>, earlier: &State, head: &State) {
         let node = self.host(host).node().expect("only nodes have drives");
         let found = self.inspect(host).map(|copy| copy.store.watermark()).unwrap_or_default();
-        let (mut guarded, mut seen_by) = (BTreeMap::new(), Vec::new());
+        let mut guarded = BTreeMap::new();
         for gateway in self.running() {
             let process = self.host(gateway).process.as_ref().expect("it runs");
             if process.watermarks_seen.get(&node).is_some_and(|&seen| !found.covers(seen)) {
-                seen_by.push(gateway);
                 for disk in head.disks().filter(|disk| disk.ownership.is_owned_by(process.attachment)) {
                     let generation = process.generations.get(&disk.id).copied();
                     if process.is_attached_since(disk, generation) {
@@ -95,7 +92,6 @@ impl World {
             slots: head.slots_of(node).filter_map(|id| Some((id, head.slot(id)?.replicas))).collect(),
             blocks,
             guarded,
-            seen_by,
             epoch: head.epoch(),
             removed: Vec::new(),
         });
@@ -240,18 +236,6 @@ impl World {
             let mut exposures = self.exposures.iter().filter(|exposure| Some(exposure.node) == node);
             exposures.any(|it| self.has_moved(it, slot) || self.has_retired_partner(it, slot))
         })
-    }
-
-    /// Whether the host's gateway may wait for `replica` in this slot: by the simulator's own record it had seen
-    /// a later watermark than another replica of the slot came back with, and it still reports a rollback.
-    pub(crate) fn may_await_last_copy(&self, host: HostId, slot: SlotId, replica: NodeId) -> bool {
-        let explains = |exposure: &Exposure| {
-            let mut replicas = exposure.slots.get(&slot).into_iter().flatten();
-            exposure.seen_by.contains(&host)
-                && exposure.node != replica
-                && replicas.any(|it| it.node == replica)
-        };
-        self.gateways_waiting_after_rollback().any(|it| it == host) && self.exposures.iter().any(explains)
     }
 
     fn has_retired_partner(&self, exposure: &Exposure, id: SlotId) -> bool {
