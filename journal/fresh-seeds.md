@@ -193,3 +193,9 @@ Of seeds 600,000,000 to 600,199,999, none gave a wrong answer, and one failed: 6
 The audit passed 115 of its 116 scenarios. `vhost_migrations_in_a_random_mix` failed, and its log was not kept. In 105 more runs it failed twice, each time with `DATA_LOST`.
 With seed 501 a node had rejoined before the voters that remembered it had answered, which [is fixed](old-drives.md). With seed 603 every voter had restarted and a node was wiped. That seems to be
 the wait that promise 7 describes, and it is open.
+
+## Two runs that do not end, at b919499
+
+Of seeds 700,000,000 to 700,079,999, none failed a check, but 700004415 and 700062612 had not ended after 25 s, while most seeds take under one. In both traces a gateway
+sends space reservations to full replicas at a very high rate. Both seeds pass at e6a9d88, and both still run on without the change to shadow extents. So either
+264c7af, fe4e034, bb6ceb7, 06bbb0f or 5c3cb7c causes this, or one of them changes the runs so that they meet an older fault. It is open.
