@@ -303,7 +303,7 @@ fn a_verifier_that_rejoins_wiped_in_one_entry_with_an_unchecked_drive_loses_the_
         let mut cluster = Cluster::new(3, 3).with_disks(1);
         cluster.stop("n3");
         cluster.wipe("n2");
-        let unchecked = Arrival { is_remembered: false, ..cluster.arrival("n1", "") };
+        let unchecked = Arrival { proof: DriveProof::default(), ..cluster.arrival("n1", "") };
         let arrivals = [unchecked, cluster.arrival("n2", "")];
         cluster.order_all(order.map(|at| Event::Arrive(Box::new(arrivals[at].clone()))).to_vec());
         let slot = cluster.disk("d1").slots()[0];

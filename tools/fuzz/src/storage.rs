@@ -17,7 +17,7 @@ use paddock_replica::{self as replica, Caller, Replica};
 use paddock_store::Store;
 use paddock_store_api::{BlockStore, Identity, MemoryDevice};
 use paddock_types::{
-    BLOCK_BYTES, DiskId, GatewayId, Losses, NodeId, OBJECT_BYTES, Peer, StoreId, Time, Watermark,
+    BLOCK_BYTES, DiskId, DriveProof, GatewayId, Losses, NodeId, OBJECT_BYTES, Peer, StoreId, Time, Watermark,
 };
 use paddock_wire::{Reply, ReplyBody, Request};
 
@@ -344,9 +344,9 @@ impl Cluster {
             }
             replica::Output::Propose(event) => self.events.push_back(event),
             replica::Output::Behind(_) => {}
-            replica::Output::Rejoin { found, lost } => {
+            replica::Output::Rejoin { found, lost, proof } => {
                 let session = self.nodes[index].session;
-                self.must_order(arrival(&self.view, NODES[index], session, found, lost));
+                self.must_order(arrival(&self.view, NODES[index], session, found, lost, proof));
                 self.nodes[index].replica.rejoined(now, self.view.epoch(), &[]);
             }
         }
@@ -374,7 +374,14 @@ impl Cluster {
 }
 
 /// The event by which a node joins or rejoins, in a zone of its own.
-pub(crate) fn arrival(state: &State, name: &str, session: Session, found: Watermark, lost: Losses) -> Event {
+pub(crate) fn arrival(
+    state: &State,
+    name: &str,
+    session: Session,
+    found: Watermark,
+    lost: Losses,
+    proof: DriveProof,
+) -> Event {
     let follows = state.member_named(name).map(|(_, member)| member.rejoin_epoch);
     let (name, zone, address) = (name.to_owned(), String::new(), name.to_owned());
     Event::Arrive(Box::new(Arrival {
@@ -386,7 +393,7 @@ pub(crate) fn arrival(state: &State, name: &str, session: Session, found: Waterm
         previous_rejoin: follows,
         drive_watermark: found,
         heard_watermark: None,
-        is_remembered: true,
+        proof,
         losses: lost,
     }))
 }

@@ -115,7 +115,7 @@ impl Cluster {
             drive_watermark: self.store(name).watermark,
             heard_watermark: None,
             losses: Losses::None,
-            is_remembered: true,
+            proof: DriveProof { complete_before: self.state.epoch(), last: Some(self.store(name).watermark) },
         }
     }
 
@@ -168,6 +168,7 @@ impl Cluster {
             node,
             rejoin_epoch: self.state.member(node).unwrap().rejoin_epoch,
             moves,
+            watermark: self.state.member(node).unwrap().watermark,
         };
         unfilled.into_iter().map(notice).collect()
     }

@@ -12,7 +12,7 @@ use paddock_membership::{
     Balancer, Bar, Command, Disk, Entry, Event, Health, Preview, Proposal, ProposalId, ReceivedReport,
     Report, Reports, Session, State, StoreReport, Traffic, Tuning,
 };
-use paddock_types::{GatewayId, Losses, Peer, StoreId, Time, Watermark};
+use paddock_types::{DriveProof, GatewayId, Losses, Peer, StoreId, Time, Watermark};
 
 use crate::Reached;
 use crate::input::Input;
@@ -39,7 +39,8 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
     let mut state = cluster.view.state().clone();
     let join = |state: &mut State, name, store| {
         let found = Watermark { store: StoreId(store), ..Watermark::default() };
-        let event = arrival(state, name, Session(state.position().0), found, Losses::None);
+        let proof = DriveProof { complete_before: state.epoch(), last: Some(found) };
+        let event = arrival(state, name, Session(state.position().0), found, Losses::None, proof);
         assert!(apply(state, [event]), "{name} is refused");
     };
     let (steady, mut lost) = (state.clone(), state.clone());
