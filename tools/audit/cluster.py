@@ -89,6 +89,8 @@ class Cluster:
     def attempt(self, *words, config="admin.toml", typed=""):
         """Runs a `paddock` command that may fail. `typed` is its standard input."""
         environment = {**os.environ, "PADDOCK_CONFIG": str(self.dir / config)}
+        if words[0] in ("init", "join"):  # These hosts' notes then go away with the folder.
+            environment["PADDOCK_VOLATILE"] = str(self.dir)
         command = [self.program, *map(str, words)]
         return subprocess.run(command, env=environment, input=typed, capture_output=True, text=True)
 

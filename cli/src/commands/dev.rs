@@ -43,6 +43,8 @@ pub(crate) enum Command {
     Stop(Targets),
     /// Send SIGKILL, as in a crash
     Kill(Targets),
+    /// Send SIGKILL and remove the notes in memory, as in a loss of power
+    PowerOff(Targets),
     /// Send SIGSTOP, as in a hang
     Pause(Targets),
     /// Send SIGCONT
@@ -114,6 +116,7 @@ impl Command {
             }
             Self::Stop(targets) => targets.act(context, "stopped", Cluster::stop),
             Self::Kill(targets) => targets.act(context, "killed", Cluster::kill),
+            Self::PowerOff(targets) => targets.act(context, "powered off", Cluster::power_off),
             Self::Pause(targets) => targets.act(context, "paused", Cluster::pause),
             Self::Resume(targets) => targets.act(context, "resumed", Cluster::resume),
             Self::Start(targets) => targets.act(context, "started", Cluster::start),
@@ -136,7 +139,7 @@ impl Targets {
         action: fn(&Cluster, &[String]) -> Result<(), Error>,
     ) -> Outcome {
         action(&Cluster::open(self.folder.dir)?, &self.names)?;
-        context.show(&json!({ verb: self.names }), format!("{verb} {}", list(&self.names)));
+        context.show(&json!({ verb.replace(' ', "_"): self.names }), format!("{verb} {}", list(&self.names)));
         Ok(())
     }
 }

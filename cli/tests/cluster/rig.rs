@@ -10,7 +10,7 @@ use std::{fs, thread};
 
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Location, Status};
-use paddock_dev::{Cluster, Lifetime, Options, Process};
+use paddock_dev::{Cluster, Lifetime, Node, Options, Process};
 use paddock_load::{Area, Client, Disks, Load, Pace, Uri, Workload};
 use serde::de::DeserializeOwned;
 
@@ -60,6 +60,7 @@ impl Rig {
         let rig = Self { cluster, _scratch: scratch };
         // Where the folder's path is too long for sockets, they lie elsewhere.
         cleanup::watch(rig.process("n1").socket.parent().unwrap());
+        rig.manifest().unwrap().nodes.iter().filter_map(Node::notes_folder).for_each(cleanup::watch);
         rig.await_service().unwrap();
         rig
     }

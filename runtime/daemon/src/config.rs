@@ -37,6 +37,7 @@ pub struct NodeConfig {
     pub weight: u32,
     pub device: Option<PathBuf>,
     pub authority: Option<PathBuf>,
+    pub notes: Option<PathBuf>,
 }
 
 impl Config {
@@ -97,10 +98,9 @@ impl Config {
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        let node = self
-            .node
-            .iter_mut()
-            .flat_map(|node| [Some(&mut node.data), node.device.as_mut(), node.authority.as_mut()]);
+        let node = self.node.iter_mut().flat_map(|node| {
+            [Some(&mut node.data), node.device.as_mut(), node.authority.as_mut(), node.notes.as_mut()]
+        });
         let tls = self
             .nbd
             .tls
@@ -119,7 +119,7 @@ impl NodeConfig {
 
     pub fn new(address: SocketAddr, data: PathBuf, capacity_bytes: u64) -> Self {
         let weight = Self::default_weight();
-        Self { address, data, capacity_bytes, zone: None, weight, device: None, authority: None }
+        Self { address, data, capacity_bytes, zone: None, weight, device: None, authority: None, notes: None }
     }
 
     fn default_weight() -> u32 {

@@ -6,12 +6,14 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use paddock_credentials::Credential;
 use paddock_device::StoreFile;
 use paddock_membership::{Settings, View};
 use paddock_types::NodeId;
 use rustix::fs::IFlags;
 
 use crate::event_log::{self, EventLog};
+use crate::notes::Notes;
 use crate::{DaemonError, NodeConfig};
 
 const LOG: &str = "events";
@@ -27,12 +29,21 @@ pub(crate) struct DataFolder {
 ///
 /// Nothing else ever founds one. A node whose folder is empty joins through its contacts, so a node that has lost its
 /// drive cannot start a second cluster under the same credentials.
-pub fn init(name: &str, node: &NodeConfig, settings: Settings) -> Result<(), DaemonError> {
+///
+/// The founder's first start needs the note that this writes, so a copy of the host from before that start founds
+/// nothing. A host that can keep no notes cannot tell such a copy from itself.
+pub fn init(credential: &Credential, node: &NodeConfig, settings: Settings) -> Result<(), DaemonError> {
     let folder = DataFolder::lock(&node.data)?;
     if [LOG, STORE].iter().any(|name| node.data.join(name).exists()) {
         return Err(DaemonError::FolderNotEmpty(node.data.clone()));
     }
-    let genesis = paddock_consensus::genesis(settings, NodeId::of(name));
+    let founder = NodeId::of(&credential.identity().name);
+    let mut note = Notes::open(node.notes.as_deref(), credential)?.voter;
+    note.write(Some(paddock_consensus::GENESIS_NOTE))?;
+    let genesis = match note.read() {
+        Some(_) => paddock_consensus::genesis_with_note(settings, founder),
+        None => paddock_consensus::genesis(settings, founder),
+    };
     folder.open_log()?.replace(&genesis).map_err(DaemonError::file(folder.log_path()))
 }
 

@@ -28,6 +28,13 @@ pub enum DaemonError {
     OtherAuthority(PathBuf),
     #[error("the data folder {0} is in use by another process; stop that one first")]
     FolderInUse(PathBuf),
+    #[error("another process of this node runs on this host, and has its notes in {0}; stop that one first")]
+    NotesInUse(PathBuf),
+    #[error(
+        "this node can neither update nor remove its notes in {path}: {source}\n  \
+         next:  give that folder to the user who runs the node"
+    )]
+    StaleNotes { path: PathBuf, source: io::Error },
     #[error("refusing to found a cluster in {0}: it already holds a node's data")]
     FolderNotEmpty(PathBuf),
     #[error("cannot read the event log {path}: {source}")]

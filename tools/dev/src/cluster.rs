@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use paddock_admin_client::{AdminConfig, Client};
+use paddock_daemon::notes;
 use rustix::process::Signal;
 
 use crate::error::cannot;
@@ -149,6 +150,18 @@ impl Cluster {
         self.kill_runs(self.update(|manifest| self.runs(manifest, names))?)
     }
 
+    /// Ends the processes at one moment and removes their notes, as when their hosts lose power.
+    pub fn power_off(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        let runs = self.update(|manifest| self.runs(manifest, names))?;
+        signal(&runs, Signal::STOP)?;
+        self.kill_runs(runs)?;
+        let manifest = self.manifest()?;
+        for folder in names.iter().filter_map(|name| manifest.node(name.as_ref())?.notes_folder()) {
+            notes::remove(folder);
+        }
+        Ok(())
+    }
+
     fn kill_runs(&self, runs: Vec<Run>) -> Result<(), Error> {
         signal(&runs, Signal::KILL)?;
         let stuck = await_exits(runs, KILL_TIMEOUT).pop();
@@ -183,7 +196,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Stops every process, and keeps the data.
+    /// Stops every process, and keeps the data. The notes go, as when the hosts are shut down.
     pub fn down(&self) -> Result<(), Error> {
         let manifest = self.manifest()?;
         let mut nodes = manifest.names();
@@ -192,7 +205,7 @@ impl Cluster {
         signal(&self.update(|manifest| self.runs(manifest, &nodes))?, Signal::CONT)?;
         self.stop(&gateways)?;
         self.stop(&nodes)?;
-        provision::remove_sockets(&self.dir, &manifest);
+        provision::remove_leftovers(&self.dir, &manifest);
         Ok(())
     }
 
@@ -247,7 +260,7 @@ impl Drop for Cluster {
         {
             // A destructor has nobody to report a failure to.
             let _ = self.kill(&manifest.names());
-            provision::remove_sockets(&self.dir, &manifest);
+            provision::remove_leftovers(&self.dir, &manifest);
         }
     }
 }

@@ -26,6 +26,16 @@ pub struct Node {
     pub zone: String,
     /// The folder with all of the node's state.
     pub data: PathBuf,
+    /// Its notes in this machine's memory, with the store's first. A loss of power removes them.
+    #[serde(default)]
+    pub notes: Vec<PathBuf>,
+}
+
+impl Node {
+    /// The folder that holds its notes, and nothing else.
+    pub fn notes_folder(&self) -> Option<&Path> {
+        self.notes.first()?.parent()
+    }
 }
 
 /// A gateway that runs alone is a process and nothing more.

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
-use paddock_credentials::{Authority, Role};
-use paddock_daemon::{Config, GatewayConfig, NodeConfig};
+use paddock_credentials::{Authority, Credential, Role};
+use paddock_daemon::{Config, GatewayConfig, NodeConfig, notes};
 use paddock_membership::{Format, Settings};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -107,7 +107,8 @@ pub(crate) fn cluster(
         format: options.hold_format.unwrap_or(Format::NEWEST),
         ..Settings::default()
     };
-    paddock_daemon::init(&founder.process.name, &provisioner.node_config(1, founder), settings)?;
+    let credential = Credential::load(&provisioner.credential_path(Role::Node, &founder.process))?;
+    paddock_daemon::init(&credential, &provisioner.node_config(1, founder), settings)?;
     provisioner.authority.save(&dir.join(AUTHORITY))?;
     admin_config(&manifest).issue(&provisioner.authority, dir)?;
     Ok(manifest)
@@ -148,7 +149,10 @@ impl Provisioner<'_> {
     fn node(&self, number: usize) -> Result<Node, Error> {
         let process = self.process(Role::Node, format!("n{number}"), self.subnet.node(number)?)?;
         let data = self.dir.join(&process.name).join("data");
-        let node = Node { process, zone: self.options.zone_of(number), data };
+        // Notes in the cluster's own folder go away with it.
+        let memory = if notes::is_in_memory(self.dir) { self.dir } else { Path::new("/dev/shm") };
+        let notes = notes::paths(&notes::new_folder(memory, &process.name)).into();
+        let node = Node { process, zone: self.options.zone_of(number), data, notes };
         self.configure(Role::Node, &node.process, Some(self.node_config(number, &node)))?;
         Ok(node)
     }
@@ -158,6 +162,7 @@ impl Provisioner<'_> {
         NodeConfig {
             zone: Some(node.zone.clone()),
             authority: (number == 1).then(|| self.dir.join(AUTHORITY)),
+            notes: node.notes_folder().map(Path::to_owned),
             ..NodeConfig::new(address, node.data.clone(), self.options.capacity_bytes)
         }
     }
@@ -168,8 +173,12 @@ impl Provisioner<'_> {
         Ok(process)
     }
 
+    fn credential_path(&self, role: Role, process: &Process) -> PathBuf {
+        self.dir.join(&process.name).join(format!("{role}.pem"))
+    }
+
     fn configure(&self, role: Role, process: &Process, node: Option<NodeConfig>) -> Result<(), Error> {
-        let credential = self.dir.join(&process.name).join(format!("{role}.pem"));
+        let credential = self.credential_path(role, process);
         self.authority.issue(role, &process.name)?.save(&credential)?;
         let contact = |number| Ok(SocketAddr::from((self.subnet.node(number)?, PORT)));
         let contacts =
@@ -221,7 +230,8 @@ pub(crate) fn socket_folder(process: &Process) -> Result<(), Error> {
 }
 
 /// Removes what stopped processes have left, outside the cluster's folder above all.
-pub(crate) fn remove_sockets(dir: &Path, manifest: &Manifest) {
+pub(crate) fn remove_leftovers(dir: &Path, manifest: &Manifest) {
+    manifest.nodes.iter().filter_map(Node::notes_folder).for_each(notes::remove);
     // Most of these are gone already, or never were.
     for process in manifest.processes() {
         let _ = fs::remove_file(&process.socket);

@@ -1,5 +1,6 @@
 //! The commands that a service manager runs: `node run`, `gateway run` and the hidden `prepare`.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -80,6 +81,10 @@ impl Prepare {
         let named = [Some(&node.data), node.device.as_ref(), node.authority.as_ref()];
         for path in named.into_iter().flatten() {
             give("--dereference", path)?;
+        }
+        if let Some(notes) = &node.notes {
+            let user = node.data.metadata().map_err(failed("system"))?.uid();
+            paddock_daemon::notes::give_to(notes, user).map_err(failed("cannot_write"))?;
         }
         // The service's user can put symbolic links into its own folder. If root followed those, that user
         // could take over any file.

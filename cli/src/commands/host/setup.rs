@@ -133,12 +133,12 @@ impl Init {
         // Neither file may be overwritten: it could be an operator's only key to another cluster.
         let authority_file = host.home.unused_file("authority.pem")?;
         host.home.unused_file("admin.toml")?;
-        let (node, storage) = node.check()?;
+        let (node, storage) = node.check(&host.home)?;
         let authority = Authority::generate().map_err(failed("credential"))?;
         let credential = authority.issue(Role::Node, name).map_err(failed("credential"))?;
         let node = NodeConfig { authority: Some("authority.pem".into()), ..node };
         let settings = Settings { lease, grace, hold, ..Settings::default() };
-        paddock_daemon::init(name, &node, settings).map_err(failed("cannot_found"))?;
+        paddock_daemon::init(&credential, &node, settings).map_err(failed("cannot_found"))?;
         storage.erase_if_asked()?;
 
         authority.save(&authority_file).map_err(failed("credential"))?;
@@ -201,6 +201,12 @@ impl NameAndFolder {
         Ok(file)
     }
 
+    /// A service's folder is made by root at each start, where no other user can get in the way.
+    fn new_notes_folder(&self) -> PathBuf {
+        let is_service = Service::of(Role::Node, &self.dir.join("node.toml")).is_some();
+        paddock_daemon::notes::new_folder(if is_service { "/run" } else { "/dev/shm" }.as_ref(), &self.name)
+    }
+
     /// Saves a new credential, and returns the addresses of some nodes.
     fn enrol(&self, role: Role, token: &TokenSource) -> Outcome<Vec<SocketAddr>> {
         let (credential, contacts) = token.enrol(role, &self.name)?;
@@ -213,7 +219,7 @@ impl Host {
     fn join(&self, context: &Context, node: Option<NodeArgs>, token: &TokenSource) -> Outcome {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
-        let (node, storage) = node.map(NodeArgs::check).transpose()?.unzip();
+        let (node, storage) = node.map(|node| node.check(&self.home)).transpose()?.unzip();
         let contacts = self.home.enrol(role, token)?;
         if let Some(storage) = storage {
             storage.erase_if_asked()?;
@@ -259,7 +265,7 @@ impl Host {
 }
 
 impl NodeArgs {
-    fn check(self) -> Outcome<(NodeConfig, Storage)> {
+    fn check(self, home: &NameAndFolder) -> Outcome<(NodeConfig, Storage)> {
         let ip = self.address.ip();
         if ip.is_unspecified() || UdpSocket::bind((ip, 0)).is_err() {
             let problem =
@@ -268,9 +274,16 @@ impl NodeArgs {
         }
         let data = absolute(&self.data)?;
         let storage = self.storage.check(&data)?;
+        let notes = Some(home.new_notes_folder());
         let node = NodeConfig::new(self.address, data, storage.capacity_bytes);
         Ok((
-            NodeConfig { zone: self.zone, weight: self.weight, device: storage.device.clone(), ..node },
+            NodeConfig {
+                zone: self.zone,
+                weight: self.weight,
+                device: storage.device.clone(),
+                notes,
+                ..node
+            },
             storage,
         ))
     }

@@ -15,6 +15,7 @@ use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::thread;
 
 use paddock_admin_types::Status;
+use paddock_credentials::Credential;
 use paddock_daemon::Config;
 use paddock_load::{Client, Uri};
 use paddock_membership::{Format, Settings};
@@ -28,12 +29,15 @@ struct Site {
     running: Vec<(String, Child)>,
     founder: SocketAddr,
     scratch: Scratch,
+    /// The hosts' memory, which holds their notes.
+    memory: Scratch,
 }
 
 impl Site {
     /// `n1` is set up, and not yet started.
     fn founded() -> Self {
-        let site = Self { scratch: Scratch::new(), running: Vec::new(), founder: free_address() };
+        let (scratch, memory) = (Scratch::new(), Scratch::under("/dev/shm".as_ref()));
+        let site = Self { scratch, memory, running: Vec::new(), founder: free_address() };
         site.run(&format!("init --lease 3s {}", node_arguments("n1", site.founder)));
         site
     }
@@ -45,7 +49,8 @@ impl Site {
         let config = Config { hold_format: Some(format), ..Config::load(&file).unwrap() };
         let node = config.node.as_ref().unwrap();
         fs::remove_dir_all(&node.data).unwrap();
-        paddock_daemon::init("n1", node, Settings { format, ..Settings::default() }).unwrap();
+        let credential = Credential::load(&config.credential).unwrap();
+        paddock_daemon::init(&credential, node, Settings { format, ..Settings::default() }).unwrap();
         config.save(&file).unwrap();
         site
     }
@@ -81,6 +86,7 @@ impl Site {
         command.args(line.split_whitespace()).current_dir(self.scratch.path());
         command
             .env("PADDOCK_CONFIG", "n1/admin.toml")
+            .env("PADDOCK_VOLATILE", self.memory.path())
             .env("PADDOCK_LOG", "debug")
             .env_remove("NOTIFY_SOCKET");
         command
@@ -142,6 +148,16 @@ impl Site {
     fn stop(&mut self, name: &str) -> ExitStatus {
         kill_process(self.pid(name), Signal::TERM).unwrap();
         self.await_exit(name)
+    }
+
+    /// Kills the node if it runs, and removes its notes.
+    fn power_off(&mut self, name: &str) {
+        if self.running.iter().any(|(running, _)| running == name) {
+            kill_process(self.pid(name), Signal::KILL).unwrap();
+            self.await_exit(name);
+        }
+        let config = Config::load(&self.path(&format!("{name}/node.toml"))).unwrap();
+        paddock_daemon::notes::remove(&config.node.unwrap().notes.unwrap());
     }
 
     fn await_exit(&mut self, name: &str) -> ExitStatus {

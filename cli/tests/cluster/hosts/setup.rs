@@ -34,7 +34,9 @@ fn a_second_init_never_replaces_the_authority_of_the_first() {
 fn the_service_s_user_can_read_its_configuration_whatever_root_s_umask() {
     let site = Site::founded();
     let init = format!("umask 077; exec \"$0\" init {}", node_arguments("a1", free_address()));
-    succeed(Command::new("sh").args(["-c", &init, PADDOCK]).current_dir(site.path("")));
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &init, PADDOCK]).env("PADDOCK_VOLATILE", site.memory.path());
+    succeed(shell.current_dir(site.path("")));
     let mode = |file| site.path(file).metadata().unwrap().permissions().mode() & 0o777;
     assert_eq!([mode("a1/node.toml"), mode("a1/node.pem")], [0o644, 0o600]);
 }

@@ -1,11 +1,12 @@
 //! What becomes of the voters when hosts are restored or lost for good (voter-recovery rule).
 
 use std::fs;
+use std::process::Command;
 
 use paddock_admin_types::{Status, VoterState};
 
 use super::{Site, free_address, node_arguments};
-use crate::rig::until;
+use crate::rig::{succeed, until};
 
 impl Site {
     fn until_voters_wait(&self, count: usize) {
@@ -40,6 +41,24 @@ fn a_founder_whose_folder_is_put_back_to_its_first_day_begins_no_second_history(
     }
     site.run("wait --timeout 120s");
     assert_eq!(site.client("n1", "vm").read(0, 6).unwrap(), b"monday");
+}
+
+#[test]
+fn a_copy_of_the_founder_from_before_its_first_start_founds_nothing() {
+    let site = Site::founded();
+    succeed(Command::new("cp").arg("-a").args([site.path("n1"), site.path("image")]));
+    let mut site = Site::grow(site, 3);
+    site.run("disk create vm 4M");
+    site.client("n2", "vm").write(0, b"monday").unwrap();
+    for node in ["n3", "n2", "n1"] {
+        site.power_off(node);
+    }
+
+    fs::remove_dir_all(site.path("n1")).unwrap();
+    fs::rename(site.path("image"), site.path("n1")).unwrap();
+    site.start("node", "n1");
+    site.until_voters_wait(1);
+    assert!(!site.command("disk create other 4M").output().unwrap().status.success());
 }
 
 #[test]

@@ -313,7 +313,10 @@ impl Host {
     }
 
     fn paddock(&self) -> Result<Command, Error> {
-        self.program.path().map(Command::new)
+        let mut command = Command::new(self.program.path()?);
+        // The nodes' notes then go away with the folder.
+        command.env("PADDOCK_VOLATILE", &self.dir);
+        Ok(command)
     }
 
     fn admin_config(&self) -> PathBuf {

@@ -1,0 +1,139 @@
+//! A node's notes: how far its store and its event log have come, in files in the host's memory.
+//!
+//! A note outlives the process but not the host, and no drive can take it back. So after a crash it shows whether
+//! the drive is complete. A missing note is always safe, since it looks like a loss of power. A stale or forged one
+//! is not. So a node keeps notes only in a private folder on a tmpfs, and leaves none behind that it cannot update.
+
+mod folder;
+#[cfg(test)]
+mod tests;
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use paddock_consensus::{LogId, LogWatermark};
+use paddock_credentials::Credential;
+use paddock_types::{Epoch, NodeId, Position, StoreId, Watermark};
+use tracing::warn;
+
+use self::folder::Folder;
+pub use self::folder::{give_to, is_in_memory, new_folder, paths, remove};
+use crate::DaemonError;
+
+/// Two threads write the notes, so each has a file of its own.
+const STORE: &str = "store.watermark";
+const VOTER: &str = "log.voter";
+const NO_NOTES: &str = "this node keeps no notes in memory, so a crash will count as a loss of power";
+
+pub(crate) struct Notes {
+    pub(crate) store: StoreNote,
+    pub(crate) voter: VoterNote,
+}
+
+impl Notes {
+    /// The node runs without notes if it has no usable `folder`. Fails if that would leave older notes behind, or if
+    /// another process of the node has them.
+    pub(crate) fn open(folder: Option<&Path>, credential: &Credential) -> Result<Self, DaemonError> {
+        let folder = folder.map(Folder::lock).transpose()?.flatten().map(Arc::new);
+        let open = |name| Note::open(folder.clone(), name);
+        let identity = credential.identity();
+        let cluster = u64::from_le_bytes(*credential.authority().0.first_chunk().expect("it has 32 bytes"));
+        let owner = [cluster, NodeId::of(&identity.name).0.into(), identity.serial.0];
+        Ok(Self {
+            store: StoreNote { note: open(STORE)?, last: None },
+            voter: VoterNote { note: open(VOTER)?, owner },
+        })
+    }
+}
+
+/// The watermark of the store's last commit.
+pub(crate) struct StoreNote {
+    note: Note,
+    /// What this process last wrote.
+    last: Option<Watermark>,
+}
+
+impl StoreNote {
+    /// `None` also if the note is about another store.
+    pub(crate) fn read(&self, store: StoreId) -> Option<Watermark> {
+        let [boot, commits, noted] = self.note.read()?;
+        (noted == store.0).then_some(Watermark { boot: Epoch(boot), commits, store })
+    }
+
+    /// Call this before sending anything that vouches for the commits up to `watermark`.
+    pub(crate) fn write(&mut self, watermark: Option<Watermark>) {
+        if let Some(new) = watermark
+            && self.last.replace(new) != watermark
+        {
+            let written = self.note.write([new.boot.0, new.commits, new.store.0]);
+            written.expect("no reply may leave while the note is out of date");
+        }
+    }
+}
+
+/// A voter's term, and the last entry that it may have acknowledged (voter-recovery rule).
+pub(crate) struct VoterNote {
+    note: Note,
+    /// The cluster, the node and its credential's serial. Another host may have had the name since a note
+    /// with another owner was written.
+    owner: [u64; 3],
+}
+
+impl VoterNote {
+    pub(crate) fn read(&self) -> Option<LogWatermark> {
+        let [cluster, node, serial, term, last_term, position] = self.note.read()?;
+        let last = LogId { term: last_term, position: Position(position) };
+        ([cluster, node, serial] == self.owner).then_some(LogWatermark { term, last })
+    }
+
+    /// `None` empties the note. After an error the process must end.
+    pub(crate) fn write(&mut self, watermark: Option<LogWatermark>) -> io::Result<()> {
+        let [cluster, node, serial] = self.owner;
+        match watermark {
+            Some(new) => {
+                self.note.write([cluster, node, serial, new.term, new.last.term, new.last.position.0])
+            }
+            None => self.note.empty(),
+        }
+    }
+}
+
+/// A few words in one page, so that a process that is killed has written either all of them or none.
+struct Note {
+    file: Option<(File, PathBuf)>,
+    has_warned: bool,
+    /// Keeps the folder locked.
+    _folder: Option<Arc<Folder>>,
+}
+
+impl Note {
+    fn open(folder: Option<Arc<Folder>>, name: &str) -> Result<Self, DaemonError> {
+        let file = folder.as_ref().map(|folder| folder.open(name)).transpose()?.flatten();
+        Ok(Self { file, has_warned: false, _folder: folder })
+    }
+
+    fn read<const N: usize>(&self) -> Option<[u64; N]> {
+        let mut words = [[0; 8]; N];
+        self.file.as_ref()?.0.read_exact_at(words.as_flattened_mut(), 0).ok()?;
+        Some(words.map(u64::from_le_bytes))
+    }
+
+    /// Empties a note that cannot be written, as when the tmpfs is full.
+    fn write<const N: usize>(&mut self, words: [u64; N]) -> io::Result<()> {
+        let Some((file, path)) = &self.file else { return Ok(()) };
+        let Err(error) = file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), 0) else {
+            return Ok(());
+        };
+        if !std::mem::replace(&mut self.has_warned, true) {
+            warn!("cannot write {}: {error}; a crash may count as a loss of power", path.display());
+        }
+        self.empty()
+    }
+
+    fn empty(&self) -> io::Result<()> {
+        self.file.as_ref().map_or(Ok(()), |(file, _)| file.set_len(0))
+    }
+}

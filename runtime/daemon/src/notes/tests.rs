@@ -1,0 +1,138 @@
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, chown, symlink};
+
+use paddock_credentials::{Authority, Role};
+use tempfile::TempDir;
+
+use super::*;
+
+const LOG: LogWatermark = LogWatermark { term: 7, last: LogId { term: 6, position: Position(40) } };
+const COMMITS: Watermark = Watermark { boot: Epoch(3), commits: 12, store: StoreId(9) };
+const NOBODY: u32 = 65534;
+
+struct Host {
+    memory: TempDir,
+    credential: Credential,
+}
+
+impl Host {
+    fn new() -> Self {
+        let memory = TempDir::new_in("/dev/shm").unwrap();
+        set_mode(memory.path(), 0o1777);
+        Self { memory, credential: Authority::generate().unwrap().issue(Role::Node, "n1").unwrap() }
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.memory.path().join("notes")
+    }
+
+    fn start(&self) -> Result<Notes, DaemonError> {
+        Notes::open(Some(&self.folder()), &self.credential)
+    }
+
+    fn run_and_crash(&self) {
+        let mut notes = self.start().unwrap();
+        notes.store.write(Some(COMMITS));
+        notes.voter.write(Some(LOG)).unwrap();
+    }
+
+    fn finds(&self) -> (Option<Watermark>, Option<LogWatermark>) {
+        let notes = self.start().unwrap();
+        (notes.store.read(COMMITS.store), notes.voter.read())
+    }
+}
+
+fn set_mode(path: &Path, mode: u32) {
+    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+}
+
+#[test]
+fn notes_outlive_the_process_but_not_the_host() {
+    let host = Host::new();
+    host.run_and_crash();
+    assert_eq!(host.finds(), (Some(COMMITS), Some(LOG)));
+    remove(&host.folder());
+    assert!(!host.folder().exists());
+    assert_eq!(host.finds(), (None, None));
+}
+
+#[test]
+fn a_note_counts_only_for_its_store_or_its_credential() {
+    let mut host = Host::new();
+    host.run_and_crash();
+    host.credential = Host::new().credential;
+    let notes = host.start().unwrap();
+    assert_eq!((notes.store.read(StoreId(10)), notes.voter.read()), (None, None));
+}
+
+#[test]
+fn notes_that_others_could_have_written_are_neither_believed_nor_left_to_go_stale() {
+    let host = Host::new();
+    for (path, open, closed) in [(host.folder(), 0o777, 0o700), (host.memory.path().into(), 0o777, 0o1777)] {
+        host.run_and_crash();
+        set_mode(&path, open);
+        assert_eq!(host.finds(), (None, None));
+        set_mode(&path, closed);
+        assert_eq!(host.finds(), (None, None));
+    }
+}
+
+#[test]
+fn no_link_is_followed() {
+    let host = Host::new();
+    host.run_and_crash();
+    let elsewhere = host.memory.path().join("elsewhere");
+    fs::rename(host.folder(), &elsewhere).unwrap();
+    symlink(&elsewhere, host.folder()).unwrap();
+    assert_eq!(host.finds(), (None, None));
+
+    fs::remove_file(host.folder()).unwrap();
+    drop(host.start());
+    for (link, target) in paths(&host.folder()).iter().zip(paths(&elsewhere)) {
+        fs::remove_file(link).unwrap();
+        symlink(target, link).unwrap();
+    }
+    assert_eq!(host.finds(), (None, None));
+}
+
+#[test]
+fn a_folder_on_a_drive_keeps_no_notes() {
+    let mut host = Host::new();
+    host.memory = TempDir::new_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    fs::create_dir(host.folder()).unwrap();
+    set_mode(&host.folder(), 0o700);
+    host.run_and_crash();
+    assert_eq!(host.finds() == (None, None), !is_in_memory(host.memory.path()));
+}
+
+#[test]
+fn a_second_process_of_the_node_does_not_start() {
+    let host = Host::new();
+    let _running = host.start().unwrap();
+    assert!(matches!(host.start(), Err(DaemonError::NotesInUse(_))));
+}
+
+#[test]
+fn a_note_that_cannot_be_written_is_emptied() {
+    let host = Host::new();
+    let mut notes = host.start().unwrap();
+    notes.voter.write(Some(LOG)).unwrap();
+    // Like a full tmpfs, this file can shrink but not grow.
+    let flags = rustix::fs::MemfdFlags::ALLOW_SEALING;
+    let file = File::from(rustix::fs::memfd_create("note", flags).unwrap());
+    file.set_len(8).unwrap();
+    rustix::fs::fcntl_add_seals(&file, rustix::fs::SealFlags::GROW).unwrap();
+    notes.store.note.file = Some((file.try_clone().unwrap(), PathBuf::new()));
+    notes.store.write(Some(COMMITS));
+    assert_eq!(file.metadata().unwrap().len(), 0);
+}
+
+#[test]
+fn as_root_a_process_removes_the_notes_of_the_user_who_usually_runs_the_node() {
+    let host = Host::new();
+    host.run_and_crash();
+    give_to(&host.folder(), NOBODY).unwrap();
+    assert_eq!(host.finds(), (None, None));
+    chown(host.folder(), Some(0), None).unwrap();
+    assert_eq!(host.finds(), (None, None));
+}
