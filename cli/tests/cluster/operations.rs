@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
 
 use paddock_admin_types::{NodeState, Status, VoterState};
 use paddock_dev::Options;
@@ -178,7 +179,7 @@ fn inspect_counts_a_write_s_copies_and_scrub_repairs_a_damaged_one() {
 fn a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     let mut disks = rig.filled_disks(1);
-    rig.kill(&rig.manifest().unwrap().names()).unwrap();
+    rig.power_off(&rig.manifest().unwrap().names()).unwrap();
 
     rig.start(&["n1", "n2", "g1"]).unwrap();
     let waiting =
@@ -191,7 +192,25 @@ fn a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum() 
     assert!(rig.attempt("vouch --help").status.success(), "the former name is still an alias");
     rig.run("force-quorum --yes");
     rig.until_status("there is a quorum", |status| status.quorum);
+    rig.run("disk create ordered 4M");
+    // Reads also need the third drive, which may have a write that another has lost.
+    rig.start(&["n3"]).unwrap();
     disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn two_of_three_nodes_that_were_only_killed_go_on_by_their_notes() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let mut disks = rig.filled_disks(1);
+    rig.kill(&rig.manifest().unwrap().names()).unwrap();
+
+    rig.start(&["n1", "n2", "g1"]).unwrap();
+    until("the gateway listens", || UnixStream::connect(rig.process("g1").socket).is_ok());
+    disks.read_back().unwrap().assert_clean();
+
+    rig.down().unwrap();
+    let nodes = rig.manifest().unwrap().nodes;
+    assert!(nodes.iter().all(|node| !node.notes_folder().unwrap().exists()), "notes are left behind");
 }
 
 #[test]

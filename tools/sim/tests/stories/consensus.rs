@@ -159,7 +159,7 @@ fn a_voter_with_an_old_drive_cannot_help_to_undo_what_it_helped_to_commit() {
 #[test]
 fn voters_that_all_lost_power_wait_for_each_other_or_for_the_operator() {
     let (mut cluster, _, block) = monday(Sim::new());
-    let [first, second, _missing] = cluster.replicas(block);
+    let [first, second, missing] = cluster.replicas(block);
     for host in cluster.everyone() {
         cluster.stop(host, Ending::PowerLoss);
     }
@@ -173,6 +173,8 @@ fn voters_that_all_lost_power_wait_for_each_other_or_for_the_operator() {
 
     cluster.force_quorum(first);
     cluster.command(Command::PauseRecovery(false));
+    // Events are ordered again. A read also needs the third drive, which may have a write that another has lost.
+    cluster.start(missing);
     let guest = cluster.open(cluster.gateway(1), block);
     assert_eq!(cluster.read(guest, block), "monday");
 }

@@ -1,0 +1,29 @@
+# Tests that changed with the voter-recovery rule
+
+Attestation is gone, a killed process now keeps its note, and voters are even in number where that helps. [The rule's costs](../voter-recovery.md#what-it-costs) were accepted.
+
+## Staged again
+
+| Test | Why it failed | What is now as strict |
+| --- | --- | --- |
+| cluster `a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum` | It meant a loss of power, but only killed, which no longer waits. | It cuts the power, and still demands the wait and the confirmation. After forcing it orders a command without the third node. It reads back only once that node runs, since after a blackout reads wait for the drive that may have a lost write. The new `two_of_three_nodes_that_were_only_killed_go_on_by_their_notes` reads back without it. |
+| story `voters_that_all_lost_power_wait_for_each_other_or_for_the_operator` | The same wait of reads, which is the rejoin rule's. | The same: a command is ordered without the third node, and the read follows its return. |
+| story `a_superseded_drive_is_emptied_even_while_another_replica_is_out` | One of three voters is stopped and a second loses power, which now waits. | The operator forces a quorum. The node still rejoins while the other replica is `Out`, and the read is the same. |
+| consensus `forks.rs`, three tests | They meant a loss of power, and killed. With its note the old drive no longer forks. | They cut the power. |
+| consensus `a_lease_that_the_former_voters_granted_runs_out_before_anyone_is_reported_gone` | Four nodes in four zones now have four voters, and left no spare node. | The fourth node shares a zone with the voter that it replaces. |
+| consensus `voters.rs`, four tests | They counted odd numbers of voters. | They count exactly the new numbers, and have two more sizes. |
+| consensus `a_paused_leader_cannot_commit_on_an_acknowledgement_that_a_wiped_voter_has_forgotten` | A wiped voter makes no survey now, so the test had become empty. | `..._that_an_old_drive_has_forgotten` plays the same scene with an old drive. |
+| consensus `random.rs` | It demanded that one bad drive never needs an operator, also in a blackout of three voters. | It forces a quorum only if a log was lost and there are at most four nodes, and fails for more. |
+| consensus `bad_drives.rs` (new with the rule) | Eleven seeds took a new host's empty drive for a good one, and so forced a quorum with two lost logs. | The bookkeeping counts that drive as lost until it has rejoined. |
+| simulator, `needs_forced_quorum` | 28 of 4,000 seeds stalled with a sole founder that had lost power. | The operator may force a quorum in that case too. |
+
+## Gone with attestation
+
+| Test | In its place |
+| --- | --- |
+| `no_attester_is_deceived_by_a_drive_of_any_age` | `one_old_drive_and_any_number_of_lost_ones_undo_nothing`, which adds lost logs, links that are reset, and replaced hosts. |
+| `a_voter_that_saw_two_zones_stop_attests_to_the_one_that_returns` | `either_of_two_zones_that_were_killed_resumes_by_its_notes`, the same scene. |
+| `nobody_attests_to_a_drive_that_is_behind_its_watermark` | `an_old_drive_votes_once_it_has_caught_up_to_its_note`: the voter now resumes, and must have the later entry. |
+| `a_voter_that_was_deaf_for_a_moment_attests_to_no_drive_that_lacks_what_it_missed` | `an_old_drive_waits_for_what_a_deaf_voter_missed`, the same scene. |
+| `a_voter_that_saw_another_stop_does_not_attest_if_it_may_have_missed_its_next_run` | `a_drive_from_an_earlier_stop_waits_for_what_its_next_run_committed`, the same scene. |
+| `a_voter_that_saw_one_zone_stop_lets_either_of_two_resume_even_after_a_long_reboot` | Nothing for three nodes, where that is now an accepted wait. From six up, `a_cold_start_without_one_zone_needs_no_operator_from_six_nodes_up`. |
