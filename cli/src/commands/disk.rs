@@ -213,6 +213,10 @@ fn limits(disk: &Disk) -> String {
 }
 
 fn attachment(disk: &Disk) -> String {
+    if let Some(unfinished) = &disk.unfinished {
+        let state = if disk.in_use { "is running" } else { "is not running" };
+        return format!("UNFINISHED: its {} {state}", unfinished.command);
+    }
     let only = if disk.restricted { " only" } else { "" };
     match (&disk.attached_to, disk.restricted) {
         (Some(gateway), _) if disk.held => format!("{gateway}{only}, held for a client that may reconnect"),

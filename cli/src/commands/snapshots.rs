@@ -76,7 +76,7 @@ impl Command {
         match self {
             Self::Snapshot { name, snapshot } => {
                 let name = SnapshotName { disk: name, snapshot };
-                take_snapshot(client, &name)?;
+                await_snapshot(client, client.snapshot(&name.disk, &name.snapshot)?, &name)?;
                 let (name, uri) = (name.to_string(), nbd_uri(client.socket(), &name.to_string()));
                 context
                     .show(&json!({ "name": name, "uri": uri }), format!("took {name}, read-only at {uri}"));
@@ -123,10 +123,9 @@ impl Command {
     }
 }
 
-/// Returns once the snapshot exists.
-pub(super) fn take_snapshot(client: &Client, name: &SnapshotName) -> Outcome {
+/// Returns once the snapshot exists. `disk` is the response to the request for it.
+pub(super) fn await_snapshot(client: &Client, disk: Disk, name: &SnapshotName) -> Outcome {
     let is_pending = |disk: &Disk| disk.pending_snapshot.as_ref() == Some(&name.snapshot);
-    let disk = client.snapshot(&name.disk, &name.snapshot)?;
     if is_pending(&disk) {
         let cause = if disk.unclean {
             "its last gateway stopped uncleanly, so its replicas must first pass a consistency check"

@@ -4,6 +4,7 @@ mod admin;
 mod attaching;
 mod bench;
 mod cleanup;
+mod copies;
 mod dev;
 mod documents;
 mod embedded;

@@ -1,7 +1,7 @@
 //! What a front end asks of the gateway, and what it gets back.
 
 use bytes::Bytes;
-use paddock_membership::State;
+use paddock_membership::{State, Unfinished};
 use paddock_types::{BLOCK_BYTES, Generation};
 use smallvec::SmallVec;
 
@@ -167,4 +167,16 @@ pub enum OpenError {
     ClientBarred { name: String, host: String },
     #[error("this gateway has too many clients to open {name}; close some")]
     TooManyClients { name: String },
+    #[error(
+        "disk {name} is unfinished, because its {} is still running or has died; wait for it, or else run `{}`",
+        unfinished.command(),
+        unfinished.remedy(name)
+    )]
+    Unfinished { name: String, unfinished: Unfinished },
+    #[error(
+        "disk {name} is in use on gateway {owner}, and an import, export or apply shares a disk with nobody"
+    )]
+    Exclusive { name: String, owner: String },
+    #[error("{name} does not descend from a snapshot named {since}")]
+    NoAncestor { name: String, since: String },
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, GatewayId, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, Intent, Limits};
+use crate::{Access, CopyId, Intent, Limits};
 
 /// What an operator can ask of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,5 +129,35 @@ pub enum Command {
     /// Gives the disk to its migration's destination. Refused while the source's claim protects the disk.
     FinishMigration {
         disk: DiskId,
+    },
+    /// Creates a disk that is [unfinished](crate::Unfinished), so that only this copy may open it.
+    BeginImport {
+        name: String,
+        size: u64,
+        copy: CopyId,
+    },
+    /// Lets other clients open the disk. Refused unless this copy began it.
+    FinishImport {
+        disk: DiskId,
+        copy: CopyId,
+    },
+    /// Removes the disk. Refused unless this copy began it, and has not finished it.
+    AbandonImport {
+        disk: DiskId,
+        copy: CopyId,
+    },
+    /// Marks the disk as [unfinished](crate::Unfinished), and grows it to `size` if it is smaller. Refused
+    /// unless this copy has the disk open.
+    BeginApply {
+        disk: DiskId,
+        size: u64,
+        copy: CopyId,
+    },
+    /// Takes a snapshot, and with that lets other clients open the disk. Refused unless the disk still has
+    /// this copy's mark.
+    FinishApply {
+        disk: DiskId,
+        copy: CopyId,
+        snapshot: String,
     },
 }

@@ -7,7 +7,7 @@ use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, History, LazyBox, OwnerChange, Ownership, StaticDefault};
+use crate::{Access, History, LazyBox, OwnerChange, Ownership, StaticDefault, Unfinished};
 
 /// A VM's virtual disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub struct Disk {
     pub history: LazyBox<History>,
     pub limits: LazyBox<Limits>,
     pub access: Access,
+    /// Set while an import or a diff has been written only in part.
+    pub unfinished: Option<Unfinished>,
 }
 
 /// How fast a disk's gateway lets its requests start. By default there is no limit.

@@ -61,7 +61,7 @@ impl State {
             absent.extend(clients.iter().map(|&client| AbsentClient {
                 export: export.into(),
                 client,
-                protects_disk,
+                protects_disk: protects_disk && !client.is_copy(),
             }));
         };
         for disk in self.claims.of_host(host).filter_map(|disk| self.disk(disk)) {

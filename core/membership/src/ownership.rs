@@ -48,7 +48,7 @@ use std::collections::BTreeMap;
 use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Disk, Refusal, Session, SnapshotId, State};
+use crate::{Attachment, CopyId, Disk, Refusal, Session, SnapshotId, State};
 
 /// How a gateway recognises a client that reconnects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub enum ClientIdentity {
     Process { boot: u32, pid: u32 },
     /// A hash of a network address. Several clients may share it.
     Address(u32),
+    /// An import, an export or an apply, which shares its disk with nobody and never reconnects.
+    Copy(CopyId),
 }
 
 /// Which hosts have claims on a disk.
@@ -247,6 +249,13 @@ impl Ownership {
         let is_new =
             self.owner().is_some_and(|owner| owner.host() == host && !owner.clients.contains(&client));
         self.destination().filter(|_| is_new)
+    }
+
+    /// The claim on the other side of a migration, if it is a copy's or this client is one.
+    pub fn excluding_claim(&self, host: GatewayId, client: ClientIdentity) -> Option<&Claim> {
+        let migration = self.migration()?;
+        let other_side = if migration.to == host { &migration.source } else { &migration.destination };
+        other_side.as_ref().filter(|claim| claim.clients.iter().any(|other| other.excludes(client)))
     }
 
     pub fn is_owned_by(&self, process: Attachment) -> bool {

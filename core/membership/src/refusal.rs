@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::Format;
 use crate::words::span;
+use crate::{Format, Unfinished};
 
 /// Why an event changed nothing. Every process that applies the event finds the same reason.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
@@ -108,6 +108,18 @@ pub enum Refusal {
          next:  stop that VM, and start it afresh on the other host"
     )]
     NothingToMigrate { name: String },
+    #[error(
+        "{name} is unfinished\n  \
+         cause: its {} is still running, or has died\n  \
+         next:  wait for it, or else {}",
+        unfinished.command(),
+        unfinished.remedy(name)
+    )]
+    Unfinished { name: String, unfinished: Unfinished },
+    #[error(
+        "{name} was taken over, rolled back or replaced during the copy\n  next:  paddock disk info {name}"
+    )]
+    CopyLostDisk { name: String },
 }
 
 /// Why nodes may not stop now.

@@ -6,6 +6,7 @@
 mod attachments;
 mod config;
 mod contacts;
+mod copies;
 mod page;
 mod snapshots;
 mod transport;

@@ -37,6 +37,17 @@ super::json! {
         pub unclean: bool,
         /// The migration target: a second gateway that may open the disk, and takes it over with its first write.
         pub migrating_to: Option<String>,
+        /// The disk has only part of an image or of a diff. No other client can open it, and it cannot be
+        /// snapshotted.
+        pub unfinished: Option<Unfinished>,
+    }
+
+    /// A command that has begun to write a disk, and is still running or has died.
+    pub struct Unfinished {
+        /// `import` or `apply`.
+        pub command: String,
+        /// The number that this run of the command drew.
+        pub copy: u32,
     }
 
     pub struct Snapshot {

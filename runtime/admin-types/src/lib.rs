@@ -14,7 +14,7 @@ mod status;
 
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{NewToken, Revocation, Role, Token};
-pub use disk::{Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk, Snapshot};
+pub use disk::{Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk, Snapshot, Unfinished};
 pub use loss::Loss;
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};
 pub use node::{

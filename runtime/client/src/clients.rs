@@ -245,12 +245,13 @@ impl Clients {
     ) {
         let key = key_of(id);
         let Some(client) = self.clients.get_mut(key).filter(|client| client.usage.id == id) else { return };
-        let Stage::Opening(pending) = mem::replace(&mut client.stage, Stage::Disconnected(Ending::Lost))
+        let Stage::Opening(mut pending) =
+            mem::replace(&mut client.stage, Stage::Disconnected(Ending::Closed))
         else {
             panic!("a client was opened twice")
         };
         let name = &self.disks.by_key[client.usage.disk].name;
-        match result {
+        match result.and_then(|export| pending.prepare(name, core.view()).map(|()| export)) {
             Ok(export) => match pending.accept(name, export) {
                 Ok(frontend) => {
                     client.stage = Stage::Open(frontend);
@@ -258,7 +259,10 @@ impl Clients {
                     core.forget_exited(now, id, identity::has_exited);
                     self.schedule_receive(key);
                 }
-                Err(error) => self.disconnect(now, core, key, &error.into()),
+                Err(error) => {
+                    client.stage = Stage::Disconnected(Ending::Lost);
+                    self.disconnect(now, core, key, &error.into());
+                }
             },
             Err(error) => {
                 if matches!(error, OpenError::HostBarred { .. } | OpenError::ClientBarred { .. }) {

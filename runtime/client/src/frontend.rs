@@ -11,7 +11,7 @@ use mio::event::Event;
 use mio::{Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::{ClientContext, ClientIdentity, Export, Io, IoError, OpenError, Outcome, Time};
+use crate::{ClientContext, ClientIdentity, Export, Io, IoError, OpenError, Outcome, Time, View};
 
 /// Distinguishes a client's secondary token from its primary one.
 const SECONDARY_TOKEN_BIT: usize = 1 << 32;
@@ -30,6 +30,12 @@ pub trait PendingClient: Send {
 
     /// Must be the same whenever the same client reconnects. See [`identity`](crate::identity).
     fn identity(&self) -> ClientIdentity;
+
+    /// Called just before [`accept`](Self::accept), with a view that is known to be current for this export,
+    /// which no earlier one is. An error refuses the client after all.
+    fn prepare(&mut self, _name: &str, _view: &View) -> Result<(), OpenError> {
+        Ok(())
+    }
 
     /// The disk is open. The worker next calls [`Frontend::receive`], without waiting for an event.
     fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Frontend>>;

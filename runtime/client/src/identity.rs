@@ -51,6 +51,10 @@ pub fn of_address(address: IpAddr) -> ClientIdentity {
 /// False in case of doubt. Waiting in vain for a dead client only delays another host's open, whereas giving up
 /// a live one would let two VMs use its disk.
 pub(crate) fn has_exited(client: ClientIdentity) -> bool {
+    // A copy never reconnects, so one that has no connection is as good as ended.
+    if client.is_copy() {
+        return true;
+    }
     let (ClientIdentity::Process { boot, pid }, Some(this_boot)) = (client, *BOOT) else { return false };
     if boot != this_boot {
         return true;

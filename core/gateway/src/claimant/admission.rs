@@ -66,7 +66,7 @@ impl Claimant {
                 self.connections[index].is_successor = true;
             }
             let probed_before = opening.probed;
-            match self.decide(cx, identity, &mut opening) {
+            match self.decide(cx, id, identity, &mut opening) {
                 Decision::Admit(..) if is_detaching => {
                     self.connections[index].state = ConnectionState::Opening(opening)
                 }
@@ -97,7 +97,13 @@ impl Claimant {
         answers
     }
 
-    fn decide(&self, cx: &Context, identity: ClientIdentity, opening: &mut Opening) -> Decision {
+    fn decide(
+        &self,
+        cx: &Context,
+        id: ClientId,
+        identity: ClientIdentity,
+        opening: &mut Opening,
+    ) -> Decision {
         let name = self.name.clone();
         let Some(ExportStatus { disk, snapshot, claim, obstacle, .. }) = self.status(cx) else {
             return opening.refuse_after_timeout(cx, OpenError::NotFound { name });
@@ -110,6 +116,7 @@ impl Claimant {
             _ if is_barred => Some(OpenError::ClientBarred { name, host: host() }),
             Some(Obstacle::Claimed(claim)) => return decide_on_claimed(cx, disk, claim, opening),
             Some(Obstacle::TooManySnapshots) => Some(OpenError::TooManyClients { name }),
+            None if let Some(error) = self.exclusion(cx, id, identity) => Some(error),
             None if let Some(rival) = self.conflicting_claim(cx, identity) => {
                 Some(OpenError::InUse { name, owner: cx.view.host_name(rival.host()) })
             }

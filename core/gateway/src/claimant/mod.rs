@@ -11,6 +11,7 @@
 //! disk's clients stay barred from the next disk of that name.
 
 mod admission;
+mod exclusion;
 
 use std::collections::BTreeSet;
 
@@ -189,6 +190,7 @@ impl Claimant {
         }
         let barred = barred_clients(cx, &self.name);
         self.awaited.retain(|client| claimed.contains(client) || barred.contains(client));
+        self.awaited.retain(|client| !client.is_copy());
         self.exited.retain(|client| claimed.contains(client) || barred.contains(client));
         if self.to_replace(cx).is_empty() {
             self.replacing.clear();
@@ -288,6 +290,7 @@ impl Claimant {
             ConnectionState::Opening(_) => {
                 !barred.contains(&connection.identity)
                     && self.conflicting_claim(cx, connection.identity).is_none()
+                    && self.exclusion(cx, connection.id, connection.identity).is_none()
             }
             ConnectionState::Open(..) => true,
             ConnectionState::Fenced => false,

@@ -1,6 +1,6 @@
 //! Opening and closing disks and snapshots.
 
-use paddock_membership::ClientIdentity;
+use paddock_membership::{ClientIdentity, View};
 use paddock_types::Time;
 
 use super::reconnection::ReconnectGuard;
@@ -31,6 +31,12 @@ impl Gateway {
         let serial = self.cx.draw_serial();
         self.claimant(export).connect(now, serial, client, identity);
         self.review_claim(export);
+    }
+
+    /// The view that was installed last. Once a client has been admitted, it has every event about the
+    /// client's export that was logged before the client came.
+    pub fn view(&self) -> &View {
+        &self.cx.view
     }
 
     /// Also withdraws an open that has not been answered.

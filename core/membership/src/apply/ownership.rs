@@ -36,6 +36,12 @@ impl Change<'_> {
         // allowed.
         require(status.version == list.replaces && list.replaces != self.state.position)?;
         require(list.clients.len() <= Claim::MAX_CLIENTS && status.obstacle.is_none())?;
+        let may_open = |&client: &ClientIdentity| {
+            disk.unfinished_for(client).is_none()
+                && disk.ownership.excluding_claim(host, client).is_none()
+                && (!client.is_copy() || list.clients.len() == 1)
+        };
+        require(list.snapshot.is_some() || list.clients.iter().all(may_open))?;
         let is_claimed = |client| status.claim.is_some_and(|claim| claim.clients.contains(client));
         require(
             list.replaced.iter().all(is_claimed) && (list.replaced.is_empty() || list.snapshot.is_none()),
@@ -320,6 +326,9 @@ impl Change<'_> {
     }
 
     pub(super) fn bar(&mut self, id: DiskId, claim: Claim, scope: BarScope) {
+        if claim.is_of_copy() {
+            return;
+        }
         let name = self.disk_mut(id).name.clone();
         if scope == BarScope::ClientsIfConnected && claim.hold == Hold::Unneeded {
             self.bar_clients(&name, claim.by, claim.clients);
@@ -364,6 +373,8 @@ impl Change<'_> {
         for claim in after.claims_mut() {
             if claim.has_connections && self.state.live_process(claim.by).is_some() {
                 claim.hold = Hold::Unneeded;
+            } else if claim.is_of_copy() {
+                claim.hold = Hold::Expired;
             } else if claim.hold == Hold::Unneeded {
                 claim.hold = Hold::Running(position);
             }

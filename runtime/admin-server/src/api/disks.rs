@@ -7,7 +7,9 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures_util::future::try_join_all;
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
-use paddock_admin_types::{Disk, DiskSize, Kind, Limits, Location, Loss, NewDisk, Problem, Snapshot};
+use paddock_admin_types::{
+    Disk, DiskSize, Kind, Limits, Location, Loss, NewDisk, Problem, Snapshot, Unfinished,
+};
 use paddock_membership::{self as membership, Access, Claim, Command, Hold, View};
 use paddock_types::{ObjectIndex, SlotId};
 use serde::Deserialize;
@@ -231,6 +233,10 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         flattening: history.flattening,
         coalescing: history.is_coalescing(),
         unclean: disk.unclean,
+        unfinished: disk.unfinished.map(|unfinished| Unfinished {
+            command: unfinished.command().to_owned(),
+            copy: unfinished.copy().0,
+        }),
         migrating_to: disk
             .ownership
             .migration()

@@ -52,6 +52,8 @@ impl From<Refusal> for ApiError {
             Refusal::Barred { .. } => (Kind::Conflict, "barred"),
             Refusal::AlreadyMigrated { .. } => (Kind::Conflict, "already_migrated"),
             Refusal::NothingToMigrate { .. } => (Kind::Conflict, "nothing_to_migrate"),
+            Refusal::Unfinished { .. } => (Kind::Conflict, "unfinished"),
+            Refusal::CopyLostDisk { .. } => (Kind::Conflict, "copy_lost_disk"),
             Refusal::NotMigrating { .. } => (Kind::Conflict, "not_migrating"),
             Refusal::AttachedElsewhere { .. } => (Kind::Conflict, "attached_elsewhere"),
             Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),

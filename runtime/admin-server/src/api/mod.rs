@@ -4,6 +4,7 @@
 
 mod attachments;
 mod cluster;
+mod copies;
 mod credentials;
 mod disks;
 mod error;
@@ -99,6 +100,10 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(snapshots::flatten))
         .routes(routes!(snapshots::migrate))
         .routes(routes!(snapshots::finish_migration))
+        .routes(routes!(copies::begin_import, copies::abandon_import))
+        .routes(routes!(copies::finish_import))
+        .routes(routes!(copies::begin_apply))
+        .routes(routes!(copies::finish_apply))
         .routes(routes!(disks::loss))
         .routes(routes!(disks::accept_loss))
         .routes(routes!(nodes::list))

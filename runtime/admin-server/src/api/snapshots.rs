@@ -1,11 +1,12 @@
 //! Snapshots, clones and live migration.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use paddock_admin_types::{Disk, MigrationTarget, Name};
-use paddock_membership::Command;
+use paddock_membership::{Command, View};
 use paddock_types::GatewayId;
 use tokio::time::timeout;
 
@@ -29,15 +30,24 @@ pub(super) async fn snapshot(
     Json(Name { name }): Json<Name>,
 ) -> JsonResult<Disk> {
     let key = key.with(&name);
-    let mut view =
+    let view =
         cluster.command(key, |view| Ok(Command::Snapshot { disk: find_disk(view, &disk)?.id, name })).await?;
+    respond_once_sealed(&cluster, view, &disk).await
+}
+
+/// Shows the disk, after a short wait for its pending snapshot.
+pub(super) async fn respond_once_sealed(
+    cluster: &Cluster,
+    mut view: Arc<View>,
+    disk: &str,
+) -> JsonResult<Disk> {
     let sealed = async {
-        while view.disk_named(&disk).is_some_and(|disk| disk.history.pending.is_some()) {
+        while view.disk_named(disk).is_some_and(|disk| disk.history.pending.is_some()) {
             view = cluster.handle.view_at(view.position().next()).await;
         }
     };
     _ = timeout(SEAL_TIMEOUT, sealed).await;
-    disk_response(&view, &disk)
+    disk_response(&view, disk)
 }
 
 /// Delete a snapshot, or withdraw a pending one. Its space is freed in the background

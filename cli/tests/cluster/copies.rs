@@ -1,0 +1,257 @@
+//! `disk import`, `export` and `apply` beside other clients and commands, and when they are cut short.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+
+use paddock_admin_types::Disk;
+use paddock_dev::Partition;
+use paddock_load::nbd::{self, Error, Map, Mapper};
+use paddock_load::{Client, Uri};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::nbd::small_cluster;
+use crate::rig::{PADDOCK, Rig, WAIT_TIMEOUT, until};
+
+/// More than one request of a copy carries.
+const IMAGE_BYTES: usize = 20 << 20;
+
+/// An image in which every byte is `byte`.
+fn image(rig: &Rig, byte: u8) -> PathBuf {
+    let path = rig.dir().join(format!("image-{byte}"));
+    fs::write(&path, vec![byte; IMAGE_BYTES]).unwrap();
+    path
+}
+
+fn spawn(mut command: Command) -> Child {
+    command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+}
+
+fn signal(child: &Child, signal: Signal) {
+    kill_process(Pid::from_child(child), signal).unwrap();
+}
+
+fn info(rig: &Rig, name: &str) -> Disk {
+    rig.json(&format!("disk info {name}"))
+}
+
+fn open_at(rig: &Rig, gateway: &str, export: &str) -> Result<Client, nbd::Error> {
+    Client::open(&Uri::unix(rig.process(gateway).socket, export), WAIT_TIMEOUT)
+}
+
+#[track_caller]
+fn assert_refused(rig: &Rig, gateway: &str, export: &str, reason: &str) {
+    match open_at(rig, gateway, export) {
+        Err(Error::Refused { message, .. }) => assert!(message.contains(reason), "{message}"),
+        other => panic!("{gateway} did not refuse {export}: {:?}", other.map(drop)),
+    }
+}
+
+/// Makes the copy of an image last for hours, and so until [`unthrottle`].
+fn throttle(rig: &Rig, name: &str) {
+    rig.run(&format!("disk limit {name} --bytes 512"));
+}
+
+fn unthrottle(rig: &Rig, name: &str) {
+    rig.run(&format!("disk limit {name}"));
+}
+
+/// Runs an import into `vm` until it has the disk open, and holds it there with [`throttle`].
+fn begin_import(rig: &Rig, import: Command) -> Child {
+    rig.pause(&["g1"]).unwrap();
+    let import = spawn(import);
+    until("the disk is made", || rig.attempt("disk info vm").status.success());
+    throttle(rig, "vm");
+    rig.resume(&["g1"]).unwrap();
+    until("the import has opened the disk", || info(rig, "vm").in_use);
+    import
+}
+
+fn import_command(rig: &Rig) -> Command {
+    rig.command(&format!("disk import {} vm", image(rig, 1).display()))
+}
+
+/// Makes the disk `copy` with the snapshot `monday`. Returns the command that applies the diff to `tuesday`,
+/// in which every byte changes from `old` to 2.
+fn prepare_diff(rig: &Rig, old: u8) -> String {
+    for disk in ["vm", "copy"] {
+        rig.run(&format!("disk import {} {disk}", image(rig, old).display()));
+        rig.run(&format!("disk snapshot {disk} monday"));
+    }
+    rig.client("vm").write(0, &vec![2; IMAGE_BYTES]).unwrap();
+    rig.run("disk snapshot vm tuesday");
+    let diff = rig.dir().join("diff");
+    rig.run(&format!("disk export vm@tuesday {} --since monday", diff.display()));
+    format!("disk apply {} copy", diff.display())
+}
+
+#[test]
+fn an_import_that_fails_leaves_another_disk_of_its_name_alone() {
+    let rig = small_cluster(2);
+    let mut stuck = begin_import(&rig, import_command(&rig));
+    rig.pause(&["g1"]).unwrap();
+    rig.run("disk remove vm --force --yes");
+    rig.run(&format!(
+        "disk import {} vm --socket {}",
+        image(&rig, 2).display(),
+        rig.process("g2").socket.display()
+    ));
+    let mut guest = open_at(&rig, "g2", "vm").unwrap();
+
+    rig.kill(&["g1"]).unwrap();
+    assert!(!stuck.wait().unwrap().success());
+    assert!(rig.attempt("disk info vm").status.success(), "the failed import removed the guest's disk");
+    assert_eq!(guest.read(0, 1).unwrap(), [2]);
+}
+
+#[test]
+fn an_import_writes_nothing_to_a_disk_that_took_its_name_before_it_opened() {
+    let rig = small_cluster(2);
+    rig.pause(&["g1"]).unwrap();
+    let mut late = spawn(import_command(&rig));
+    until("the disk is made", || rig.attempt("disk info vm").status.success());
+    rig.run("disk remove vm --yes");
+    rig.run("disk create vm 20M");
+    signal(&late, Signal::STOP);
+    rig.resume(&["g1"]).unwrap();
+    rig.client("vm").write(0, &[2]).unwrap();
+    until("the guest has closed", || !info(&rig, "vm").in_use);
+
+    signal(&late, Signal::CONT);
+    assert!(!late.wait().unwrap().success());
+    assert_eq!(rig.client("vm").read(0, 1).unwrap(), [2]);
+}
+
+#[test]
+fn the_disk_of_a_killed_import_is_shown_as_unfinished_and_serves_nobody() {
+    let rig = small_cluster(2);
+    let mut import = begin_import(&rig, import_command(&rig));
+    assert_refused(&rig, "g1", "vm", "unfinished");
+    import.kill().unwrap();
+    import.wait().unwrap();
+    unthrottle(&rig, "vm");
+    until("the disk is released", || !info(&rig, "vm").in_use);
+
+    assert!(rig.run("disk list").contains("UNFINISHED"));
+    assert_refused(&rig, "g2", "vm", "paddock disk remove vm");
+    assert!(!rig.attempt("disk snapshot vm half").status.success());
+    assert!(!rig.attempt(&format!("disk export vm {}", rig.dir().join("half").display())).status.success());
+    rig.run("disk remove vm --yes");
+}
+
+#[test]
+fn an_import_that_loses_its_terminal_or_its_gateway_leaves_nothing_in_the_way_of_the_next() {
+    let rig = small_cluster(1);
+    let mut import = begin_import(&rig, import_command(&rig));
+    signal(&import, Signal::HUP);
+    _ = rig.attempt("disk limit vm");
+    assert!(!import.wait().unwrap().success());
+    assert!(rig.json::<Vec<Disk>>("disk list").is_empty());
+
+    let mut import = begin_import(&rig, import_command(&rig));
+    signal(&import, Signal::STOP);
+    rig.stop(&["g1"]).unwrap();
+    signal(&import, Signal::CONT);
+    assert!(!import.wait().unwrap().success());
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+    assert!(import_command(&rig).output().unwrap().status.success());
+}
+
+#[test]
+fn an_import_under_nohup_outlives_its_terminal() {
+    let rig = small_cluster(1);
+    let mut nohup = Command::new("nohup");
+    nohup.args([PADDOCK, "disk", "import"]).arg(image(&rig, 1)).arg("vm");
+    nohup.env("PADDOCK_CONFIG", rig.admin_config());
+    let mut import = begin_import(&rig, nohup);
+
+    signal(&import, Signal::HUP);
+    unthrottle(&rig, "vm");
+    assert!(import.wait().unwrap().success());
+}
+
+#[test]
+fn an_export_keeps_a_guest_on_its_own_host_out_until_it_ends() {
+    let rig = small_cluster(1);
+    let (original, exported) = (image(&rig, 1), rig.dir().join("exported"));
+    rig.run(&format!("disk import {} vm", original.display()));
+    until("the import has closed", || !info(&rig, "vm").in_use);
+    throttle(&rig, "vm");
+    let mut export = spawn(rig.command(&format!("disk export vm {}", exported.display())));
+    until("the export has opened the disk", || info(&rig, "vm").in_use);
+
+    assert_refused(&rig, "g1", "vm", "in use");
+    unthrottle(&rig, "vm");
+    assert!(export.wait().unwrap().success());
+    rig.client("vm").write(0, &[2]).unwrap();
+    assert!(fs::read(exported).unwrap() == fs::read(original).unwrap());
+}
+
+#[test]
+fn a_diff_keeps_every_guest_out_from_its_first_check_to_its_snapshot() {
+    let rig = small_cluster(2);
+    let apply = prepare_diff(&rig, 1);
+    throttle(&rig, "copy");
+    let mut apply = spawn(rig.command(&apply));
+    until("the disk is held", || info(&rig, "copy").in_use);
+
+    for gateway in ["g1", "g2"] {
+        assert_refused(&rig, gateway, "copy", "copy");
+    }
+    unthrottle(&rig, "copy");
+    assert!(apply.wait().unwrap().success());
+    assert!(
+        rig.client("copy@tuesday").read(0, IMAGE_BYTES.try_into().unwrap()).unwrap() == vec![2; IMAGE_BYTES]
+    );
+    rig.client("copy").write(0, &[3]).unwrap();
+}
+
+#[test]
+fn a_disk_with_half_a_diff_is_unfinished_until_it_is_rolled_back() {
+    let rig = small_cluster(1);
+    // The check has nothing to read, so it is the writing that is held up.
+    let line = prepare_diff(&rig, 0);
+    throttle(&rig, "copy");
+    let mut apply = spawn(rig.command(&line));
+    until("the diff is being written", || info(&rig, "copy").unfinished.is_some());
+    apply.kill().unwrap();
+    apply.wait().unwrap();
+    unthrottle(&rig, "copy");
+    until("the disk is released", || !info(&rig, "copy").in_use);
+
+    assert_refused(&rig, "g1", "copy", "paddock disk roll-back");
+    assert!(!rig.attempt("disk snapshot copy tuesday").status.success());
+    rig.run("disk roll-back copy@monday --yes");
+    rig.run(&line);
+    assert_eq!(info(&rig, "copy").unfinished, None);
+}
+
+#[test]
+fn a_gateway_that_has_missed_a_rollback_gives_no_dirty_bitmap_of_the_history_before_it() {
+    let rig = small_cluster(2);
+    rig.run("disk create vm 1M");
+    for (byte, snapshot) in [(1, "monday"), (2, "tuesday")] {
+        rig.client("vm").write(0, &[byte]).unwrap();
+        rig.run(&format!("disk snapshot vm {snapshot}"));
+    }
+    let socket = rig.process("g2").socket;
+    let changes = || Mapper::open(&socket, "vm", Map::ChangedSince("tuesday"))?.ranges(1 << 20);
+    until("the guest has closed", || !info(&rig, "vm").in_use);
+    assert_eq!(changes().unwrap(), []);
+    until("the backup has closed", || !info(&rig, "vm").in_use);
+
+    let nodes = Vec::from_iter(rig.nodes().iter().map(|node| rig.process(node).address));
+    let cut = Partition::between(&[rig.process("g2").address], &nodes).unwrap();
+    rig.run("disk roll-back vm@monday --yes");
+    thread::scope(|scope| {
+        let backup = scope.spawn(changes);
+        until("the gateway is opening the disk", || {
+            rig.metric("g2", r#"paddock_gateway_clients{worker="0"}"#) > 0
+        });
+        drop(cut);
+        let answer = backup.join().unwrap();
+        assert!(matches!(answer, Err(Error::Refused { .. })), "a changed block was left out: {answer:?}");
+    });
+}

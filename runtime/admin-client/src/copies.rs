@@ -1,0 +1,44 @@
+//! The steps of an import, and of applying a diff. `copy` is a random number that names one run of either, which
+//! opens its disk as the export `NAME+COPY`.
+
+use http::Method;
+use paddock_admin_types::{Disk, DiskSize, Name};
+
+use crate::transport::Request;
+use crate::{Client, Result, escaped};
+
+impl Client {
+    /// Creates a disk that is unfinished, so that only this copy can open it.
+    pub fn begin_import(&self, name: &str, copy: u32, size: u64) -> Result<Disk> {
+        self.send(&Request::new(Method::PUT, import_path(name, copy)).with(&DiskSize { size }))
+    }
+
+    /// Lets any client open the disk.
+    pub fn finish_import(&self, name: &str, copy: u32) -> Result<()> {
+        self.send(&Request::new(Method::POST, import_path(name, copy) + "/finish"))
+    }
+
+    /// Removes the disk, but only if it is the one that this copy began and has not finished.
+    pub fn abandon_import(&self, name: &str, copy: u32) -> Result<()> {
+        self.send(&Request::new(Method::DELETE, import_path(name, copy)))
+    }
+
+    /// Marks a disk that this copy has open as unfinished, and grows it if it is smaller than `size`.
+    pub fn begin_apply(&self, name: &str, copy: u32, size: u64) -> Result<Disk> {
+        self.send(&Request::new(Method::PUT, diff_path(name, copy)).with(&DiskSize { size }))
+    }
+
+    /// Requests the snapshot that finishes the disk. The response may show it as still pending.
+    pub fn finish_apply(&self, name: &str, copy: u32, snapshot: &str) -> Result<Disk> {
+        let request = Request::new(Method::POST, diff_path(name, copy) + "/finish");
+        self.send(&request.with(&Name { name: snapshot.to_owned() }))
+    }
+}
+
+fn import_path(name: &str, copy: u32) -> String {
+    format!("/disks/{}/imports/{copy}", escaped(name))
+}
+
+fn diff_path(name: &str, copy: u32) -> String {
+    format!("/disks/{}/diffs/{copy}", escaped(name))
+}
