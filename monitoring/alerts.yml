@@ -121,6 +121,22 @@ groups:
           summary: "Nodes serve in fewer than three zones."
           runbook: operating.md#too_few_zones
 
+      - alert: PaddockHostSpansZones
+        expr: max(paddock_cluster_exception{code="HOST_SPANS_ZONES"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Nodes of one host are in different zones."
+          runbook: operating.md#host_spans_zones
+
+      - alert: PaddockNodesFlapping
+        expr: max(paddock_cluster_exception{code="NODES_FLAPPING"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A node keeps rejoining without catching up."
+          runbook: operating.md#nodes_flapping
+
       - alert: PaddockRecoveryPaused
         expr: max(paddock_cluster_exception{code="RECOVERY_PAUSED"}) == 1
         for: 4h

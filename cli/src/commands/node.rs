@@ -4,7 +4,8 @@ use paddock_admin_types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState
 use paddock_daemon::NodeConfig;
 use serde_json::json;
 
-use super::{host, recovery};
+use super::host;
+use super::recovery::{self, Goal};
 use crate::context::{Confirmation, Context, Outcome};
 use crate::format::{seconds, size, table};
 
@@ -124,7 +125,7 @@ impl Add {
         context.show(&result, &token.token);
         if wait {
             recovery::await_node(&client, |node| node.name == name)?;
-            recovery::follow(&client)?;
+            recovery::follow_node(&client, &name, Goal::Whole)?;
             eprintln!("{name} has joined, and holds its share");
         }
         Ok(())
@@ -154,7 +155,12 @@ impl Change {
         }
         client.change_node(name, change)?;
         if self.wait {
-            recovery::follow(&client)?;
+            match change {
+                NodeChange::Intent(Intent::Drain | Intent::Remove) => {
+                    recovery::follow_node(&client, name, Goal::Empty)?
+                }
+                _ => recovery::follow(&client)?,
+            };
             context.show(&result, format!("moved {amount}"));
         } else {
             context.show(&result, format!("moving {amount}; `paddock recovery watch` shows the progress"));

@@ -1,13 +1,18 @@
 //! `paddock recovery`: the settings and the progress of bulk moves. Other commands show that progress too.
 
+use std::thread;
 use std::time::Duration;
 
 use paddock_admin_client::Client;
-use paddock_admin_types::{Node, Preview, Settings, SettingsChange, Status};
+use paddock_admin_types::{
+    Exception, Intent, Kind, Node, NodeState, Preview, Problem, Settings, SettingsChange, Status,
+};
 use paddock_membership::Code;
 
 use crate::context::{Context, Outcome, progress_bar, spinner};
 use crate::format::{parse_size, size};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -96,28 +101,77 @@ pub(super) fn amount(preview: &Preview) -> String {
     }
 }
 
-/// Shows a progress bar until no slot is moving, and no node is being rebuilt.
+/// Shows a progress bar until every slot is at its target, with three whole copies. It fails once that has become
+/// impossible without an operator.
 pub(super) fn follow(client: &Client) -> Outcome<Status> {
+    follow_until(client, |_| Ok(true))
+}
+
+/// Like [`follow`], for a change to one node, which must reach `goal` too.
+pub(super) fn follow_node(client: &Client, name: &str, goal: Goal) -> Outcome<Status> {
+    follow_until(client, |nodes| {
+        goal.is_reached_by(
+            nodes.iter().find(|node| node.name == name).ok_or_else(|| Problem::no_such_node(name))?,
+        )
+    })
+}
+
+fn follow_until(client: &Client, is_reached: impl Fn(&[Node]) -> Outcome<bool>) -> Outcome<Status> {
     let bar = progress_bar(0);
-    let is_rebuilding =
-        |status: &Status| status.exceptions.iter().any(|it| it.code == Code::Rebuilding.name());
-    client.wait_for(
-        Duration::MAX,
-        |status| status.slots.moving == 0 && !is_rebuilding(status),
-        |status| {
-            let total = bar.length().unwrap_or_default().max(status.bytes_to_move);
-            bar.set_length(total);
-            bar.set_position(total - status.bytes_to_move);
-            bar.set_message(format!("{} to go", size(status.bytes_to_move)));
-        },
-    )
+    loop {
+        let status = client.wait_for(Duration::MAX, |_| true, |_| {})?;
+        let nodes = client.nodes()?;
+        if let Some(obstacle) = lasting_obstacle(&status) {
+            return Err(unfinished(&obstacle.message).next(&obstacle.next));
+        }
+        let is_finished = |node: &Node| !node.rebuilding && (node.state != NodeState::Out || node.slots == 0);
+        if is_reached(&nodes)? && status.slots.moving == 0 && nodes.iter().all(is_finished) {
+            return Ok(status);
+        }
+        let total = bar.length().unwrap_or_default().max(status.bytes_to_move);
+        bar.set_length(total);
+        bar.set_position(total - status.bytes_to_move);
+        bar.set_message(format!("{} to go", size(status.bytes_to_move)));
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// A lost slot is not copied, and with too few zones no slot has a target. Status counts neither as moving.
+fn lasting_obstacle(status: &Status) -> Option<&Exception> {
+    let codes = [Code::DataLost.name(), Code::TooFewZones.name()];
+    status.exceptions.iter().find(|it| status.slots.in_use > 0 && codes.contains(&it.code.as_str()))
+}
+
+fn unfinished(cause: &str) -> Problem {
+    Problem::new(Kind::Failed, "unfinished", "the copying cannot be finished").because(cause)
+}
+
+/// What a command that waits has promised about a node.
+#[derive(Clone, Copy)]
+pub(super) enum Goal {
+    /// It is up, and has all of its slots' data.
+    Whole,
+    /// It has no slots.
+    Empty,
+}
+
+impl Goal {
+    fn is_reached_by(self, node: &Node) -> Outcome<bool> {
+        let failure = |what| Err(unfinished(&format!("{} {what}", node.name)).next("paddock status"));
+        match self {
+            Self::Whole if node.state == NodeState::Out => failure("is out"),
+            Self::Whole => Ok(node.state == NodeState::Up && !node.rebuilding),
+            Self::Empty if node.intent == Intent::Serve => failure("was put back in service"),
+            Self::Empty => Ok(node.slots == 0),
+        }
+    }
 }
 
 /// Waits, without a time limit, until some node satisfies `is_it`. A person may have to start that node.
 pub(super) fn await_node(client: &Client, is_it: impl Fn(&Node) -> bool) -> Outcome {
     let _waiting = spinner("waiting for the node to start");
     while !client.nodes()?.iter().any(&is_it) {
-        std::thread::sleep(Duration::from_millis(500));
+        thread::sleep(POLL_INTERVAL);
     }
     Ok(())
 }

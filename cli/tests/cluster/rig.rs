@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::ops::Deref;
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Child, Command, ExitStatus, Output};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -121,6 +121,11 @@ impl Rig {
         self.manifest().unwrap().nodes.into_iter().map(|node| node.process.name).collect()
     }
 
+    #[track_caller]
+    pub(crate) fn member(&self, name: &str) -> paddock_admin_types::Node {
+        self.admin().nodes().unwrap().into_iter().find(|node| node.name == name).unwrap()
+    }
+
     pub(crate) fn zone(&self, zone: &str) -> Vec<String> {
         self.manifest().unwrap().zone(zone)
     }
@@ -232,6 +237,32 @@ pub(crate) fn succeed(command: &mut Command) -> String {
         [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
     assert!(output.status.success(), "{command:?}: {}\n{stdout}{stderr}", output.status);
     stdout
+}
+
+/// A command that runs beside the test, and is killed when this is dropped.
+pub(crate) struct Background(Child);
+
+impl Background {
+    pub(crate) fn spawn(command: &mut Command) -> Self {
+        Self(command.spawn().unwrap())
+    }
+
+    pub(crate) fn is_running(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_none()
+    }
+
+    #[track_caller]
+    pub(crate) fn finish(mut self) -> ExitStatus {
+        until("the command has ended", || !self.is_running());
+        self.0.wait().unwrap()
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
 }
 
 /// A blank block device of 1 GiB, on a sparse file. It needs root.

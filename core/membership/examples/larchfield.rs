@@ -34,6 +34,7 @@ fn main() {
         nodes: cluster.state.waves().remove(0),
         lasts: seconds(900),
         grace: None,
+        renews: false,
     };
     timed("check a wave", || cluster.command(wave).unwrap());
     timed("status, calm", || cluster.health());

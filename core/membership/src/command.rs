@@ -62,6 +62,8 @@ pub enum Command {
         nodes: Vec<NodeId>,
         lasts: Duration,
         grace: Option<Duration>,
+        /// Replaces the reservations that these nodes have, where otherwise those would refuse the command.
+        renews: bool,
     },
     EndMaintenance {
         nodes: Vec<NodeId>,

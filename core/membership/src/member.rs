@@ -23,17 +23,32 @@ pub struct Member {
     /// The process that made that join or rejoin.
     pub session: Session,
     pub intent: Intent,
-    /// Lasts from when the node leaves until it is next `Up`, however often it comes and goes meanwhile. A
-    /// node that keeps crashing while it catches up therefore gets no new grace period.
+    /// Lasts from when the node leaves until it rejoins. Each absence has a grace period of its own.
     pub absence: Option<Absence>,
+    /// How often it has rejoined since it was last `Up`.
+    pub rejoins_while_behind: u8,
     pub maintenance: Option<MaintenanceReservation>,
     pub continuity: Continuity,
 }
 
 impl Member {
+    /// A node that rejoins this often without catching up once is flapping.
+    pub const FLAPPING_REJOINS: u8 = 6;
+
     /// Whether placement may give it slots.
     pub fn is_target(&self) -> bool {
-        self.state != MemberState::Out && self.intent == Intent::Serve
+        self.state != MemberState::Out && self.intent == Intent::Serve && !self.is_flapping()
+    }
+
+    /// Whether it keeps coming back without ever catching up, as when its drive fails some writes. No absence
+    /// of such a node need last for a grace period, so its slots move away until it has caught up.
+    pub fn is_flapping(&self) -> bool {
+        self.rejoins_while_behind >= Self::FLAPPING_REJOINS
+    }
+
+    /// Its address without the port. Nodes that share this fail together.
+    pub fn host(&self) -> Option<&str> {
+        host_of(&self.address)
     }
 
     /// Whether the watermark is worth logging. One from before the latest rejoin is not, because the drive
@@ -41,6 +56,10 @@ impl Member {
     pub(crate) fn is_newer_watermark(&self, watermark: Watermark) -> bool {
         watermark.boot == self.rejoin_epoch && watermark != self.watermark && watermark.covers(self.watermark)
     }
+}
+
+pub(crate) fn host_of(address: &str) -> Option<&str> {
+    address.rsplit_once(':').map(|(host, _port)| host)
 }
 
 /// What the operator wants of a node.
@@ -66,7 +85,8 @@ pub struct Absence {
 pub struct MaintenanceReservation {
     pub since: Position,
     pub lasts: Duration,
-    /// How much of `lasts` has passed, as far as the log has recorded.
+    /// How much of `lasts` has passed, as far as the log has recorded. Time stands still while the node is
+    /// away, because an expiry would cut its grace period short.
     pub elapsed: Duration,
     /// Replaces the cluster's grace period while the reservation lasts, if it is longer.
     pub grace: Option<Duration>,

@@ -122,7 +122,12 @@ impl History {
             6 => Command::SetWeight { node, weight: rng.u32(..4) },
             7 => self.rezones.then_some(Command::SetZone { node, zone })?,
             8 => Command::AcceptLoss { slots: state.slots().map(|(slot, _)| slot).collect() },
-            9 => Command::BeginMaintenance { nodes: vec![node], lasts: seconds(20), grace: None },
+            9 => Command::BeginMaintenance {
+                nodes: vec![node],
+                lasts: seconds(20),
+                grace: None,
+                renews: false,
+            },
             _ => Command::PauseRecovery(rng.u8(..4) == 0),
         })
     }

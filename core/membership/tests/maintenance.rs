@@ -7,7 +7,7 @@ use paddock_membership::*;
 
 fn begin(names: &[&str]) -> Command {
     let nodes = names.iter().map(|name| id(name)).collect();
-    Command::BeginMaintenance { nodes, lasts: seconds(1800), grace: Some(seconds(3600)) }
+    Command::BeginMaintenance { nodes, lasts: seconds(1800), grace: Some(seconds(3600)), renews: false }
 }
 
 fn refusal(cluster: &mut Cluster, names: &[&str]) -> UnsafeToStop {
@@ -22,7 +22,12 @@ fn the_plan_takes_every_node_through_a_reboot_and_stalls_nothing() {
     for nodes in cluster.state.waves() {
         let names: Vec<_> = nodes.iter().map(|&node| cluster.state.name_of(node)).collect();
         cluster
-            .command(Command::BeginMaintenance { nodes: nodes.clone(), lasts: seconds(900), grace: None })
+            .command(Command::BeginMaintenance {
+                nodes: nodes.clone(),
+                lasts: seconds(900),
+                grace: None,
+                renews: false,
+            })
             .unwrap();
         names.iter().for_each(|name| cluster.stop(name));
         cluster.run_for(seconds(240));
@@ -61,14 +66,37 @@ fn a_wave_is_refused_until_the_other_copies_are_whole() {
 }
 
 #[test]
-fn a_maintenance_reservation_extends_grace_until_it_expires() {
+fn a_maintenance_reservation_does_not_expire_before_the_grace_that_it_gave() {
     let mut cluster = Cluster::new(9, 3).with_disks(4);
     cluster.command(begin(&["n1", "n2"])).unwrap();
     cluster.stop("n1");
     cluster.run_for(seconds(1799));
     assert_eq!(cluster.codes(), [Code::NodesAway, Code::Maintenance]);
     cluster.run_for(seconds(2));
-    assert_eq!((cluster.member("n1").state, cluster.member("n2").maintenance), (MemberState::Out, None));
+    assert_eq!((cluster.member("n1").state, cluster.member("n2").maintenance), (MemberState::Away, None));
+    cluster.run_for(seconds(1798));
+    assert_eq!(cluster.member("n1").state, MemberState::Away);
+    cluster.run_for(seconds(2));
+    assert_eq!((cluster.member("n1").state, cluster.member("n1").maintenance), (MemberState::Out, None));
+}
+
+#[test]
+fn a_wave_is_advised_against_while_another_replica_is_full_or_misses_writes() {
+    let reason = |change: fn(&mut Cluster)| {
+        let mut cluster = Cluster::new(9, 3).with_disks(4);
+        change(&mut cluster);
+        reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(0)).unwrap_or_default()
+    };
+    assert_eq!(reason(|_| {}), "");
+    assert_eq!(reason(|it| it.store("n2").slots_behind = 1), "", "n2 is in the wave's zone");
+    assert_eq!(reason(|it| it.store("n4").slots_behind = 1), "n4, in another zone, has missed writes");
+    assert_eq!(reason(|it| it.store("n4").utilization.extents = 97), "n4, in another zone, is full");
+    let owe_a_hint = |cluster: &mut Cluster| {
+        let gateway = cluster.hello("g1", 1).gateway;
+        cluster.reports.entry(paddock_types::Peer::Gateway(gateway)).or_default().report.gateway.hints_owed =
+            1;
+    };
+    assert_eq!(reason(owe_a_hint), "the writes of the gateway g1 do not reach every node");
 }
 
 #[test]

@@ -55,15 +55,16 @@ fn grace_does_not_run_while_the_leader_is_frozen() {
 }
 
 #[test]
-fn grace_does_not_run_through_a_rejoin_that_the_balancer_never_saw() {
-    let mut cluster = Cluster::new(9, 3);
+fn each_absence_has_its_whole_grace_even_if_the_node_did_not_catch_up_in_between() {
+    let mut cluster = Cluster::new(9, 3).with_disks(8);
     cluster.stop("n1");
     cluster.run_for(seconds(599));
+    // The balancer never sees this rejoin.
     cluster.start("n1");
     cluster.now += seconds(5);
     cluster.stop("n1");
-    cluster.run_for(Duration::from_millis(900));
-    assert_eq!(cluster.member("n1").state, MemberState::Away);
+    cluster.run_for(Duration::from_millis(599_900));
+    assert_eq!((cluster.member("n1").state, cluster.moves_opened()), (MemberState::Away, 0));
     cluster.run_for(Duration::from_millis(100));
     assert_eq!(cluster.member("n1").state, MemberState::Out);
 }
@@ -71,23 +72,31 @@ fn grace_does_not_run_through_a_rejoin_that_the_balancer_never_saw() {
 #[test]
 fn the_longest_reading_that_a_node_can_propose_does_not_crash_the_leader() {
     let mut cluster = Cluster::new(9, 3);
+    let (nodes, lasts) = (vec![id("n1")], Duration::MAX);
+    cluster.command(Command::BeginMaintenance { nodes, lasts, grace: None, renews: false }).unwrap();
     cluster.stop("n1");
-    cluster.start("n1");
-    let since = cluster.member("n1").absence.unwrap().since;
+    let since = cluster.member("n1").maintenance.unwrap().since;
     let reading = Elapsed { node: id("n1"), since, elapsed: Duration::MAX };
-    cluster.order(Event::GraceElapsed(vec![reading])).unwrap();
-    cluster.stop("n1");
+    cluster.order(Event::MaintenanceElapsed(vec![reading])).unwrap();
+    cluster.start("n1");
 
     // The first proposal is lost, so that the stopwatch goes on running.
     cluster.balancer.poll(cluster.now, &cluster.state, &cluster.reports);
     cluster.now += seconds(1);
     cluster.run_for(seconds(2));
+    assert_eq!(cluster.member("n1").maintenance, None);
+
+    cluster.stop("n1");
+    let reading = Elapsed { node: id("n1"), since: cluster.state.epoch(), elapsed: Duration::MAX };
+    cluster.order(Event::GraceElapsed(vec![reading])).unwrap();
+    cluster.run_for(seconds(2));
     assert_eq!(cluster.member("n1").state, MemberState::Out);
 }
 
 #[test]
-fn only_catching_up_restarts_grace() {
-    let mut cluster = Cluster::new(9, 3);
+fn a_node_that_keeps_leaving_is_replaced_only_if_it_never_catches_up() {
+    let mut cluster = Cluster::new(9, 3).with_disks(8);
+    let slots_of_n2 = cluster.state.slot_count(id("n2"));
     for _ in 0..149 {
         cluster.stop("n1");
         cluster.stop("n2");
@@ -97,13 +106,41 @@ fn only_catching_up_restarts_grace() {
         cluster.catch_up("n2");
         cluster.run_for(seconds(4));
     }
-    cluster.stop("n1");
-    cluster.stop("n2");
-    cluster.run_for(seconds(5));
-    assert_eq!(
-        [cluster.member("n1").state, cluster.member("n2").state],
-        [MemberState::Out, MemberState::Away]
-    );
+    assert_eq!(cluster.state.slot_count(id("n1")), 0);
+    assert!(cluster.member("n2").is_target() && cluster.state.slot_count(id("n2")) >= slots_of_n2);
+}
+
+#[test]
+fn a_node_that_keeps_crashing_is_replaced_although_it_is_never_reported_gone() {
+    let mut cluster = Cluster::new(9, 3).with_disks(8);
+    let slots = cluster.state.slot_count(id("n1"));
+    for _ in 0..20 {
+        cluster.start("n1");
+        cluster.run_for(seconds(2));
+    }
+    assert_eq!(cluster.state.slot_count(id("n1")), 0);
+    assert!(cluster.codes().contains(&Code::NodesFlapping));
+
+    cluster.catch_up("n1");
+    cluster.settle();
+    assert_eq!(cluster.state.slot_count(id("n1")), slots);
+}
+
+#[test]
+fn the_nodes_of_one_host_share_a_zone_and_status_warns_if_they_are_told_not_to() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let mut join = |name, zone| {
+        let arrival = Arrival { address: "n1:7402".into(), ..cluster.arrival(name, zone) };
+        cluster.arrive(arrival).unwrap();
+        cluster.settle();
+        (cluster.member(name).zone.clone(), cluster.health())
+    };
+    let (zone, health) = join("second-drive", "");
+    assert_eq!((zone.as_str(), health.level), ("z1", Level::Ok));
+
+    let (_, health) = join("third-drive", "z4");
+    assert_eq!(health.exceptions[0].code, Code::HostSpansZones);
+    assert!(!health.verdict.contains("three copies"), "{}", health.verdict);
 }
 
 #[test]

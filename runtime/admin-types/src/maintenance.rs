@@ -1,5 +1,10 @@
 //! Planned reboots: waves of nodes, and their maintenance reservations.
 
+impl MaintenanceReservation {
+    /// The code of the refusal that `force` overrules. It often passes by itself.
+    pub const REPLICA_BEHIND: &str = "replica_behind";
+}
+
 super::json! {
     /// The cluster's nodes, split into waves. The nodes of any one wave are safe to stop together.
     pub struct MaintenancePlan {
@@ -12,11 +17,22 @@ super::json! {
 
     /// Permission to stop some nodes. While it lasts, the cluster refuses any other that would be unsafe
     /// beside it.
+    #[derive(Default)]
     pub struct MaintenanceReservation {
         pub nodes: Vec<String>,
-        /// The maintenance reservation expires after this long.
+        /// The maintenance reservation expires after this long, not counting the time for which its node is away.
         pub lasts_seconds: u64,
         /// Replaces the cluster's grace period for these nodes, if it is longer.
         pub grace_seconds: Option<u64>,
+        /// Replaces the reservations that these nodes have, where otherwise those would refuse the request.
+        #[serde(default)]
+        pub renew: bool,
+        /// Reserves the nodes although another replica is full or has missed writes. Guests may then wait, or
+        /// get an error, while they are down.
+        #[serde(default)]
+        pub force: bool,
+        /// How long the caller has waited for the cluster to settle, as in a request for the status.
+        #[serde(default)]
+        pub waited_ms: u64,
     }
 }

@@ -11,10 +11,15 @@ super::json! {
         pub intent: Intent,
         /// The epoch in which the node joined, or last rejoined.
         pub rejoin_epoch: u64,
+        /// Identifies the process that joined or rejoined then. It changes when the node restarts, and not when it
+        /// was only cut off.
+        pub session: String,
         /// Absent unless the node is one of the voters.
         pub voter: Option<VoterState>,
         /// The number of slots of which the node is a replica.
         pub slots: u32,
+        /// Whether some of its copies have yet to be rebuilt, or verified against the other replicas.
+        pub rebuilding: bool,
         /// From the node's last heartbeat, as is the capacity.
         pub used_bytes: Option<u64>,
         pub capacity_bytes: Option<u64>,
@@ -61,7 +66,7 @@ super::json! {
     /// A node that has not joined yet.
     pub struct NewNode {
         pub name: String,
-        /// If it is absent, the node is a zone of its own.
+        /// If it is absent, the node joins the zone of its host's other nodes, or else is a zone of its own.
         pub zone: Option<String>,
         pub weight: u32,
     }

@@ -15,7 +15,7 @@ use serde_json::json;
 use super::service::Service;
 use super::storage::StorageArgs;
 use super::{DEFAULT_NODE_CONFIG, absolute};
-use crate::commands::recovery;
+use crate::commands::recovery::{self, Goal};
 use crate::context::{Confirmation, Context, Outcome, failed};
 use crate::format::size;
 
@@ -27,8 +27,8 @@ const RESERVATION_TIME: Duration = Duration::from_secs(120);
 Example:
   paddock node replace-drive --device /dev/nvme1n1 --wait
 
-Type it on the node's own host. With an admin credential there (`paddock join admin`), it also checks
-that a running node is safe to stop, and can show the amount and the progress.")]
+Type it on the node's own host. It needs an admin credential there (`paddock join admin`), to check
+that the other copies are in good order.")]
 pub(crate) struct ReplaceDrive {
     #[command(flatten)]
     storage: StorageArgs,
@@ -44,6 +44,9 @@ pub(crate) struct ReplaceDrive {
     /// Return only once the node is rebuilt, showing progress
     #[arg(long, conflicts_with = "preview")]
     wait: bool,
+    /// Go on although the other copies cannot be checked, or are not all in good order. This can lose data
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     confirmation: Confirmation,
 }
@@ -59,8 +62,17 @@ impl ReplaceDrive {
         let data = self.new_folder(old)?;
         let storage = self.storage.check(&data)?;
 
-        let needs_cluster = self.preview || self.wait || context.config().exists();
-        let cluster = needs_cluster.then(|| Cluster::ask(context, &name)).transpose()?;
+        let cluster = match Cluster::ask(context, &name) {
+            Ok(cluster) => Some(cluster),
+            Err(problem) if self.preview || self.wait => return Err(problem),
+            Err(_) if self.force => None,
+            Err(problem) => {
+                return Err(refusal(
+                    &name,
+                    &format!("its other copies cannot be checked: {}", problem.message),
+                ));
+            }
+        };
         let bytes = cluster.as_ref().map(Cluster::bytes_to_copy);
         let amount = bytes.map_or("all of its data".to_owned(), |bytes| format!("about {}", size(bytes)));
         let result = json!({ "name": name, "bytes": bytes, "applied": !self.preview });
@@ -71,13 +83,21 @@ impl ReplaceDrive {
             );
             return Ok(());
         }
-        let risk = format!(
-            "{name} will start empty, and fetch {amount}. Until it has, that data has only two copies."
-        );
-        self.confirmation.ask(risk, &name)?;
+        let checked = cluster.as_ref().filter(|_| !self.force);
+        let risk = match checked {
+            Some(cluster) => {
+                cluster.check_other_copies()?;
+                "Until it has, that data has only two copies."
+            }
+            None => "The other copies were not checked. Data is lost unless both are in good order.",
+        };
+        self.confirmation.ask(format!("{name} will start empty, and fetch {amount}. {risk}"), &name)?;
 
         let service = Service::of(Role::Node, &file);
-        stop(service.as_ref(), cluster.as_ref(), old)?;
+        match checked {
+            Some(_) => Cluster::ask(context, &name)?.while_reserved(|| stop(service.as_ref(), old))?,
+            None => stop(service.as_ref(), old)?,
+        }
         let (device, capacity) = (storage.device.clone(), storage.capacity_bytes);
         storage.erase_if_asked()?;
         let contacts = cluster.as_ref().map(Cluster::addresses).unwrap_or_default();
@@ -134,6 +154,35 @@ impl Cluster {
         bytes.checked_div(slots).unwrap_or_default() * u64::from(self.me.slots)
     }
 
+    /// Any node of another zone may have one of the two copies that are left of a slot.
+    fn check_other_copies(&self) -> Outcome {
+        let is_in_doubt = |node: &&Node| {
+            node.zone != self.me.zone && node.slots > 0 && (node.state != NodeState::Up || node.rebuilding)
+        };
+        match self.nodes.iter().find(is_in_doubt).filter(|_| self.me.slots > 0) {
+            Some(peer) => {
+                let cause =
+                    format!("the copies on {} are not usable, so some data may be left with one", peer.name);
+                Err(refusal(&self.me.name, &cause))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Runs `work` under a maintenance reservation, which is refused unless the other zones are heard and can take
+    /// every write. A reservation that the operator has made is left as it is.
+    fn while_reserved(&self, work: impl FnOnce() -> Outcome) -> Outcome {
+        self.check_other_copies()?;
+        if self.me.slots == 0 || self.me.maintenance_reservation_left_seconds.is_some() {
+            return work();
+        }
+        let (nodes, lasts_seconds) = (vec![self.me.name.clone()], RESERVATION_TIME.as_secs());
+        let reservation =
+            MaintenanceReservation { nodes, lasts_seconds, ..MaintenanceReservation::default() };
+        self.client.begin_maintenance(&reservation)?;
+        work().and(self.client.end_maintenance(&reservation.nodes))
+    }
+
     fn addresses(&self) -> Vec<String> {
         let voters = self.nodes.iter().filter(|node| node.voter.is_some() && node.name != self.me.name);
         voters.map(|node| node.address.clone()).collect()
@@ -143,23 +192,19 @@ impl Cluster {
         let has_rejoined =
             |node: &Node| node.name == self.me.name && node.rejoin_epoch > self.me.rejoin_epoch;
         recovery::await_node(&self.client, has_rejoined)?;
-        recovery::follow(&self.client).map(drop)
+        recovery::follow_node(&self.client, &self.me.name, Goal::Whole).map(drop)
     }
 }
 
-/// Stops the node's service. A node that is up gets a maintenance reservation first, so the command is
-/// refused if stopping it would stall I/O.
-fn stop(service: Option<&Service>, cluster: Option<&Cluster>, old: &NodeConfig) -> Outcome {
-    match (service, cluster) {
-        (Some(service), Some(Cluster { client, me, .. })) if me.state == NodeState::Up => {
-            let (nodes, lasts_seconds) = (vec![me.name.clone()], RESERVATION_TIME.as_secs());
-            let reservation = MaintenanceReservation { nodes, lasts_seconds, grace_seconds: None };
-            client.begin_maintenance(&reservation)?;
-            service.stop()?;
-            client.end_maintenance(&reservation.nodes)?;
-        }
-        (Some(service), _) => service.stop()?,
-        (None, _) => {}
+fn refusal(name: &str, cause: &str) -> Problem {
+    Problem::new(Kind::Unsafe, "unsafe_to_replace", format!("cannot replace the drive of {name}"))
+        .because(cause)
+        .next("paddock status; if the old drive is of no more use in any case, add --force")
+}
+
+fn stop(service: Option<&Service>, old: &NodeConfig) -> Outcome {
+    if let Some(service) = service {
+        service.stop()?;
     }
     if paddock_daemon::is_running(old) {
         return Err(

@@ -110,7 +110,7 @@ pub(crate) struct NodeArgs {
     /// Where the other nodes reach this one. The default port is 7400
     #[arg(long, value_name = "IP[:PORT]", value_parser = parse_address)]
     address: SocketAddr,
-    /// Shared by nodes that can fail or reboot together [default: a zone of its own]
+    /// Shared by nodes that can fail or reboot together [default: that of this host's other nodes, or else its own]
     #[arg(long, value_parser = parse_name)]
     zone: Option<String>,
     /// Its share of the data, relative to the other nodes'

@@ -1,5 +1,6 @@
 //! `paddock maintenance`: stopping and rebooting nodes in waves that are safe.
 
+mod progress;
 mod reservation;
 mod roll;
 

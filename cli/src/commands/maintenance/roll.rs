@@ -1,23 +1,21 @@
 //! `paddock maintenance roll`: reboots a whole cluster, one safe wave at a time.
 //!
-//! Each wave is recorded in a file before it is rebooted, so a roll that was interrupted resumes where it was. A
-//! wave is over only when each of its nodes has rejoined in a new epoch, and every slot has three good copies
-//! again. A node that is merely up proves nothing: its reboot may not have begun yet.
+//! Each wave is recorded in a file before it is rebooted, so a roll that was interrupted resumes where it was. The
+//! next wave begins only when a new process of each node has caught up, and every slot has three good copies again.
+//! A node that is merely up, or has merely rejoined, proves nothing: its reboot may not have begun yet.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, slice, thread};
 
 use indicatif::ProgressBar;
 use paddock_admin_client::Client;
-use paddock_admin_types::{Kind, Node, Problem};
-use serde::{Deserialize, Serialize};
+use paddock_admin_types::{Kind, MaintenanceReservation, Node, NodeState, Problem};
 use serde_json::json;
 
+use super::progress::{Progress, unusable};
 use super::reservation::ReservationArgs;
 use crate::context::{Context, Outcome, progress_bar};
 use crate::format::{count, list};
@@ -43,43 +41,34 @@ pub(crate) struct Roll {
     reservation: ReservationArgs,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Progress {
-    done: BTreeSet<String>,
-    /// The wave under way, with the epoch in which each node had last rejoined before the wave began.
-    wave: BTreeMap<String, u64>,
-}
-
 impl Roll {
     pub(super) fn run(&self, context: &Context, client: &Client) -> Outcome {
         let _only_roll = lock(context.config())?;
         let path = self.progress.clone().unwrap_or_else(|| context.config().with_file_name("roll.json"));
-        let mut progress = Progress::load(&path)?;
-        // The maintenance reservation of an interrupted roll would block this one.
-        client.end_maintenance(&progress.wave.keys().cloned().collect::<Vec<_>>())?;
-        if self.restart {
-            progress = Progress::default();
-        }
-
+        let mut progress = Progress::load(path)?;
         let waves = client.maintenance_plan()?.waves;
         let bar = progress_bar(waves.len() as u64);
+        if self.restart {
+            self.abandon_wave(client, &mut progress, &bar)?;
+        } else {
+            self.resume_wave(client, &mut progress, &bar)?;
+        }
+
         for (number, wave) in (1..).zip(&waves) {
             let began = Instant::now();
             let label = format!("wave {number} of {}", waves.len());
-            let left: Vec<String> =
-                wave.iter().filter(|&name| !progress.done.contains(name)).cloned().collect();
+            let left = Vec::from_iter(wave.iter().filter(|name| !progress.is_done(name)).cloned());
             if !left.is_empty() {
                 bar.suspend(|| eprintln!("{label}: rebooting {}", list(&left)));
-                self.roll_wave(client, &left, &mut progress, &path, &bar)?;
+                self.roll_wave(client, &left, &mut progress, &bar)?;
                 bar.suspend(|| eprintln!("{label}: back and caught up after {:.1?}", began.elapsed()));
             }
             bar.inc(1);
         }
+        self.await_full_replication(client, &bar)?;
         drop(bar);
 
-        let _ = fs::remove_file(&path);
-        let text =
-            format!("rebooted {} in {}", count(progress.done.len(), "node"), count(waves.len(), "wave"));
+        let text = format!("rebooted {} in {}", count(progress.remove(), "node"), count(waves.len(), "wave"));
         context.show(&json!({ "waves": waves }), text);
         Ok(())
     }
@@ -89,67 +78,111 @@ impl Roll {
         client: &Client,
         names: &[String],
         progress: &mut Progress,
-        path: &Path,
         bar: &ProgressBar,
     ) -> Outcome {
-        let is_new = names.iter().any(|name| !progress.wave.contains_key(name));
-        if is_new {
-            self.await_full_replication(client, bar)?;
-            let nodes = client.nodes()?.into_iter().filter(|node| names.contains(&node.name));
-            progress.wave = nodes.map(|node| (node.name, node.rejoin_epoch)).collect();
-            progress.save(path)?;
-        }
-        client.begin_maintenance(&self.reservation.for_nodes(names))?;
-        self.reboot(&progress.not_yet_rejoined(client)?)?;
-        self.await_rejoins(client, progress, bar)?;
+        let began = Instant::now();
         self.await_full_replication(client, bar)?;
-        client.end_maintenance(names)?;
-        progress.done.extend(std::mem::take(&mut progress.wave).into_keys());
-        progress.save(path)
+        let mut nodes = client.nodes()?;
+        nodes.retain(|node| names.contains(&node.name) && node.state != NodeState::Out);
+        progress.begin_wave(&nodes)?;
+        if let Err(problem) = self.reserve(client, &self.reservation.for_nodes(&progress.wave()), began) {
+            // The reservation that refused this one may be somebody else's, which a resumed roll must not renew.
+            if problem.kind == Kind::Unsafe {
+                progress.begin_wave(&[])?;
+            }
+            return Err(problem);
+        }
+        self.reboot(&nodes, progress)?;
+        self.await_wave(client, progress, bar)
     }
 
-    fn reboot(&self, nodes: &[Node]) -> Outcome {
-        let spawn = |node: &Node| {
-            let mut shell = Command::new("sh");
-            shell
-                .arg("-c")
-                .arg(self.exec.replace("{}", &node.name))
-                .stdin(Stdio::null())
-                .stdout(io::stderr());
-            shell
-                .env("PADDOCK_NODE", &node.name)
-                .env("PADDOCK_ZONE", &node.zone)
-                .env("PADDOCK_ADDRESS", &node.address);
-            shell.spawn()
-        };
-        let failure = |(node, child): (&Node, io::Result<Child>)| {
+    /// Finishes the wave in which an earlier roll was interrupted, if there is one. Its reservation is renewed
+    /// and never ended, since that would end the longer grace period of a node that is still away.
+    fn resume_wave(&self, client: &Client, progress: &mut Progress, bar: &ProgressBar) -> Outcome {
+        let nodes = client.nodes()?;
+        progress
+            .leave_out(|name| nodes.iter().all(|node| node.name != name || node.state == NodeState::Out))?;
+        let left = Vec::from_iter(nodes.into_iter().filter(|node| progress.needs_command(node)));
+        if !left.is_empty() {
+            bar.suspend(|| eprintln!("going on with the interrupted wave"));
+            let renewal =
+                MaintenanceReservation { renew: true, ..self.reservation.for_nodes(&progress.wave()) };
+            self.reserve(client, &renewal, Instant::now())?;
+            self.reboot(&left, progress)?;
+        }
+        self.await_wave(client, progress, bar)
+    }
+
+    /// Forgets an interrupted roll, but ends its reservation only once no node depends on that.
+    fn abandon_wave(&self, client: &Client, progress: &mut Progress, bar: &ProgressBar) -> Outcome {
+        self.await_full_replication(client, bar)?;
+        client.end_maintenance(&progress.wave())?;
+        progress.clear()
+    }
+
+    /// Waits for a replica that is behind, as `paddock wait` would, and fails at once for any other refusal.
+    fn reserve(&self, client: &Client, reservation: &MaintenanceReservation, began: Instant) -> Outcome {
+        loop {
+            let waited = began.elapsed();
+            let waited_ms = waited.as_millis().try_into().unwrap_or(u64::MAX);
+            match client.begin_maintenance(&MaintenanceReservation { waited_ms, ..reservation.clone() }) {
+                Err(problem)
+                    if problem.code == MaintenanceReservation::REPLICA_BEHIND && waited < self.timeout => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    fn reboot(&self, nodes: &[Node], progress: &mut Progress) -> Outcome {
+        progress.set_commanded(nodes, true)?;
+        let children = Vec::from_iter(nodes.iter().map(|node| (node, self.spawn(node))));
+        let mut outcome = Ok(());
+        // Every command is waited for, even after one has failed.
+        for (node, child) in children {
             let cause = match child.and_then(|mut child| child.wait()) {
-                Ok(status) if status.success() => return None,
+                Ok(status) if status.success() => continue,
                 Ok(status) => status.to_string(),
                 Err(error) => error.to_string(),
             };
+            progress.set_commanded(slice::from_ref(node), false)?;
             let message = format!("the command failed for {}, so its wave stays reserved", node.name);
-            Some(Problem::new(Kind::Failed, "exec_failed", message).because(cause).next(RESUME))
-        };
-        let children: Vec<_> = nodes.iter().map(|node| (node, spawn(node))).collect();
-        // Every command is waited for, even after one has failed.
-        let failures: Vec<_> = children.into_iter().filter_map(failure).collect();
-        failures.into_iter().next().map_or(Ok(()), Err)
+            outcome = outcome
+                .and(Err(Problem::new(Kind::Failed, "exec_failed", message).because(cause).next(RESUME)));
+        }
+        outcome
     }
 
-    fn await_rejoins(&self, client: &Client, progress: &Progress, bar: &ProgressBar) -> Outcome {
+    fn spawn(&self, node: &Node) -> io::Result<Child> {
+        Command::new("sh")
+            .args(["-c", &self.exec.replace("{}", &node.name)])
+            .env("PADDOCK_NODE", &node.name)
+            .env("PADDOCK_ZONE", &node.zone)
+            .env("PADDOCK_ADDRESS", &node.address)
+            .stdin(Stdio::null())
+            .stdout(io::stderr())
+            .spawn()
+    }
+
+    /// Releases each node as soon as it is back. A reserved node is given no slots, so it could not replace
+    /// another of its wave that never returns.
+    fn await_wave(&self, client: &Client, progress: &mut Progress, bar: &ProgressBar) -> Outcome {
         let began = Instant::now();
         loop {
-            let names: Vec<String> =
-                progress.not_yet_rejoined(client)?.into_iter().map(|node| node.name).collect();
-            if names.is_empty() {
+            let back = client.nodes()?.into_iter().filter(|node| progress.is_back(node));
+            let back = Vec::from_iter(back.map(|node| node.name));
+            if !back.is_empty() {
+                client.end_maintenance(&back)?;
+                progress.finish(back)?;
+            }
+            let left = progress.wave();
+            if left.is_empty() {
                 return Ok(());
             }
             if began.elapsed() > self.timeout {
-                let message = format!("{} did not come back from a reboot in time", list(&names));
+                let message = format!("{} did not come back from a reboot in time", list(&left));
                 return Err(Problem::new(Kind::TimedOut, "timed_out", message).next(RESUME));
             }
-            bar.set_message(format!("waiting for {}", list(&names)));
+            bar.set_message(format!("waiting for {}", list(&left)));
             thread::sleep(Duration::from_millis(250));
         }
     }
@@ -163,37 +196,6 @@ impl Roll {
         );
         waited.map(drop).map_err(|problem| problem.next(RESUME))
     }
-}
-
-impl Progress {
-    fn not_yet_rejoined(&self, client: &Client) -> Outcome<Vec<Node>> {
-        let is_as_before = |node: &Node| self.wave.get(&node.name) == Some(&node.rejoin_epoch);
-        Ok(client.nodes()?.into_iter().filter(is_as_before).collect())
-    }
-
-    fn load(path: &Path) -> Outcome<Self> {
-        match fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
-            json => json
-                .and_then(|json| Ok(serde_json::from_slice(&json)?))
-                .map_err(|error| unusable(path, &error)),
-        }
-    }
-
-    fn save(&self, path: &Path) -> Outcome {
-        let json = serde_json::to_vec_pretty(self).expect("progress is plain data");
-        paddock_durable::replace(path, json).map_err(|error| unusable(path, &error))
-    }
-}
-
-fn unusable(path: &Path, error: &io::Error) -> Problem {
-    Problem::new(
-        Kind::Failed,
-        "progress_file",
-        format!("cannot note the roll's progress in {}", path.display()),
-    )
-    .because(error)
-    .next("name another file with --progress")
 }
 
 /// Keeps a second roll on this host from mistaking this one's wave for an interrupted one. Rolls from other

@@ -41,7 +41,8 @@ fn as_root_three_fresh_hosts_follow_the_quick_start_and_outlive_a_crash_new_driv
     // The first node has no contacts, and the third has no admin credential.
     host1.run("paddock node replace-drive --data /srv/new --capacity 1G --yes --wait");
     host3.run(&format!("mknod -m 600 /dev/new b {}", device.numbers()));
-    host3.run("paddock node replace-drive --device /dev/new --yes");
+    host3.run("! paddock node replace-drive --device /dev/new --yes");
+    host3.run("paddock node replace-drive --device /dev/new --yes --force");
     host1.run("paddock wait --timeout 100s");
 
     host2.run("apt purge --yes paddock && ! systemctl is-active paddock-node");

@@ -14,10 +14,11 @@ impl Change<'_> {
         nodes: &[NodeId],
         lasts: Duration,
         grace: Option<Duration>,
+        renews: bool,
     ) -> Outcome {
         self.check_members(nodes)?;
         let wave = nodes.iter().copied().filter(|&node| !self.state.is_out(node)).collect();
-        self.state.check_wave(&wave)?;
+        self.state.check_wave(&wave, renews)?;
         let reservation =
             MaintenanceReservation { since: self.state.position, lasts, elapsed: Duration::ZERO, grace };
         for node in wave {
@@ -40,9 +41,9 @@ impl Change<'_> {
         &mut self,
         Elapsed { node, since, elapsed }: Elapsed<Position>,
     ) -> Outcome {
-        let current =
-            self.member(node)?.maintenance.filter(|current| current.since == since).ok_or(Refusal::Stale)?;
-        let updated = (elapsed < current.lasts)
+        let member = self.member(node)?;
+        let current = member.maintenance.filter(|current| current.since == since).ok_or(Refusal::Stale)?;
+        let updated = (elapsed < current.lasts || !member.state.is_present())
             .then_some(MaintenanceReservation { elapsed: elapsed.max(current.elapsed), ..current });
         self.state.members.update(node, |member| member.maintenance = updated);
         Ok(())

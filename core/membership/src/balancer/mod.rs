@@ -89,14 +89,13 @@ impl Balancer {
     /// It takes a few milliseconds at most.
     pub fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
         let absences = state.members().filter_map(|(node, member)| {
-            let absence = member.absence?;
-            let run = (member.state == MemberState::Away).then_some(member.rejoin_epoch);
+            let absence = member.absence.filter(|_| member.state == MemberState::Away)?;
             Some(Wait {
                 key: node,
                 since: absence.since,
                 logged: absence.elapsed,
                 limit: state.grace_of(member),
-                run,
+                run: Some(Epoch::default()),
             })
         });
         let reservations = state.members().filter_map(|(node, member)| {
@@ -106,7 +105,7 @@ impl Balancer {
                 since: reservation.since,
                 logged: reservation.elapsed,
                 limit: reservation.lasts,
-                run: Some(Epoch::default()),
+                run: member.state.is_present().then_some(member.rejoin_epoch),
             })
         });
         let holds = state.claims.holds().map(|(since, logged)| Wait {

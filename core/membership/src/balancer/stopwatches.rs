@@ -23,8 +23,8 @@ pub(super) struct Wait<Key, Since> {
     pub(super) since: Since,
     pub(super) logged: Duration,
     pub(super) limit: Duration,
-    /// Identifies the present unbroken run of the wait. It is `None` while the wait stands still, as an
-    /// absence does while its node is catching up.
+    /// Identifies the present unbroken run of the wait. It is `None` while the wait stands still, as a
+    /// maintenance reservation does while its node is away.
     pub(super) run: Option<Epoch>,
 }
 

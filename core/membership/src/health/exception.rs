@@ -59,6 +59,7 @@ codes! {
     RollbackSeen = "ROLLBACK_SEEN", Degraded, "start the absent nodes; if they are gone for good, stop the guests that wait and restart their gateway";
     NodesOut = "NODES_OUT", Degraded, "start them if you can; otherwise paddock wait, while their copies are made anew";
     NodesAway = "NODES_AWAY", Degraded, "start them before their grace ends, and nothing is copied";
+    NodesFlapping = "NODES_FLAPPING", Degraded, "look at their logs and drives; their copies are made anew until they catch up";
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
     CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
@@ -66,6 +67,7 @@ codes! {
     RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks";
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
+    HostSpansZones = "HOST_SPANS_ZONES", Warning, "give the nodes of one host one zone, with paddock node zone";
     RecoveryPaused = "RECOVERY_PAUSED", Warning, "paddock recovery resume";
     DisksWaiting = "DISKS_WAITING", Ok, "nothing if it passes; if not, look at their limits and their gateway's network";
     Rebalancing = "REBALANCING", Ok, "nothing; to follow it, paddock recovery watch";
@@ -212,6 +214,13 @@ impl ExceptionList<'_> {
         );
         self.nodes(Code::NodesOut, "out, and not yet replaced", |node, member| {
             member.state == MemberState::Out && state.slot_count(node) > 0
+        });
+        self.nodes(Code::NodesFlapping, "rejoining again and again without catching up", |_, member| {
+            member.is_flapping() && member.state != MemberState::Out
+        });
+        let spanning = state.hosts_that_span_zones();
+        self.nodes(Code::HostSpansZones, "in different zones, but on one host", |_, member| {
+            member.state != MemberState::Out && member.host().is_some_and(|host| spanning.contains(host))
         });
         self.nodes(Code::Rebuilding, "rebuilding lost data", |node, member| {
             member.state.is_present() && state.distrusted_slots(node).next().is_some()

@@ -3,6 +3,7 @@
 mod exception;
 mod hints;
 mod preview;
+mod stopping;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +12,7 @@ pub use exception::{Code, Exception};
 use paddock_types::{Epoch, NodeId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
+pub use stopping::reason_not_to_stop;
 
 use crate::space::SpaceEstimate;
 use crate::words::count;

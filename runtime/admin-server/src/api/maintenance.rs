@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use paddock_admin_types::{Kind, MaintenancePlan, MaintenanceReservation, Problem, Wave};
-use paddock_membership::{Command, Member, View};
+use paddock_membership::{Command, Member, View, reason_not_to_stop};
 use paddock_types::{NodeId, Peer};
 use tokio::time::{sleep, timeout};
 
@@ -37,9 +37,14 @@ pub(super) async fn begin(
     let (lasts, grace) =
         (Duration::from_secs(request.lasts_seconds), request.grace_seconds.map(Duration::from_secs));
     let begin = |view: &View| {
-        Ok(Command::BeginMaintenance { nodes: find_nodes(view, &request.nodes)?, lasts, grace })
+        Ok(Command::BeginMaintenance {
+            nodes: find_nodes(view, &request.nodes)?,
+            lasts,
+            grace,
+            renews: request.renew,
+        })
     };
-    await_heartbeats_from_other_zones(&cluster, &request.nodes).await?;
+    await_other_zones(&cluster, &request).await?;
     cluster.command(key.with(&request), begin).await?;
     // The reservation makes the leader move the voters out of the wave. Stopping the wave is safe before that
     // has happened, but may cost an election.
@@ -47,14 +52,17 @@ pub(super) async fn begin(
     Ok(())
 }
 
-/// The state lists a node as `Up` for a lease after it has died. Stopping a zone in that time would leave
-/// some slots with one replica. So every node in the other zones must send a heartbeat after the request
-/// began.
-async fn await_heartbeats_from_other_zones(cluster: &Cluster, names: &[String]) -> Result<(), ApiError> {
+/// Waits until heartbeats that were sent after the request began show that the other zones can take every write.
+///
+/// The state lists a node as `Up` for a lease after it has died, and for as long as it is full or cut off from a
+/// gateway. Stopping another zone then would leave some slots with one replica.
+async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) -> Result<(), ApiError> {
     let began = Instant::now();
     let view = cluster.view().await?;
-    let wave = find_nodes(&view, names)?;
+    let wave = find_nodes(&view, &request.nodes)?;
     let zones: BTreeSet<_> = wave.iter().filter_map(|&node| Some(&view.member(node)?.zone)).collect();
+    let refusal =
+        |code| Problem::new(Kind::Unsafe, code, format!("cannot stop {}", request.nodes.join(", ")));
     loop {
         let waited = began.elapsed();
         let ClusterReport { view, reports, .. } = cluster.report(Freshness { last_known: true }).await?;
@@ -62,16 +70,22 @@ async fn await_heartbeats_from_other_zones(cluster: &Cluster, names: &[String]) 
         let is_missed = |(node, member): &(NodeId, &Member)| {
             member.state.is_present() && !zones.contains(&member.zone) && !is_heard(*node)
         };
-        let Some((_, silent)) = view.members().find(is_missed) else { return Ok(()) };
+        let waited_in_all = Duration::from_millis(request.waited_ms) + waited;
+        let problem = if let Some((_, silent)) = view.members().find(is_missed) {
+            refusal("unsafe_to_stop")
+                .because(format!("{}, in another zone, has fallen silent", silent.name))
+                .next("paddock wait")
+        } else if !request.force
+            && let Some(reason) = reason_not_to_stop(&view, &reports, &wave, waited_in_all)
+        {
+            refusal(MaintenanceReservation::REPLICA_BEHIND)
+                .because(reason)
+                .next("paddock status; with --force, guests may wait or get errors while the nodes are down")
+        } else {
+            return Ok(());
+        };
         if waited > view.settings().lease.min(MAX_HEARTBEAT_WAIT) {
-            return Err(Problem::new(
-                Kind::Unsafe,
-                "unsafe_to_stop",
-                format!("cannot stop {}", names.join(", ")),
-            )
-            .because(format!("{}, in another zone, has fallen silent", silent.name))
-            .next("paddock wait")
-            .into());
+            return Err(problem.into());
         }
         sleep(POLL_INTERVAL).await;
     }

@@ -124,8 +124,10 @@ fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
             membership::Intent::Remove => Intent::Remove,
         },
         rejoin_epoch: member.rejoin_epoch.0,
+        session: format!("{:016x}", member.session.0),
         voter: report.voter_state(node),
         slots: report.view.slot_count(node),
+        rebuilding: report.view.has_incomplete_copies(node),
         used_bytes: store.map(|store| store.used_bytes),
         capacity_bytes: store.map(|store| store.capacity_bytes),
         grace_left_seconds: (member.state == MemberState::Away)

@@ -263,7 +263,7 @@ impl<'a> EventRunner<'a> {
         admin.begin_maintenance(&MaintenanceReservation {
             nodes: nodes.clone(),
             lasts_seconds: 3600,
-            grace_seconds: None,
+            ..MaintenanceReservation::default()
         })?;
         cluster.stop(&nodes)?;
         Ok(nodes)

@@ -97,8 +97,7 @@ impl LogCheck {
             let away = self.away.entry(node).or_default();
             match was.state {
                 MemberState::Away => *away += lasted,
-                MemberState::Up => *away = Duration::ZERO,
-                MemberState::CatchingUp | MemberState::Out => {}
+                MemberState::Up | MemberState::CatchingUp | MemberState::Out => *away = Duration::ZERO,
             }
             let expired = has_expired(earlier, &self.head, node);
             if expired && *away < earlier.settings().grace && !self.clocks_skewed {

@@ -1,0 +1,129 @@
+//! Maintenance approves only what is safe, and a roll can be resumed whatever became of its wave.
+
+use std::fs;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use paddock_admin_types::NodeState;
+use paddock_dev::Options;
+
+use crate::rig::{self, Background, PADDOCK, Rig, succeed, until};
+
+/// A roll whose command only notes the request, like `systemctl reboot --no-block`, and then runs `action`.
+fn roll(rig: &Rig, options: &str, action: &str) -> Command {
+    let mut roll = rig.command(&format!("maintenance roll {options} --exec"));
+    roll.arg(format!("echo {{}} >> {}/asked; {action}", rig.dir().display())).stderr(Stdio::null());
+    roll
+}
+
+/// The nodes that were told to reboot, in order of name.
+fn asked(rig: &Rig) -> Vec<String> {
+    let asked = fs::read_to_string(rig.dir().join("asked")).unwrap_or_default();
+    let mut asked = Vec::from_iter(asked.lines().map(str::to_owned));
+    asked.sort_unstable();
+    asked
+}
+
+#[test]
+fn a_roll_does_not_take_a_hang_for_a_reboot() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let mut first = Background::spawn(&mut roll(&rig, "", ""));
+    until("n1 is told to reboot", || asked(&rig) == ["n1"]);
+
+    rig.pause(&["n1"]).unwrap();
+    until("n1 is reported gone", || rig.member("n1").state == NodeState::Away);
+    rig.resume(&["n1"]).unwrap();
+    rig.settle();
+    assert!(first.is_running());
+    drop(first);
+
+    // With its time limit, the resumed roll has looked at the wave for certain.
+    assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
+    assert_eq!(asked(&rig), ["n1", "n1"], "the next zone was rebooted before n1 was");
+}
+
+#[test]
+fn resuming_a_roll_neither_ends_the_longer_grace_of_its_wave_nor_reboots_it_again() {
+    let rig = Rig::with(&Options { nodes: 6, grace: Duration::from_secs(4), ..rig::options() });
+    let first = Background::spawn(&mut roll(&rig, "--grace 1h", ""));
+    until("the first wave is told to reboot", || asked(&rig) == ["n1", "n2"]);
+    rig.stop(&["n1"]).unwrap();
+    let grace_left = || rig.member("n1").grace_left_seconds;
+    until("n1 is away for longer than the cluster's grace", || grace_left().is_some_and(|left| left < 3595));
+    drop(first);
+
+    // While the resumed roll cannot renew its reservation, it must still have the old one.
+    rig.pause(&["n3"]).unwrap();
+    assert_eq!(roll(&rig, "--grace 1h --timeout 1s", "").status().unwrap().code(), Some(3));
+    assert!(grace_left() > Some(3000), "n1 has lost its longer grace");
+    rig.resume(&["n3"]).unwrap();
+    rig.until_status("only n1 is absent", |status| status.nodes.up == 5);
+
+    assert_eq!(roll(&rig, "--grace 1h --timeout 1s", "").status().unwrap().code(), Some(7));
+    assert!(grace_left() > Some(3000), "n1 has lost its longer grace");
+    assert_eq!(asked(&rig), ["n1", "n2", "n2"], "only n2 had not begun to reboot");
+}
+
+#[test]
+fn a_roll_goes_on_without_a_node_that_died_in_its_reboot_and_was_removed() {
+    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    let mut disks = rig.filled_disks(1);
+    let dev = |verb| format!("{PADDOCK} dev {verb} --dir {} {{}}", rig.dir().display());
+    let reboot = format!("{} && {{ test {{}} = n4 || {}; }}", dev("stop"), dev("start"));
+    let first = Background::spawn(&mut roll(&rig, "", &reboot));
+    until("the second wave is told to reboot", || asked(&rig).len() == 4);
+    until("n3 is released", || rig.member("n3").maintenance_reservation_left_seconds.is_none());
+    drop(first);
+
+    rig.run("node remove n4 --yes");
+    rig.settle();
+    succeed(&mut roll(&rig, "", &reboot));
+    assert_eq!(asked(&rig), rig.nodes());
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    rig.stop(&["n3"]).unwrap();
+    let file = rig.process("n3").command.last().unwrap().clone();
+    let mut config = paddock_daemon::Config::load(file.as_ref()).unwrap();
+    config.node.as_mut().unwrap().capacity_bytes = 64 << 20;
+    config.save(file.as_ref()).unwrap();
+    rig.start(&["n3"]).unwrap();
+    rig.settle();
+    rig.run("disk create vm 1G");
+    let mut guest = rig.client("vm");
+    for mebibyte in 0..100 {
+        guest.write(mebibyte << 20, &vec![7; 1 << 20]).unwrap();
+    }
+    rig.until_status("n3 misses writes", |status| status.slots.degraded > 0);
+
+    let refusal = rig.attempt("maintenance begin n1");
+    assert_eq!(refusal.status.code(), Some(3));
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("n3, in another zone"), "{refusal:?}");
+    rig.run("maintenance begin n1 --force");
+}
+
+#[test]
+fn a_stopped_node_s_drive_is_not_replaced_while_another_copy_is_missing_or_nothing_can_be_checked() {
+    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    rig.filled_disks(1);
+    rig.run("recovery pause");
+    rig.stop(&["n1"]).unwrap();
+    rig.run("node remove n1 --yes");
+    rig.until_status("the voters are whole", |status| {
+        status.voters.iter().all(|voter| voter.node != "n1" && voter.state.votes())
+    });
+    rig.stop(&["n3"]).unwrap();
+
+    let file = rig.process("n3").command.last().unwrap().clone();
+    let config = fs::read(&file).unwrap();
+    let replace = format!("node replace-drive --file {file} --data {}/new --yes", rig.dir().display());
+    assert_eq!(rig.attempt(&replace).status.code(), Some(3));
+    let unchecked = rig.command(&replace).env("PADDOCK_CONFIG", "/nonexistent").output().unwrap();
+    assert_eq!(unchecked.status.code(), Some(3));
+    assert_eq!(fs::read(&file).unwrap(), config);
+
+    rig.run(&format!("{replace} --force"));
+}

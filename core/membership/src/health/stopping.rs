@@ -1,0 +1,44 @@
+//! What the heartbeats say against stopping a wave of nodes.
+//!
+//! Every write needs both other replicas while the wave is down. The state knows which nodes are absent or catching
+//! up, and [`State::check_wave`] refuses for those. Only the reports show a node that is up and yet cannot take writes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use paddock_types::NodeId;
+
+use super::hints;
+use crate::report::store_of;
+use crate::{Reports, State};
+
+/// From here on a store has little but its reserve left, which guests' new writes may not use.
+const FULL_PERCENT: u8 = 95;
+
+/// Why guests would wait or get an error if the wave stopped now, if they would. A caller that has `waited` long
+/// enough no longer believes a gateway, as in [`Health::after_waiting`](super::Health::after_waiting).
+pub fn reason_not_to_stop(
+    state: &State,
+    reports: &Reports,
+    wave: &[NodeId],
+    waited: Duration,
+) -> Option<String> {
+    let zones = BTreeSet::from_iter(wave.iter().filter_map(|&node| Some(&state.member(node)?.zone)));
+    let others = state.members().filter(|&(node, member)| {
+        member.state.is_present() && !zones.contains(&member.zone) && state.slot_count(node) > 0
+    });
+    let stores = Vec::from_iter(others.filter_map(|(node, it)| Some((&it.name, store_of(reports, node)?))));
+    for (name, store) in &stores {
+        if store.utilization.limits().iter().any(|&(_, percent)| percent >= FULL_PERCENT) {
+            return Some(format!("{name}, in another zone, is full"));
+        }
+    }
+    if hints::are_overruled(state, reports, waited) {
+        return None;
+    }
+    if let Some((name, _)) = stores.iter().find(|(_, store)| store.slots_behind > 0) {
+        return Some(format!("{name}, in another zone, has missed writes"));
+    }
+    let gateway = hints::senders(state, reports).into_iter().chain(hints::unheard(state, reports)).next()?;
+    Some(format!("the writes of the gateway {} do not reach every node", state.host_name(gateway)))
+}

@@ -1,0 +1,21 @@
+# A node that keeps crashing is never replaced
+
+## How it showed
+
+A drive failed some writes, so its node stopped, and systemd started it again within the lease. After 19 starts and six grace periods its slots still had two copies.
+
+## Cause
+
+The grace period ran only while a node was `Away`, and such a node is never reported gone.
+
+## Fix
+
+The state counts a node's rejoins since it was last `Up`. From the sixth it is flapping: it is no target, so its slots move away, and status says `NODES_FLAPPING`. It is a target again once it has caught up. No clock is involved.
+
+## Cost
+
+A node whose network fails six times during one catch-up has data moved, although each absence was short. The member's record has a new field.
+
+## Test
+
+`a_node_that_keeps_crashing_is_replaced_although_it_is_never_reported_gone`, `a_node_that_keeps_leaving_is_replaced_only_if_it_never_catches_up`

@@ -1,0 +1,10 @@
+# Tests that changed with grace periods and maintenance
+
+| Test | Why it was wrong | What is there now |
+| --- | --- | --- |
+| `grace_does_not_run_through_a_rejoin_that_the_balancer_never_saw` | It expected two absences to share one grace period, which was the bug. | `each_absence_has_its_whole_grace_even_if_the_node_did_not_catch_up_in_between`: the same scene, and the end of the second grace period to within 100 ms. |
+| `only_catching_up_restarts_grace` | The same. | `a_node_that_keeps_leaving_is_replaced_only_if_it_never_catches_up`: the same 149 rounds, and the node must have lost all its slots. |
+| `the_longest_reading_that_a_node_can_propose_does_not_crash_the_leader` | It planted the reading in an absence that outlasted a rejoin, and none does now. | It plants the reading in a reservation, which is now the only wait that can keep one, and then in an absence. |
+| `a_maintenance_reservation_extends_grace_until_it_expires` | It expected the expiry to put an absent node out, which was the bug. | `a_maintenance_reservation_does_not_expire_before_the_grace_that_it_gave` |
+| The package's test | It replaced a drive on a host with no admin credential, unchecked. | It expects that to be refused, and then adds `--force`. |
+| The simulator's check of grace | It added absences up. | Each absence must last a whole grace period, which is stricter. |
