@@ -158,6 +158,7 @@ impl Command {
                 context.show(&disk, format!("limits of {name}: {}", limits(&disk)));
             }
             Self::TakeOver { name, confirmation } => {
+                let client = client.as_of_now()?;
                 client.disk(&name)?;
                 let risk = format!(
                     "A VM that is using {name} will get I/O errors from now on, and its host will be barred \
@@ -170,6 +171,7 @@ impl Command {
             Self::Images(command) => command.run(context, &client)?,
             Self::Snapshots(command) => command.run(context, &client)?,
             Self::Remove { name, force, confirmation } => {
+                let client = client.as_of_now()?;
                 if let Ok(snapshot) = name.parse() {
                     return snapshots::remove_snapshot(context, &client, &snapshot, &confirmation);
                 }

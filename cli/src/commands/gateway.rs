@@ -53,7 +53,7 @@ impl Command {
                 context.show(&gateways, table(header, gateways.iter().map(row)));
             }
             Self::Evict { name, confirmation } => {
-                let client = context.client()?;
+                let client = context.client()?.as_of_now()?;
                 client.gateway(&name)?;
                 confirmation.ask(
                     format!("Any VM that still runs on {name} will get I/O errors from now on."),

@@ -94,7 +94,7 @@ impl Command {
                 );
             }
             Self::RollBack { snapshot: name, confirmation } => {
-                let SnapshotName { disk, snapshot } = &name;
+                let (SnapshotName { disk, snapshot }, client) = (&name, client.as_of_now()?);
                 confirmation
                     .ask(format!("This deletes what was written to {disk} since its last snapshot."), disk)?;
                 context.show(&client.roll_back(disk, snapshot)?, format!("{disk} is back at {name}"));

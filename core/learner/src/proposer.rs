@@ -12,8 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::codec::{budget, size_of};
 
-/// How many proposals a process sends ahead of their outcomes. The state remembers the outcomes of more
-/// commands than this, so a repeated command is recognised.
+/// How many proposals a process sends ahead of their outcomes.
 pub const MAX_IN_FLIGHT: usize = 1024;
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_RETRY_TIMEOUT: Duration = Duration::from_millis(600);
@@ -56,6 +55,16 @@ impl Proposer {
         self.unsent.push_back(proposal);
     }
 
+    /// Stops sending the proposal. A copy that is under way may still be committed.
+    pub(crate) fn withdraw(&mut self, id: ProposalId) {
+        let unsent = self.unsent.iter().position(|it| it.id == id).and_then(|at| self.unsent.remove(at));
+        for event in
+            unsent.map(|it| it.event).into_iter().chain(self.sent.remove(&id).map(|(_, event)| event))
+        {
+            self.open.remove(&checksum(&event));
+        }
+    }
+
     pub(crate) fn is_open(&self, event: &Event) -> bool {
         self.open.contains(&checksum(event))
     }
@@ -82,7 +91,7 @@ impl Proposer {
         self.resend_all();
         let mut settled = Vec::new();
         self.unsent.retain(|&Proposal { id, ref event }| {
-            if let (Event::Command(_), Some(outcome)) = (event, state.outcome_of(id)) {
+            if let (Event::Command(..), Some(outcome)) = (event, state.outcome_of(id)) {
                 settled.push((id, outcome.clone()));
                 self.open.remove(&checksum(event));
                 return false;

@@ -17,7 +17,9 @@ fn main() {
     timed("create 40,000 disks, 1,000 an entry, keeping the last view", || {
         for first in (0..40_000).step_by(1000) {
             let _view = cluster.state.clone();
-            let create = |i| Event::Command(Command::CreateDisk { name: format!("vm-{i}"), size: 50 * GIB });
+            let seen = cluster.state.position();
+            let create =
+                |i| Event::command(Command::CreateDisk { name: format!("vm-{i}"), size: 50 * GIB }, seen);
             cluster.order_all((first..first + 1000).map(create).collect());
             cluster.log.clear();
         }

@@ -2,10 +2,26 @@
 
 use std::time::Duration;
 
-use paddock_types::{DiskId, GatewayId, NodeId, SlotId};
+use paddock_types::{DiskId, GatewayId, NodeId, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, CopyId, Intent, Limits};
+
+/// Who gave a command, and what they knew then (command rule).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The state that the caller saw. The command is refused if what it acts on has changed since.
+    pub seen: Position,
+    /// `None` for a node's own command. The command is refused if the caller is revoked before it is applied.
+    pub caller: Option<Caller>,
+}
+
+/// The credential under which a command was given.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    pub subject: String,
+    pub serial: u64,
+}
 
 /// What an operator can ask of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,4 +178,29 @@ pub enum Command {
         copy: CopyId,
         snapshot: String,
     },
+}
+
+impl Command {
+    /// The existing disk that the command names.
+    pub fn disk(&self) -> Option<DiskId> {
+        match *self {
+            Self::RemoveDisk { disk, .. }
+            | Self::GrowDisk { disk, .. }
+            | Self::TakeOver { disk }
+            | Self::Snapshot { disk, .. }
+            | Self::RemoveSnapshot { disk, .. }
+            | Self::RollBack { disk, .. }
+            | Self::Clone { disk, .. }
+            | Self::Flatten { disk }
+            | Self::Migrate { disk, .. }
+            | Self::LimitDisk { disk, .. }
+            | Self::SetAccess { disk, .. }
+            | Self::FinishImport { disk, .. }
+            | Self::AbandonImport { disk, .. }
+            | Self::BeginApply { disk, .. }
+            | Self::FinishApply { disk, .. }
+            | Self::FinishMigration { disk } => Some(disk),
+            _ => None,
+        }
+    }
 }

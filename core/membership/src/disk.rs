@@ -33,6 +33,11 @@ pub struct Disk {
     /// When the ownership or the access last changed. A [`ClientList`](crate::ClientList) must name this
     /// version.
     pub ownership_changed: Position,
+    pub created: Position,
+    /// When a client last came or came back, or the disk last went to another host (command rule).
+    pub opened: Position,
+    /// When a claim on the disk last ended, or last ceased to protect it (command rule).
+    pub closed: Position,
     pub last_owner_change: OwnerChange,
     pub history: LazyBox<History>,
     pub limits: LazyBox<Limits>,

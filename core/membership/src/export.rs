@@ -75,7 +75,7 @@ impl State {
             }
         }
         for (export, bars) in &self.bars {
-            if let Some(Bar::Clients { clients, .. }) = bars.get(&host) {
+            if let Some((Bar::Clients { clients, .. }, _)) = bars.get(&host) {
                 note(export, clients, false);
             }
         }

@@ -149,8 +149,8 @@ pub enum Bar {
     Clients { since: Position, session: Session, clients: Box<[ClientIdentity]> },
 }
 
-/// The bars on one disk name.
-pub(crate) type Bars = BTreeMap<GatewayId, Bar>;
+/// The bars on one disk name, each with the position at which it was last set.
+pub(crate) type Bars = BTreeMap<GatewayId, (Bar, Position)>;
 
 /// A gateway's statement of all the clients that its host has for an export.
 ///
@@ -286,13 +286,13 @@ impl State {
     }
 
     pub fn bar(&self, name: &str, host: GatewayId) -> Option<&Bar> {
-        self.bars.get(name)?.get(&host)
+        self.bars.get(name)?.get(&host).map(|(bar, _)| bar)
     }
 
     /// The hosts that cannot open a disk of this name until an operator readmits them.
     pub fn barred_hosts(&self, name: &str) -> impl Iterator<Item = GatewayId> {
         let bars = self.bars.get(name).into_iter().flatten();
-        bars.filter(|&(_, bar)| *bar == Bar::Host).map(|(&host, _)| host)
+        bars.filter(|(_, (bar, _))| *bar == Bar::Host).map(|(&host, _)| host)
     }
 
     /// Every disk name with a host that is barred from it. The disk may have been removed.

@@ -13,6 +13,20 @@ use crate::{Format, Unfinished};
 pub enum Refusal {
     #[error("the cluster has changed since this was asked\n  next:  try again")]
     Stale,
+    #[error(
+        "nothing was changed, because the request is out of date\n  \
+         cause: what it names was opened or changed after the request was made\n  \
+         next:  look at it again, and repeat the command if you still mean it"
+    )]
+    Overtaken,
+    #[error(
+        "the request is too old to be carried out, and it is unknown whether it was carried out before\n  \
+         cause: thousands of other commands have been given since it was made\n  \
+         next:  look whether it took effect, and if not, repeat the command"
+    )]
+    Forgotten,
+    #[error("the credential of {subject} was revoked")]
+    Revoked { subject: String },
     #[error("no such node\n  next:  paddock node list")]
     NoSuchNode,
     #[error("no such disk\n  next:  paddock disk list")]

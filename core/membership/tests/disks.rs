@@ -25,7 +25,10 @@ fn a_disk_needs_three_zones_a_plain_name_and_a_sane_size() {
 #[test]
 fn a_command_committed_twice_takes_effect_once() {
     let mut cluster = Cluster::new(3, 3);
-    let create = cluster.propose(Event::Command(Command::CreateDisk { name: "d1".into(), size: GIB }));
+    let create = cluster.propose(Event::command(
+        Command::CreateDisk { name: "d1".into(), size: GIB },
+        cluster.state.position(),
+    ));
     cluster.commit(vec![create.clone()]);
     cluster.command(Command::RemoveDisk { disk: cluster.disk("d1").id, force: false }).unwrap();
     assert_eq!(cluster.commit(vec![create.clone()]).outcomes, [(create.id, Ok(()))]);

@@ -104,7 +104,7 @@ impl History {
             }
             72..74 => Event::Retire { node },
             74..76 => return (self.cluster.elect(), None).1,
-            _ => Event::Command(self.random_command(node, zone)?),
+            _ => Event::command(self.random_command(node, zone)?, self.cluster.state.position()),
         })
     }
 
@@ -187,7 +187,7 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     let replicas = |state: &State, slot| state.slot(slot).map(|slot| slot.replicas);
     let changed = either.into_iter().filter(|&slot| replicas(before, slot) != replicas(after, slot));
     assert!(changed.eq(after.slots_changed_since(before)));
-    if events().any(|event| matches!(event, Event::Command(Command::RemoveDisk { .. }))) {
+    if events().any(|event| matches!(event, Event::Command(Command::RemoveDisk { .. }, _))) {
         return;
     }
     let accepts_loss = applied.epoch.as_ref().is_some_and(|record| record.cause.contains("accepted as lost"));

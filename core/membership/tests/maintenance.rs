@@ -45,7 +45,10 @@ fn the_plan_takes_every_node_through_a_reboot_and_stalls_nothing() {
 #[test]
 fn two_operators_cannot_both_get_a_yes() {
     let mut cluster = Cluster::new(9, 3).with_disks(4);
-    let applied = cluster.order_all(vec![Event::Command(begin(&["n1"])), Event::Command(begin(&["n4"]))]);
+    let applied = cluster.order_all(vec![
+        Event::command(begin(&["n1"]), cluster.state.position()),
+        Event::command(begin(&["n4"]), cluster.state.position()),
+    ]);
     let reserved = UnsafeToStop::Reserved { node: "n4".into(), peer: "n1".into() };
     assert_eq!((&applied.outcomes[0].1, &applied.outcomes[1].1), (&Ok(()), &Err(reserved.into())));
 }

@@ -2,6 +2,9 @@
 //!
 //! Reads are linearizable: a response reflects every change that was complete when the request was made, through
 //! whichever node. The few methods that work without a quorum, and so may be stale, say so.
+//!
+//! A change takes effect at most once, and however long it is delayed, never on what was opened or changed after it was
+//! asked for. If no answer comes, the problem's code is `outcome_unknown`.
 
 mod attachments;
 mod config;
@@ -12,6 +15,7 @@ mod snapshots;
 mod transport;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -41,12 +45,15 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A client of one cluster. It may be shared between threads.
+#[derive(Clone)]
 pub struct Client {
-    runtime: Runtime,
+    runtime: Arc<Runtime>,
     transport: Transport,
-    contacts: Contacts,
+    contacts: Arc<Contacts>,
     socket: PathBuf,
-    credential: Credential,
+    credential: Arc<Credential>,
+    /// The position by which changes are judged. `None` for the one at which each is asked for.
+    seen: Option<u64>,
 }
 
 type Result<T> = std::result::Result<T, Problem>;
@@ -62,12 +69,19 @@ impl Client {
         // quorum, after the caller had been told that it failed.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         Ok(Self {
-            runtime: runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?,
+            runtime: Arc::new(runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?),
             transport: Transport::new(credential.client_config()),
-            contacts: Contacts::new(config.nodes, config.remember),
+            contacts: Arc::new(Contacts::new(config.nodes, config.remember)),
             socket: config.socket,
-            credential,
+            credential: Arc::new(credential),
+            seen: None,
         })
+    }
+
+    /// A client whose changes are refused if what they name is opened or changed from now on. Take it before
+    /// looking at the state on which a decision rests, or before asking an operator.
+    pub fn as_of_now(&self) -> Result<Self> {
+        Ok(Self { seen: Some(self.position()?), ..self.clone() })
     }
 
     /// The path at which this cluster's gateways serve NBD by default.
@@ -284,7 +298,18 @@ impl Client {
     }
 
     fn send<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
-        self.ask(&self.contacts, request, REQUEST_TIMEOUT)
+        if request.is_read() {
+            return self.ask(&self.contacts, request, REQUEST_TIMEOUT);
+        }
+        let request = request.seen_at(self.seen.map_or_else(|| self.position(), Ok)?);
+        self.ask(&self.contacts, &request, REQUEST_TIMEOUT).map_err(|problem| match problem.kind {
+            Kind::Unreachable if problem.code != "no_issuer" => problem.with_unknown_outcome(),
+            _ => problem,
+        })
+    }
+
+    fn position(&self) -> Result<u64> {
+        self.ask(&self.contacts, &Request::get("/position"), REQUEST_TIMEOUT)
     }
 
     fn ask<T: DeserializeOwned>(

@@ -16,7 +16,7 @@ use http_body_util::{BodyExt, Full};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODES_HEADER};
+use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODES_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
 use tokio::time::{self, Instant, sleep_until};
@@ -31,15 +31,18 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The most nodes that [`Transport::ask_all`] asks.
 const MAX_BROADCAST_NODES: usize = 24;
 
+#[derive(Clone)]
 pub(crate) struct Transport {
     http: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Request {
     method: Method,
     path: String,
     body: Bytes,
     idempotency_key: u128,
+    seen: Option<u64>,
 }
 
 /// Why one node could not answer for the cluster, so that another has to be asked.
@@ -51,11 +54,20 @@ enum NodeFailure {
 
 impl Request {
     pub(crate) fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), body: Bytes::new(), idempotency_key: rand::random() }
+        Self { method, path: path.into(), body: Bytes::new(), idempotency_key: rand::random(), seen: None }
     }
 
     pub(crate) fn get(path: impl Into<String>) -> Self {
         Self::new(Method::GET, path)
+    }
+
+    /// Whether the request changes nothing.
+    pub(crate) fn is_read(&self) -> bool {
+        self.method == Method::GET || self.path.ends_with("previews")
+    }
+
+    pub(crate) fn seen_at(&self, position: u64) -> Self {
+        Self { seen: Some(position), ..self.clone() }
     }
 
     pub(crate) fn with(self, body: &impl Serialize) -> Self {
@@ -164,12 +176,15 @@ impl Transport {
         address: &str,
         request: &Request,
     ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
-        let request = http::Request::builder()
+        let mut builder = http::Request::builder()
             .method(&request.method)
             .uri(format!("https://{address}/v1{}", request.path))
             .header(CONTENT_TYPE, "application/json")
-            .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.idempotency_key))
-            .body(Full::new(request.body.clone()))?;
+            .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.idempotency_key));
+        if let Some(seen) = request.seen {
+            builder = builder.header(SEEN_HEADER, seen);
+        }
+        let request = builder.body(Full::new(request.body.clone()))?;
         let (head, body) = self.http.request(request).await?.into_parts();
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
     }

@@ -3,6 +3,8 @@
 super::json! {
     pub struct Disk {
         pub name: String,
+        /// No other disk ever has this id. Wherever a request names a disk, `NAME:ID` means this one only.
+        pub id: u64,
         /// In bytes.
         pub size: u64,
         /// The gateway that may write the disk.
@@ -95,5 +97,12 @@ super::json! {
         pub replicas: Vec<String>,
         /// While the slot is moving, the node that will replace one of the replicas.
         pub incoming_replica: Option<String>,
+    }
+}
+
+impl Disk {
+    /// Names this very disk in a request, and not a later one of the same name.
+    pub fn exact_name(&self) -> String {
+        format!("{}:{}", self.name, self.id)
     }
 }

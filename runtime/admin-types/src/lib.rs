@@ -29,6 +29,9 @@ pub const DEFAULT_SOCKET: &str = "/run/paddock/nbd.sock";
 /// A request header. A change that is repeated with the same key, at the same node or another, takes effect
 /// once and has the same outcome.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// A request header, with the position that the client saw before it asked for a change. The change is refused if
+/// what it names has been opened or changed since.
+pub const SEEN_HEADER: &str = "paddock-seen";
 /// A header on every response, with the voters' addresses separated by spaces. It tells a client which other
 /// nodes to try.
 pub const NODES_HEADER: &str = "paddock-nodes";

@@ -45,6 +45,18 @@ impl Problem {
         Self { next: Some(step.to_string()), ..self }
     }
 
+    /// Turns the reason why a change got no answer into the statement that it may or may not have been made.
+    #[must_use]
+    pub fn with_unknown_outcome(self) -> Self {
+        const CODE: &str = "outcome_unknown";
+        if self.code == CODE {
+            return self;
+        }
+        Self::new(self.kind, CODE, "it is unknown whether the command has taken effect, or still will")
+            .because(self.cause.map_or(self.message.clone(), |cause| format!("{}: {cause}", self.message)))
+            .next("paddock status; once there is a quorum, look whether it did")
+    }
+
     pub fn no_such_node(name: &str) -> Self {
         Self::new(Kind::NotFound, "no_such_node", format!("there is no node named {name}"))
             .next("paddock node list")

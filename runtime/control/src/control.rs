@@ -27,7 +27,13 @@ const MAX_SUBMITTED: usize = 4096;
 pub(crate) enum ControlInput<M> {
     Link(Box<Accepted>),
     Task(ToControl),
-    Submit { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
+    Submit {
+        id: ProposalId,
+        event: Event,
+        answer: oneshot::Sender<(Position, Outcome)>,
+    },
+    /// Somebody has stopped waiting for this submitted event.
+    Abandon(ProposalId),
     QuorumStatus(oneshot::Sender<Arc<QuorumStatus>>),
     Call(Call<M>),
 }
@@ -98,6 +104,16 @@ impl<M: ControlMachine> ControlThread<M> {
                 let waiting = self.submitted.entry(id).or_default();
                 waiting.retain(|answer| !answer.is_closed());
                 waiting.push(answer);
+            }
+            ControlInput::Abandon(id) => {
+                if self
+                    .submitted
+                    .get(&id)
+                    .is_some_and(|waiting| waiting.iter().all(oneshot::Sender::is_closed))
+                {
+                    self.submitted.remove(&id);
+                    self.handle(now, ToControl::Withdraw(id));
+                }
             }
             ControlInput::QuorumStatus(answer) => self.next_quorum_status.push(answer),
             ControlInput::Call(call) => call(&mut self.task, now),

@@ -124,6 +124,19 @@ impl<M: ControlMachine> ControlPlane<M> {
         async { answered.await.map_err(|_| Unavailable) }
     }
 
+    /// Like [`Self::submit`], but the event is withdrawn if the future is dropped. So a node that is cut off does not
+    /// bring up a request again whose caller has given up.
+    pub async fn submit_while_awaited(
+        &self,
+        id: ProposalId,
+        event: Event,
+    ) -> Result<(Position, Outcome), Unavailable> {
+        let mut withdrawal = Withdrawal { plane: self, id: Some(id) };
+        let answer = self.submit(id, event).await;
+        withdrawal.id = None;
+        answer
+    }
+
     /// What the voters know, from a round of questions that began after this call. Its times are of [`Self::clock`].
     pub async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, Unavailable> {
         let (answer, answered) = oneshot::channel();
@@ -148,6 +161,20 @@ impl<M: ControlMachine> ControlPlane<M> {
 
     pub(crate) fn tell_control(&self, input: ToControl) {
         self.control.mailbox.post(ControlInput::Task(input));
+    }
+}
+
+/// Tells the control thread, when dropped, that one caller no longer waits for an event.
+struct Withdrawal<'a, M: ControlMachine> {
+    plane: &'a ControlPlane<M>,
+    id: Option<ProposalId>,
+}
+
+impl<M: ControlMachine> Drop for Withdrawal<'_, M> {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.plane.control.mailbox.post(ControlInput::Abandon(id));
+        }
     }
 }
 

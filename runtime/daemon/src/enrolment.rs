@@ -66,7 +66,8 @@ fn check_token<'a>(
 
 /// Records the gateway's name in the log, so that a token without a name cannot admit a second host under it.
 async fn record_gateway(shared: &Shared, name: &str, invitation: &Invitation) -> Result<(), Refusal> {
-    let event = Event::Command(Command::EnrolGateway { name: name.to_owned() });
+    let seen = shared.plane.views.latest().ok_or(Refusal::NotReady)?.position();
+    let event = Event::command(Command::EnrolGateway { name: name.to_owned() }, seen);
     match timeout(COMMIT_TIMEOUT, shared.plane.submit(ProposalId(rand::random()), event)).await {
         // An admin who made a token for this very name has accepted that the name may be in use.
         _ if invitation.name.is_some() => Ok(()),

@@ -65,9 +65,9 @@ impl Handle {
     }
 
     /// Proposes an event, and waits, however long it takes, until it is in the log and its view is installed.
-    /// Asking again with the same `id`, at any node, yields the first outcome.
+    /// Asking again with the same `id`, at any node, yields the first outcome. Dropping the future withdraws the event.
     pub async fn order(&self, id: ProposalId, event: Event) -> Result<(Position, Outcome), Unavailable> {
-        self.0.plane.submit(id, event).await
+        self.0.plane.submit_while_awaited(id, event).await
     }
 
     /// What the voters know, from a round of questions that began after this call. Its times are of [`Self::clock`].

@@ -116,17 +116,13 @@ impl Cluster {
             it.take_snapshot(own, name);
         }
         it.write(client, 2, 1);
-        it.must_order(Event::Command(Command::Clone {
-            disk: own,
-            snapshot: "tuesday".into(),
-            name: "copy".into(),
-        }));
+        it.must_command(Command::Clone { disk: own, snapshot: "tuesday".into(), name: "copy".into() });
         it.open(0, "copy");
         it.gateways[0] = None;
 
         let victim = it.create_disk("victim");
         let access = Access::Only(GatewayId::of(BYSTANDER));
-        it.must_order(Event::Command(Command::SetAccess { disk: victim, access }));
+        it.must_command(Command::SetAccess { disk: victim, access });
         let client = it.open(1, "victim");
         it.write(client, 0, SECRET);
         it.take_snapshot(victim, "monday");
@@ -237,15 +233,19 @@ impl Cluster {
     }
 
     fn create_disk(&mut self, name: &str) -> DiskId {
-        self.must_order(Event::Command(Command::CreateDisk { name: name.into(), size: DISK_BYTES }));
+        self.must_command(Command::CreateDisk { name: name.into(), size: DISK_BYTES });
         self.disk_id(name)
     }
 
     fn take_snapshot(&mut self, disk: DiskId, name: &str) {
-        self.must_order(Event::Command(Command::Snapshot { disk, name: name.into() }));
+        self.must_command(Command::Snapshot { disk, name: name.into() });
         self.run_until(WAIT_TIMEOUT, |it| {
             it.view.disk(disk).is_some_and(|disk| disk.history.pending.is_none())
         });
+    }
+
+    fn must_command(&mut self, command: Command) {
+        self.must_order(Event::command(command, self.view.position()));
     }
 
     fn must_order(&mut self, event: Event) {

@@ -48,7 +48,10 @@ fn a_gateway_s_flood_delays_neither_its_revocation_nor_another_gateway() {
     let mut next_id = 0;
     flood(&mut cluster, &mut next_id);
 
-    let revoke = Event::Command(Command::Revoke { subject: "gateway/thief".into(), through: 1 });
+    let revoke = Event::command(
+        Command::Revoke { subject: "gateway/thief".into(), through: 1 },
+        cluster.newest.position(),
+    );
     cluster.tell(follower, |process, now| process.control.propose(now, revoke));
     cluster.tell(honest, |process, now| process.control.propose(now, Event::Barrier));
     // Less than a proposer waits before it sends again, so nothing of theirs may be dropped.
@@ -97,7 +100,7 @@ fn a_gateway_cannot_suppress_a_node_s_proposal_by_guessing_its_id() {
     forge(&mut cluster, "thief", leader, last + 1..last + 100);
 
     let revoke = Command::Revoke { subject: "gateway/thief".into(), through: 1 };
-    cluster.order(leader, Event::Command(revoke), millis(50)).unwrap();
+    cluster.order(leader, Event::command(revoke, cluster.newest.position()), millis(50)).unwrap();
 }
 
 #[test]
@@ -122,7 +125,7 @@ fn the_voters_believe_a_gateway_about_no_store_no_resync_and_no_other_host_s_dis
     cluster.create_disk(0, "private");
     let [own, private] = ["own", "private"].map(|name| cluster.newest.disk_named(name).unwrap().id);
     let detach = Command::SetAccess { disk: private, access: Access::Nobody };
-    cluster.order(0, Event::Command(detach), seconds(1)).unwrap();
+    cluster.order(0, Event::command(detach, cluster.newest.position()), seconds(1)).unwrap();
     let traffic = Traffic { waiting: [(own, 5), (private, 9)].into_iter().collect(), ..Traffic::default() };
     let lies = Report {
         store: Some(StoreReport { used_bytes: u64::MAX, slots_behind: 32, ..StoreReport::default() }),
@@ -146,7 +149,11 @@ fn probes_on_a_disk_that_is_not_open_to_a_gateway_are_not_ordered_and_do_not_blo
     cluster.create_disk(0, "private");
     let &Disk { id: disk, generation, .. } = cluster.newest.disk_named("private").unwrap();
     cluster
-        .order(0, Event::Command(Command::SetAccess { disk, access: Access::Nobody }), seconds(1))
+        .order(
+            0,
+            Event::command(Command::SetAccess { disk, access: Access::Nobody }, cluster.newest.position()),
+            seconds(1),
+        )
         .unwrap();
 
     cluster.tell(gateway, |process, now| {
@@ -172,10 +179,11 @@ fn an_honest_gateway_has_five_thousand_events_ordered_at_once() {
 fn a_batch_of_the_largest_disks_takes_many_entries_and_other_events_pass_it() {
     let mut cluster = Cluster::new(1, 3, 3, Tuning { entry_work: 20_000, ..Tuning::default() });
     let leader = cluster.leader();
+    let seen = cluster.newest.position();
     cluster.tell(leader, |process, now| {
         for number in 0..5 {
             let command = Command::CreateDisk { name: format!("d{number}"), size: Disk::MAX_BYTES };
-            process.control.propose(now, Event::Command(command));
+            process.control.propose(now, Event::command(command, seen));
         }
     });
 
@@ -192,7 +200,9 @@ fn removing_snapshots_or_growing_disks_one_by_one_makes_epochs_no_faster_than_an
     let disk = cluster.newest.disk_named("web-1").unwrap().id;
     let names = || (0..10).map(|number| format!("s{number}"));
     for name in names() {
-        cluster.order(0, Event::Command(Command::Snapshot { disk, name }), seconds(1)).unwrap();
+        cluster
+            .order(0, Event::command(Command::Snapshot { disk, name }, cluster.newest.position()), seconds(1))
+            .unwrap();
     }
     let removals = Vec::from_iter(names().map(|name| Command::RemoveSnapshot { disk, name }));
     let growths = Vec::from_iter((1..=10).map(|step| Command::GrowDisk { disk, size: step << 40 }));
@@ -200,7 +210,7 @@ fn removing_snapshots_or_growing_disks_one_by_one_makes_epochs_no_faster_than_an
     for commands in [removals, growths] {
         let (began, first) = (cluster.now, cluster.newest.epoch());
         for command in commands {
-            cluster.order(0, Event::Command(command), seconds(1)).unwrap();
+            cluster.order(0, Event::command(command, cluster.newest.position()), seconds(1)).unwrap();
         }
         assert_eq!(cluster.newest.epoch().0 - first.0, 10);
         assert!(cluster.now - began >= 9 * cluster.tuning.epoch_gap);

@@ -146,7 +146,14 @@ fn files_stay_bounded_and_a_node_away_longer_than_the_log_still_rejoins() {
         cluster.order(0, Event::Barrier, seconds(2)).unwrap();
         if weight % 10 == 0 {
             cluster
-                .order(0, Event::Command(Command::SetWeight { node: cluster.id(0), weight }), seconds(1))
+                .order(
+                    0,
+                    Event::command(
+                        Command::SetWeight { node: cluster.id(0), weight },
+                        cluster.newest.position(),
+                    ),
+                    seconds(1),
+                )
                 .unwrap();
         }
         assert!(cluster.hosts[0].file.len() < 5000);
@@ -181,7 +188,7 @@ fn a_proposer_that_loads_a_snapshot_takes_its_outcomes_from_that() {
 fn a_node_that_is_out_is_found_although_every_node_that_it_knew_is_gone() {
     let mut cluster = Cluster::of(4, 4);
     let grace = Command::SetGrace(LEASE);
-    cluster.order(0, Event::Command(grace), seconds(1)).unwrap();
+    cluster.order(0, Event::command(grace, cluster.newest.position()), seconds(1)).unwrap();
     cluster.kill([3]);
     let successors = Vec::from_iter((0..7).map(|zone| cluster.add_node(4 + zone)));
     cluster.start(successors);

@@ -356,7 +356,7 @@ impl Change<'_> {
     fn set_bar(&mut self, name: &str, host: GatewayId, bar: Option<Bar>) {
         let mut bars = self.state.bars.remove(name).unwrap_or_default();
         match bar {
-            Some(bar) => bars.insert(host, bar),
+            Some(bar) => bars.insert(host, (bar, self.state.position)),
             None => bars.remove(&host),
         };
         if !bars.is_empty() {
@@ -382,6 +382,12 @@ impl Change<'_> {
         if after != before {
             self.state.claims.replace(id, &before, &after);
             let disk = self.disk_mut(id);
+            if after.has_new_user_since(&before) {
+                disk.opened = position;
+            }
+            if after.has_lost_user_since(&before) {
+                disk.closed = position;
+            }
             (disk.ownership, disk.ownership_changed) = (after, position);
         }
         result
@@ -389,6 +395,23 @@ impl Change<'_> {
 }
 
 impl Ownership {
+    /// Whether a client has come or reconnected, or another host has become the owner.
+    fn has_new_user_since(&self, before: &Self) -> bool {
+        let is_new = |claim: &Claim| {
+            before.claim_of(claim.host()).is_none_or(|was| {
+                claim.clients.iter().any(|client| !was.clients.contains(client))
+                    || (claim.hold == Hold::Unneeded && was.hold != Hold::Unneeded)
+            })
+        };
+        self.claims().any(is_new)
+            || self.owner().is_some_and(|owner| before.owner().map(Claim::host) != Some(owner.host()))
+    }
+
+    /// Whether a claim that protected the disk no longer does.
+    fn has_lost_user_since(&self, before: &Self) -> bool {
+        before.claims().any(|was| was.protects() && !self.claim_of(was.host()).is_some_and(Claim::protects))
+    }
+
     /// Replaces the owner's claim, and returns the former one. A migration goes on.
     fn replace_owner(&mut self, owner: Option<Claim>) -> Option<Claim> {
         if let Self::Migrating(migration) = self {

@@ -31,6 +31,11 @@ impl Disks {
         self.by_id.get(&disk).map(Arc::as_ref)
     }
 
+    /// The disk as it is now, whatever becomes of it.
+    pub(crate) fn share(&self, disk: DiskId) -> Option<Arc<Disk>> {
+        self.by_id.get(&disk).cloned()
+    }
+
     /// The caller must not change the disk's name, which is indexed.
     pub(crate) fn get_mut(&mut self, disk: DiskId) -> Option<&mut Disk> {
         self.by_id.get_mut(&disk).map(Arc::make_mut)

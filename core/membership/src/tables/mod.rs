@@ -12,7 +12,7 @@ pub(crate) use claims::Claims;
 pub(crate) use disks::Disks;
 pub(crate) use layers::Layers;
 pub(crate) use members::Members;
-pub(crate) use outcomes::Outcomes;
+pub(crate) use outcomes::{Outcomes, Product, Record};
 pub(crate) use slots::Slots;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -82,7 +82,7 @@ impl Cluster {
     }
 
     pub fn command(&mut self, command: Command) -> Outcome {
-        self.order(Event::Command(command))
+        self.order(Event::command(command, self.state.position()))
     }
 
     pub fn member(&self, name: &str) -> &Member {

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
-use super::disks::{disk_response, find_disk};
+use super::disks::{changed_disk, find_disk};
 use super::{ApiError, JsonResult};
 
 /// How long a request waits for the log to catch up with a gateway. A script may call just after it has
@@ -71,16 +71,16 @@ pub(super) async fn take_over(
     Path(name): Path<String>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
-    let view =
-        cluster.command(key, |view| Ok(Command::TakeOver { disk: find_disk(view, &name)?.id })).await?;
-    disk_response(&view, &name)
+    changed_disk(
+        &cluster.command(key, |view| Ok(Command::TakeOver { disk: find_disk(view, &name)?.id })).await?,
+    )
 }
 
 async fn set_access(cluster: &Cluster, key: IdempotencyKey, name: &str, access: Access) -> JsonResult<Disk> {
     _ = timeout(GATEWAY_TIMEOUT, until_ready(cluster, name, access)).await;
-    let view =
+    let committed =
         cluster.command(key, |view| Ok(Command::SetAccess { disk: find_disk(view, name)?.id, access }));
-    disk_response(&*view.await?, name)
+    changed_disk(&committed.await?)
 }
 
 async fn until_ready(cluster: &Cluster, name: &str, access: Access) -> Result<(), ApiError> {

@@ -1,17 +1,19 @@
 //! The handlers' access to the cluster: linearizable reads of its state, and commands that take effect once.
 
-use std::convert::Infallible;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use paddock_admin_types::IDEMPOTENCY_KEY_HEADER;
+use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, Problem, VoterState};
 use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
 use paddock_daemon::Handle;
-use paddock_membership::{Command, Event, Outcome, ProposalId, ReceivedReport, Reports, View};
-use paddock_types::NodeId;
+use paddock_membership::{
+    Caller, Command, Disk, Event, Outcome, ProposalId, Provenance, ReceivedReport, Reports, View,
+};
+use paddock_types::{NodeId, Position};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -28,6 +30,14 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) struct Cluster {
     pub(super) handle: Handle,
+    /// The admin on the other end of the connection.
+    pub(super) caller: Option<Caller>,
+}
+
+/// A command that has taken effect, and a view that includes it.
+pub(super) struct Committed {
+    pub(super) view: Arc<View>,
+    id: ProposalId,
 }
 
 /// The replicated state, together with what the voters know from heartbeats.
@@ -50,28 +60,38 @@ pub(crate) struct Freshness {
 /// Identifies one request of one client, however often and to whichever nodes it is sent. It becomes the id
 /// of the proposal, and the state remembers the outcomes of recent ids.
 #[derive(Clone, Copy)]
-pub(super) struct IdempotencyKey(u128);
+pub(super) struct IdempotencyKey {
+    id: ProposalId,
+    /// The position that the client saw before it made the request, if it says.
+    seen: Option<Position>,
+}
 
 /// How [`IdempotencyKey`] appears in the API's description.
 #[derive(IntoParams)]
-#[into_params(parameter_in = Header, names("Idempotency-Key"))]
+#[into_params(parameter_in = Header, names("Idempotency-Key", "Paddock-Seen"))]
 #[expect(dead_code, reason = "it is only used in the OpenAPI description")]
 pub(super) struct IdempotencyKeyHeader(
     /// Any unique text. If one of the cluster's last 4,096 commands had the same key, its outcome is returned
     /// and nothing is changed.
     Option<String>,
+    /// What `GET /position` answered before the request was first sent. However long the request is delayed, it
+    /// then takes effect at most once, and not on anything that was opened or changed since.
+    Option<u64>,
 );
 
 impl Cluster {
     pub(crate) fn new(handle: Handle) -> Self {
-        Self { handle }
+        Self { handle, caller: None }
     }
 
     /// A view that includes every change committed before this call. It is obtained by committing a no-op
-    /// entry and applying the log up to it, so a node that is cut off can never return one.
+    /// entry and applying the log up to it, so a node that is cut off can never return one. Nor does a caller
+    /// get one after its revocation.
     pub(super) async fn view(&self) -> Result<Arc<View>, ApiError> {
-        self.commit(ProposalId(rand::random()), Event::Barrier).await??;
-        Ok(self.handle.view())
+        self.commit(ProposalId(rand::random()), Event::Barrier).await.ok_or_else(no_quorum)??;
+        let view = self.handle.view();
+        view.check_caller(self.caller.as_ref())?;
+        Ok(view)
     }
 
     pub(crate) async fn report(
@@ -97,27 +117,32 @@ impl Cluster {
     }
 
     /// Commits the command that `make_command` builds from a current view, unless a command with this key was
-    /// committed already. Returns a view that includes the command.
-    ///
-    /// Getting the view first also keeps a cut-off node from proposing. Its proposal could otherwise be
-    /// committed when the partition heals, long after the client gave up.
+    /// committed already.
     pub(super) async fn command(
         &self,
         key: IdempotencyKey,
         make_command: impl FnOnce(&View) -> Result<Command, ApiError>,
-    ) -> Result<Arc<View>, ApiError> {
+    ) -> Result<Committed, ApiError> {
         let view = self.view().await?;
-        match view.outcome_of(ProposalId(key.0)) {
-            Some(outcome) => outcome.clone()?,
-            None => self.commit_command(key, make_command(&view)?).await?,
+        if let Some(outcome) = key.outcome_in(&view) {
+            outcome.clone()?;
+            return Ok(Committed { view, id: key.id });
         }
-        Ok(self.handle.view())
+        view.check_remembers(key.seen_or(&view)?)?;
+        self.commit_command(key, &view, make_command(&view)?).await?;
+        Ok(Committed { view: self.handle.view(), id: key.id })
     }
 
-    pub(super) async fn commit_command(&self, key: IdempotencyKey, command: Command) -> Result<(), ApiError> {
-        let event = Event::Command(command);
-        // The voters silently drop an event that is too large or of too new a format, and this process would
-        // then propose it again for as long as it runs. So such an event is refused here.
+    /// `view` must be from [`Self::view`], during this request.
+    pub(super) async fn commit_command(
+        &self,
+        key: IdempotencyKey,
+        view: &View,
+        command: Command,
+    ) -> Result<(), ApiError> {
+        let provenance = Provenance { seen: key.seen_or(view)?, caller: self.caller.clone() };
+        let event = Event::Command(command, provenance);
+        // The voters silently drop an event that is too large or of too new a format, so it is refused here.
         self.handle.view().admits(&event)?;
         if !fits_an_entry(&event) {
             return Err(Problem::new(
@@ -127,13 +152,29 @@ impl Cluster {
             )
             .into());
         }
-        Ok(self.commit(ProposalId(key.0), event).await??)
+        Ok(self.commit(key.id, event).await.ok_or_else(|| no_quorum().with_unknown_outcome())??)
     }
 
-    async fn commit(&self, id: ProposalId, event: Event) -> Result<Outcome, ApiError> {
-        let (_, outcome) =
-            timeout(COMMIT_TIMEOUT, self.handle.order(id, event)).await.map_err(|_| no_quorum())??;
-        Ok(outcome)
+    /// `None` if the event was not seen in the log in time. It is then withdrawn, but may be committed all the same.
+    async fn commit(&self, id: ProposalId, event: Event) -> Option<Outcome> {
+        let (_, outcome) = timeout(COMMIT_TIMEOUT, self.handle.order(id, event)).await.ok()?.ok()?;
+        Some(outcome)
+    }
+}
+
+impl Committed {
+    /// The disk that the command made or changed, even if it has been removed since.
+    pub(super) fn disk(&self) -> Result<&Disk, Problem> {
+        let forgotten = || Problem::new(Kind::Failed, "forgotten", "the command took effect, long ago");
+        self.view.disk_of_command(self.id).ok_or_else(forgotten)
+    }
+}
+
+impl Deref for Committed {
+    type Target = View;
+
+    fn deref(&self) -> &View {
+        &self.view
     }
 }
 
@@ -174,18 +215,43 @@ fn no_quorum() -> Problem {
 impl IdempotencyKey {
     /// Mixes the body into the key, so that a key that is reused with another body counts as another request.
     pub(super) fn with(self, body: &impl Serialize) -> Self {
-        Self(xxh3_128(&serde_json::to_vec(&(self.0, body)).expect("the API's types are all JSON")))
+        let text = serde_json::to_vec(&(self.id.0, body)).expect("the API's types are all JSON");
+        Self { id: ProposalId(xxh3_128(&text)), ..self }
+    }
+
+    /// How the request ended, if this is a repeat.
+    pub(super) fn outcome_in(self, view: &View) -> Option<&Outcome> {
+        view.outcome_of(self.id)
+    }
+
+    /// The position by which the command is judged: the client's, or else that of a current view.
+    fn seen_or(self, current: &View) -> Result<Position, Problem> {
+        match self.seen {
+            Some(seen) if seen > current.position() => Err(bad_position()),
+            seen => Ok(seen.unwrap_or(current.position())),
+        }
     }
 }
 
 impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
-    type Rejection = Infallible;
+    type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
-        let key = parts
-            .headers
-            .get(IDEMPOTENCY_KEY_HEADER)
-            .map_or_else(rand::random, |key| xxh3_128(key.as_bytes()));
-        Ok(Self(key).with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query())))
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let key = parts.headers.get(IDEMPOTENCY_KEY_HEADER);
+        let id = ProposalId(key.map_or_else(rand::random, |key| xxh3_128(key.as_bytes())));
+        let seen = parts.headers.get(SEEN_HEADER).map(|seen| {
+            seen.to_str().ok().and_then(|seen| seen.parse().ok()).map(Position).ok_or_else(bad_position)
+        });
+        let key = Self { id, seen: seen.transpose()? };
+        Ok(key.with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query())))
     }
+}
+
+fn bad_position() -> Problem {
+    Problem::new(
+        Kind::Invalid,
+        "bad_position",
+        "Paddock-Seen is not a position that this cluster has reached",
+    )
+    .next("GET /v1/position")
 }

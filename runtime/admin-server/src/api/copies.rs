@@ -7,7 +7,7 @@ use paddock_admin_types::{Disk, DiskSize, Name};
 use paddock_membership::{Command, CopyId};
 
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
-use super::disks::{disk_response, find_disk};
+use super::disks::{changed_disk, find_disk};
 use super::{ApiError, JsonResult};
 
 /// Create an unfinished disk, which opens only as the export NAME+COPY. COPY is any random number
@@ -22,8 +22,8 @@ pub(super) async fn begin_import(
     key: IdempotencyKey,
     Json(DiskSize { size }): Json<DiskSize>,
 ) -> JsonResult<Disk> {
-    let command = Command::BeginImport { name: name.clone(), size, copy: CopyId(copy) };
-    disk_response(&*cluster.command(key.with(&size), |_| Ok(command)).await?, &name)
+    let command = Command::BeginImport { name, size, copy: CopyId(copy) };
+    changed_disk(&cluster.command(key.with(&size), |_| Ok(command)).await?)
 }
 
 /// Say that an import is complete, so that any client may open its disk
@@ -70,10 +70,10 @@ pub(super) async fn begin_apply(
     key: IdempotencyKey,
     Json(DiskSize { size }): Json<DiskSize>,
 ) -> JsonResult<Disk> {
-    let view = cluster.command(key.with(&size), |view| {
+    let committed = cluster.command(key.with(&size), |view| {
         Ok(Command::BeginApply { disk: find_disk(view, &name)?.id, size, copy: CopyId(copy) })
     });
-    disk_response(&*view.await?, &name)
+    changed_disk(&committed.await?)
 }
 
 /// Say that a diff has been applied, and take its snapshot. The disk is finished once that is no longer pending
@@ -88,8 +88,8 @@ pub(super) async fn finish_apply(
     key: IdempotencyKey,
     Json(Name { name: snapshot }): Json<Name>,
 ) -> JsonResult<Disk> {
-    let view = cluster.command(key.with(&snapshot), |view| {
+    let committed = cluster.command(key.with(&snapshot), |view| {
         Ok(Command::FinishApply { disk: find_disk(view, &name)?.id, copy: CopyId(copy), snapshot })
     });
-    super::snapshots::respond_once_sealed(&cluster, view.await?, &name).await
+    super::snapshots::respond_once_sealed(&cluster, committed.await?).await
 }

@@ -15,7 +15,7 @@ use paddock_types::{ObjectIndex, SlotId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::{ApiError, JsonResult};
 
 #[derive(Deserialize, IntoParams)]
@@ -43,8 +43,7 @@ pub(super) async fn create(
     key: IdempotencyKey,
     Json(new): Json<NewDisk>,
 ) -> JsonResult<Disk> {
-    let view = cluster.command(key.with(&new), |_| Ok(creation(&new))).await?;
-    disk_response(&view, &new.name)
+    changed_disk(&cluster.command(key.with(&new), |_| Ok(creation(&new))).await?)
 }
 
 /// Create up to 1,000 disks. If one is refused, others may have been created
@@ -65,8 +64,10 @@ pub(super) async fn create_many(
         )
         .into());
     }
-    cluster.view().await?;
-    try_join_all(disks.iter().map(|new| cluster.commit_command(key.with(new), creation(new)))).await.map(drop)
+    let view = cluster.view().await?;
+    try_join_all(disks.iter().map(|new| cluster.commit_command(key.with(new), &view, creation(new))))
+        .await
+        .map(drop)
 }
 
 /// Show a disk
@@ -89,9 +90,9 @@ pub(super) async fn grow(
     key: IdempotencyKey,
     Json(DiskSize { size }): Json<DiskSize>,
 ) -> JsonResult<Disk> {
-    let view = cluster
+    let committed = cluster
         .command(key.with(&size), |view| Ok(Command::GrowDisk { disk: find_disk(view, &name)?.id, size }));
-    disk_response(&*view.await?, &name)
+    changed_disk(&committed.await?)
 }
 
 /// Replace a disk's limits, also while it is in use
@@ -110,10 +111,10 @@ pub(super) async fn limit(
         bytes_per_second: wanted.bytes_per_second.and_then(NonZeroU64::new),
         burst: Duration::from_secs(wanted.burst_seconds),
     };
-    let view = cluster.command(key.with(&wanted), |view| {
+    let committed = cluster.command(key.with(&wanted), |view| {
         Ok(Command::LimitDisk { disk: find_disk(view, &name)?.id, limits })
     });
-    disk_response(&*view.await?, &name)
+    changed_disk(&committed.await?)
 }
 
 /// Delete a disk and free its space
@@ -185,9 +186,14 @@ fn creation(new: &NewDisk) -> Command {
     Command::CreateDisk { name: new.name.clone(), size: new.size }
 }
 
+/// Finds a disk by its name, or by its [exact name](Disk::exact_name).
 pub(super) fn find_disk<'a>(view: &'a View, name: &str) -> Result<&'a membership::Disk, Problem> {
     let unknown = || Problem::new(Kind::NotFound, "no_such_disk", format!("there is no disk named {name}"));
-    view.disk_named(name).ok_or_else(|| match name.split_once('@') {
+    let found = match name.split_once(':') {
+        Some((name, id)) => view.disk_named(name).filter(|disk| id.parse() == Ok(disk.id.0)),
+        None => view.disk_named(name),
+    };
+    found.ok_or_else(|| match name.split_once('@') {
         Some((disk, _)) => {
             unknown().because("a name with @ is a snapshot's").next(format!("paddock disk snapshots {disk}"))
         }
@@ -197,6 +203,10 @@ pub(super) fn find_disk<'a>(view: &'a View, name: &str) -> Result<&'a membership
 
 pub(super) fn disk_response(view: &View, name: &str) -> JsonResult<Disk> {
     Ok(Json(describe(view, find_disk(view, name)?)))
+}
+
+pub(super) fn changed_disk(committed: &Committed) -> JsonResult<Disk> {
+    Ok(Json(describe(committed, committed.disk()?)))
 }
 
 fn describe(view: &View, disk: &membership::Disk) -> Disk {
@@ -209,6 +219,7 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
     });
     Disk {
         name: disk.name.clone(),
+        id: disk.id.0,
         size: disk.size,
         attached_to: disk.attached_to().and_then(name_of),
         restricted: disk.access != Access::Anyone,

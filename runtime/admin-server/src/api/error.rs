@@ -36,6 +36,9 @@ impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
         let (kind, code) = match refusal {
             Refusal::Stale => (Kind::Conflict, "stale"),
+            Refusal::Overtaken => (Kind::Conflict, "overtaken"),
+            Refusal::Forgotten => (Kind::TimedOut, "outcome_unknown"),
+            Refusal::Revoked { .. } => (Kind::Failed, "revoked"),
             Refusal::NoSuchNode => (Kind::NotFound, "no_such_node"),
             Refusal::NoSuchDisk => (Kind::NotFound, "no_such_disk"),
             Refusal::BadName { .. } => (Kind::Invalid, "bad_name"),

@@ -41,7 +41,7 @@ pub(super) async fn start_scrub(State(cluster): State<Cluster>) -> JsonResult<Sc
     scrub_progress(&cluster, true).await
 }
 
-async fn scrub_progress(Cluster { handle }: &Cluster, start: bool) -> JsonResult<Scrub> {
+async fn scrub_progress(Cluster { handle, .. }: &Cluster, start: bool) -> JsonResult<Scrub> {
     let progress = handle.scrub(start).await?;
     Ok(Json(Scrub {
         node: handle.name().to_owned(),
@@ -55,7 +55,7 @@ async fn scrub_progress(Cluster { handle }: &Cluster, start: bool) -> JsonResult
 
 /// Show where this node serves the web page
 #[utoipa::path(get, path = "/self/page", responses((status = OK, body = WebPageAddress)))]
-pub(super) async fn page(State(Cluster { handle }): State<Cluster>) -> Json<WebPageAddress> {
+pub(super) async fn page(State(Cluster { handle, .. }): State<Cluster>) -> Json<WebPageAddress> {
     let own = || handle.view().member_named(handle.name())?.1.address.parse::<SocketAddr>().ok();
     let address = handle.metrics_address().map(|address| match own() {
         Some(own) if address.ip().is_unspecified() => SocketAddr::new(own.ip(), address.port()),

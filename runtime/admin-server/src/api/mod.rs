@@ -28,6 +28,7 @@ use paddock_admin_types::NODES_HEADER;
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::Identity;
 use paddock_daemon::{AdminListener, Handle};
+use paddock_membership::Caller;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -53,11 +54,12 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
         .merge(unlisted)
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
         .layer(middleware::map_response(error::explain_rejection))
-        .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header))
-        .with_state(Cluster::new(handle));
+        .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header));
     loop {
         let (stream, admin) = listener.accept().await;
-        let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin), router.clone()));
+        let caller = Caller { subject: admin.subject(), serial: admin.serial.0 };
+        let router = router.clone().with_state(Cluster { handle: handle.clone(), caller: Some(caller) });
+        let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin), router));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
         tokio::spawn(http.serve_connection(TokioIo::new(stream), service));
@@ -79,6 +81,7 @@ pub fn description() -> utoipa::openapi::OpenApi {
 fn routes() -> OpenApiRouter<Cluster> {
     let version_1 = OpenApiRouter::new()
         .routes(routes!(status::show))
+        .routes(routes!(status::position))
         .routes(routes!(status::settings, status::change_settings))
         .routes(routes!(status::preview_settings))
         .routes(routes!(disks::list, disks::create))

@@ -1,18 +1,17 @@
 //! Snapshots, clones and live migration.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
 use paddock_admin_types::{Disk, MigrationTarget, Name};
-use paddock_membership::{Command, View};
+use paddock_membership::Command;
 use paddock_types::GatewayId;
 use tokio::time::timeout;
 
 use super::JsonResult;
-use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
-use super::disks::{disk_response, find_disk};
+use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader};
+use super::disks::{changed_disk, find_disk};
 
 /// How long the response waits for a pending snapshot to be sealed. A disk in use is quiesced in
 /// milliseconds, so the client rarely has to poll.
@@ -30,24 +29,21 @@ pub(super) async fn snapshot(
     Json(Name { name }): Json<Name>,
 ) -> JsonResult<Disk> {
     let key = key.with(&name);
-    let view =
+    let committed =
         cluster.command(key, |view| Ok(Command::Snapshot { disk: find_disk(view, &disk)?.id, name })).await?;
-    respond_once_sealed(&cluster, view, &disk).await
+    respond_once_sealed(&cluster, committed).await
 }
 
 /// Shows the disk, after a short wait for its pending snapshot.
-pub(super) async fn respond_once_sealed(
-    cluster: &Cluster,
-    mut view: Arc<View>,
-    disk: &str,
-) -> JsonResult<Disk> {
+pub(super) async fn respond_once_sealed(cluster: &Cluster, mut committed: Committed) -> JsonResult<Disk> {
+    let id = committed.disk()?.id;
     let sealed = async {
-        while view.disk_named(disk).is_some_and(|disk| disk.history.pending.is_some()) {
-            view = cluster.handle.view_at(view.position().next()).await;
+        while committed.view.disk(id).is_some_and(|disk| disk.history.pending.is_some()) {
+            committed.view = cluster.handle.view_at(committed.position().next()).await;
         }
     };
     _ = timeout(SEAL_TIMEOUT, sealed).await;
-    disk_response(&view, disk)
+    changed_disk(&committed)
 }
 
 /// Delete a snapshot, or withdraw a pending one. Its space is freed in the background
@@ -61,9 +57,9 @@ pub(super) async fn remove_snapshot(
     Path((disk, name)): Path<(String, String)>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
-    let view =
+    let committed =
         cluster.command(key, |view| Ok(Command::RemoveSnapshot { disk: find_disk(view, &disk)?.id, name }));
-    disk_response(&*view.await?, &disk)
+    changed_disk(&committed.await?)
 }
 
 /// Roll a disk back to one of its snapshots. All snapshots stay
@@ -77,9 +73,9 @@ pub(super) async fn roll_back(
     Path((disk, snapshot)): Path<(String, String)>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
-    let view =
+    let committed =
         cluster.command(key, |view| Ok(Command::RollBack { disk: find_disk(view, &disk)?.id, snapshot }));
-    disk_response(&*view.await?, &disk)
+    changed_disk(&committed.await?)
 }
 
 /// Create a thin, writable disk from a snapshot
@@ -94,10 +90,10 @@ pub(super) async fn clone(
     key: IdempotencyKey,
     Json(Name { name }): Json<Name>,
 ) -> JsonResult<Disk> {
-    let view = cluster.command(key.with(&name), |view| {
+    let committed = cluster.command(key.with(&name), |view| {
         Ok(Command::Clone { disk: find_disk(view, &disk)?.id, snapshot, name: name.clone() })
     });
-    disk_response(&*view.await?, &name)
+    changed_disk(&committed.await?)
 }
 
 /// Flatten a clone: copy its base into it, in the background, until `clone_of` is gone
@@ -110,8 +106,8 @@ pub(super) async fn flatten(
     Path(disk): Path<String>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
-    let view = cluster.command(key, |view| Ok(Command::Flatten { disk: find_disk(view, &disk)?.id }));
-    disk_response(&*view.await?, &disk)
+    let committed = cluster.command(key, |view| Ok(Command::Flatten { disk: find_disk(view, &disk)?.id }));
+    changed_disk(&committed.await?)
 }
 
 /// Name a migration target, which may then open the disk too. Its first write moves the disk
@@ -126,9 +122,9 @@ pub(super) async fn migrate(
     Json(MigrationTarget { gateway }): Json<MigrationTarget>,
 ) -> JsonResult<Disk> {
     let to = gateway.as_deref().map(GatewayId::of);
-    let view = cluster
+    let committed = cluster
         .command(key.with(&gateway), |view| Ok(Command::Migrate { disk: find_disk(view, &disk)?.id, to }));
-    disk_response(&*view.await?, &disk)
+    changed_disk(&committed.await?)
 }
 
 /// Give a disk to its migration target, whose VM has not written yet. The source must have closed it
@@ -141,6 +137,7 @@ pub(super) async fn finish_migration(
     Path(disk): Path<String>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
-    let view = cluster.command(key, |view| Ok(Command::FinishMigration { disk: find_disk(view, &disk)?.id }));
-    disk_response(&*view.await?, &disk)
+    let committed =
+        cluster.command(key, |view| Ok(Command::FinishMigration { disk: find_disk(view, &disk)?.id }));
+    changed_disk(&committed.await?)
 }

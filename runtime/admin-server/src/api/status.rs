@@ -44,6 +44,12 @@ pub(super) async fn show(
     Ok(Json(run_blocking(move || status_in(&report, Duration::from_millis(waiting.waited_ms))).await))
 }
 
+/// Show how far the cluster's log has come, for the `Paddock-Seen` header of a request
+#[utoipa::path(get, path = "/position", responses((status = OK, body = u64, content_type = "application/json")))]
+pub(super) async fn position(State(cluster): State<Cluster>) -> JsonResult<u64> {
+    Ok(Json(cluster.view().await?.position().0))
+}
+
 /// Show the cluster's settings
 #[utoipa::path(get, path = "/settings", responses((status = OK, body = Settings)))]
 pub(super) async fn settings(State(cluster): State<Cluster>) -> JsonResult<Settings> {

@@ -53,7 +53,10 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
         apply(&mut state, events);
     }
     let (moving, disk) = (state.clone(), state.disk_named("own").expect("the fixture has it").id);
-    apply(&mut state, [Event::Command(Command::RemoveSnapshot { disk, name: "monday".into() })]);
+    apply(
+        &mut state,
+        [Event::command(Command::RemoveSnapshot { disk, name: "monday".into() }, moving.position())],
+    );
     for wiped in ["n1", "n2"] {
         join(&mut lost, wiped, 1);
     }
@@ -88,7 +91,8 @@ pub fn run(bytes: &[u8]) -> Reached {
                 if let Some(command) = command.as_ref().filter(|_| input.one_in(8)) {
                     _ = Preview::of(&state, &reports, command);
                 }
-                let is_accepted = apply(&mut state, command.map(Event::Command));
+                let is_accepted =
+                    apply(&mut state, command.map(|command| Event::command(command, before.position())));
                 if state.disks().count() > before.disks().count() {
                     reached.insert("a command makes a disk");
                 }

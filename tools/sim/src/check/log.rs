@@ -171,7 +171,7 @@ fn check_access(state: &State) -> Result<(), Violation> {
 fn changes_a_member(event: &Event) -> bool {
     matches!(
         event,
-        Event::Command(Command::SetIntent { .. } | Command::SetWeight { .. } | Command::SetZone { .. })
+        Event::Command(Command::SetIntent { .. } | Command::SetWeight { .. } | Command::SetZone { .. }, _)
     )
 }
 
@@ -191,7 +191,7 @@ fn has_expired(earlier: &State, later: &View, node: NodeId) -> bool {
     let removes = |event: &Event| {
         let departs =
             matches!(*event, Event::Retire { node: it } | Event::Leave { node: it, .. } if it == node);
-        *event == Event::Command(Command::SetIntent { node, intent: Intent::Remove })
+        matches!(*event, Event::Command(Command::SetIntent { node: it, intent: Intent::Remove }, _) if it == node)
             || (departs && was.intent == Intent::Remove)
     };
     match &later.entries_after(earlier.position())[..] {

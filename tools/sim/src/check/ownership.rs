@@ -121,16 +121,17 @@ impl Step<'_> {
             || self.any(|event| match *event {
                 Event::Command(
                     Command::TakeOver { disk: id } | Command::RemoveDisk { disk: id, force: true },
+                    _,
                 ) => id == disk.id,
-                Event::Command(Command::Evict { host }) => host == claim.host(),
-                Event::Command(Command::AcceptLoss { ref slots }) => {
+                Event::Command(Command::Evict { host }, _) => host == claim.host(),
+                Event::Command(Command::AcceptLoss { ref slots }, _) => {
                     disk.slots().iter().any(|it| slots.contains(it))
                 }
                 Event::HoldsElapsed(ref holds) => holds.iter().any(|reading| {
                     claim.hold == Hold::Running(reading.since)
                         && reading.elapsed >= self.later.settings().hold
                 }),
-                Event::Command(Command::Migrate { disk: id, .. }) => id == disk.id && is_destination,
+                Event::Command(Command::Migrate { disk: id, .. }, _) => id == disk.id && is_destination,
                 Event::Attach { disk: id, to, .. } => {
                     id == disk.id && disk.ownership.is_destination(to.gateway) && self.has_write_waiting(disk)
                 }
@@ -156,8 +157,10 @@ impl Step<'_> {
                 disk.ownership.claim_of(host).is_some_and(|it| self.successor(disk.id, it).is_none());
             let has_cause = has_lost
                 || self.earlier.bar(name, host) == Some(&Bar::Host)
-                || (self.has_listed(disk.id, host) && self.any(|event| matches!(event, Event::Command(_))))
-                || self.any(|event| *event == Event::Command(Command::Evict { host }));
+                || (self.has_listed(disk.id, host) && self.any(|event| matches!(event, Event::Command(..))))
+                || self.any(
+                    |event| matches!(*event, Event::Command(Command::Evict { host: it }, _) if it == host),
+                );
             if !has_cause {
                 return Err((name.into(), host, OwnershipError::BarredWithoutCause));
             }
@@ -185,10 +188,10 @@ impl Step<'_> {
 
     fn readmits(&self, name: &str, host: GatewayId) -> bool {
         self.any(|event| match *event {
-            Event::Command(Command::Readmit { host: readmitted, ref disk }) => {
+            Event::Command(Command::Readmit { host: readmitted, ref disk }, _) => {
                 readmitted == host && disk.as_deref().is_none_or(|disk| disk == name)
             }
-            Event::Command(Command::SetAccess { disk, access }) => {
+            Event::Command(Command::SetAccess { disk, access }, _) => {
                 let disk = self.later.disk(disk).or(self.earlier.disk(disk));
                 access == Access::Only(host) && disk.is_some_and(|disk| disk.name == name)
             }

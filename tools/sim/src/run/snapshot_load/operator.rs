@@ -128,33 +128,33 @@ impl SnapshotLoad {
         };
         match event {
             _ if self.given_up => {}
-            Event::Command(Command::CreateDisk { name, .. }) if name.starts_with('a') => {
+            Event::Command(Command::CreateDisk { name, .. }, _) if name.starts_with('a') => {
                 self.contents.insert(name.clone(), Contents::default());
             }
-            Event::Command(Command::Clone { disk, snapshot, name }) => {
+            Event::Command(Command::Clone { disk, snapshot, name }, _) => {
                 self.contents.insert(name.clone(), snapshot_of(self, *disk, snapshot).0);
                 world.totals.add_work(Work::Clones, 1);
             }
-            Event::Command(Command::RollBack { disk, snapshot })
+            Event::Command(Command::RollBack { disk, snapshot }, _)
                 if earlier.disk(*disk).is_some_and(|disk| disk.name.starts_with('a')) =>
             {
                 let (contents, name) = snapshot_of(self, *disk, snapshot);
                 self.roll_back(world, &name, contents);
                 world.totals.add_work(Work::SnapshotsRestored, 1);
             }
-            &Event::Command(Command::Migrate { disk, to: Some(to) }) => {
+            &Event::Command(Command::Migrate { disk, to: Some(to) }, _) => {
                 if let Some(disk) = earlier.disk(disk) {
                     self.destinations.insert((disk.name.clone(), to));
                 }
             }
-            Event::Command(Command::AcceptLoss { slots }) => {
+            Event::Command(Command::AcceptLoss { slots }, _) => {
                 let has_lost =
                     |state: &State| state.disks_using(slots).iter().any(|disk| disk.name.starts_with('a'));
                 if has_lost(earlier) || has_lost(self.log_reader.state()) {
                     self.give_up(world);
                 }
             }
-            Event::Command(Command::SetAccess { .. }) => world.totals.add_work(Work::AccessChanges, 1),
+            Event::Command(Command::SetAccess { .. }, _) => world.totals.add_work(Work::AccessChanges, 1),
             // Reconciliations are not counted. Every snapshot has one, so they would hide it if no seed ever
             // coalesced or flattened.
             Event::Transferred { transfer: Transfer { from: TransferSource::Replicas(_), .. }, .. } => {}

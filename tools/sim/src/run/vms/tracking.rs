@@ -22,7 +22,7 @@ struct Change<'a> {
 
 impl Change<'_> {
     fn has_command(self, which: impl Fn(&Command) -> bool) -> bool {
-        self.events.iter().any(|event| matches!(event, Event::Command(command) if which(command)))
+        self.events.iter().any(|event| matches!(event, Event::Command(command, _) if which(command)))
     }
 }
 
@@ -53,7 +53,7 @@ impl Vms {
 
     fn accepts_own_loss(&self, events: &[Event], states: [&State; 2]) -> bool {
         events.iter().any(|event| {
-            let Event::Command(Command::AcceptLoss { slots }) = event else { return false };
+            let Event::Command(Command::AcceptLoss { slots }, _) = event else { return false };
             let mut disks = states.into_iter().flat_map(|state| state.disks_using(slots));
             disks.any(|disk| self.disks.iter().any(|own| own.name == disk.name))
         })
@@ -65,12 +65,12 @@ impl Vms {
         let name = self.disks[at].name.clone();
         for event in events {
             let host = match *event {
-                Event::Command(Command::Readmit { host, ref disk })
+                Event::Command(Command::Readmit { host, ref disk }, _)
                     if disk.as_ref().is_none_or(|it| *it == name) =>
                 {
                     host
                 }
-                Event::Command(Command::SetAccess { disk, access: Access::Only(host) })
+                Event::Command(Command::SetAccess { disk, access: Access::Only(host) }, _)
                     if earlier.disk(disk).is_some_and(|disk| disk.name == name) =>
                 {
                     host

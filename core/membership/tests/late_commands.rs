@@ -1,0 +1,193 @@
+//! A command takes effect at most once, and only on the state that its caller saw (command rule).
+
+mod cluster;
+
+use cluster::{Cluster, GIB, id, seconds};
+use paddock_membership::{Access, Caller, Command, Event, Intent, Outcome, Proposal, Provenance, Refusal};
+
+impl Cluster {
+    /// A command that is given now, and has not reached the log yet.
+    fn give(&mut self, command: Command) -> Proposal {
+        self.propose(Event::command(command, self.state.position()))
+    }
+
+    fn deliver(&mut self, proposal: &Proposal) -> Outcome {
+        self.commit(vec![proposal.clone()]).outcomes.remove(0).1
+    }
+
+    /// Gives more commands than the state remembers.
+    fn flood(&mut self) {
+        for _ in 0..5 {
+            let event = Event::command(Command::PauseRecovery(false), self.state.position());
+            self.order_all(vec![event; 1000]);
+        }
+    }
+}
+
+/// d1 has the snapshot `monday`.
+fn with_snapshot() -> (Cluster, Command) {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let disk = cluster.disk("d1").id;
+    cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
+    (cluster, Command::RollBack { disk, snapshot: "monday".into() })
+}
+
+#[test]
+fn a_roll_back_is_not_applied_again_after_its_outcome_was_forgotten() {
+    let (mut cluster, roll_back) = with_snapshot();
+    let roll_back = cluster.give(roll_back);
+    cluster.deliver(&roll_back).unwrap();
+    let top = cluster.disk("d1").top;
+
+    cluster.flood();
+
+    assert_eq!(cluster.deliver(&roll_back), Err(Refusal::Forgotten));
+    assert_eq!(cluster.disk("d1").top, top);
+}
+
+#[test]
+fn a_late_roll_back_or_removal_spares_what_a_guest_wrote_since_even_one_that_was_running_already() {
+    for was_running in [false, true] {
+        let (mut cluster, roll_back) = with_snapshot();
+        let (disk, g1) = (cluster.disk("d1").id, cluster.hello("g1", 1));
+        if was_running {
+            cluster.list_clients(g1, &[1]).unwrap();
+        }
+        let late = [roll_back.clone(), Command::RemoveDisk { disk, force: false }].map(|it| cluster.give(it));
+
+        cluster.list_clients(g1, &[1]).unwrap();
+        cluster.list_clients(g1, &[]).unwrap();
+
+        for command in &late {
+            assert_eq!(cluster.deliver(command), Err(Refusal::Overtaken));
+        }
+        cluster.command(roll_back).unwrap();
+    }
+}
+
+#[test]
+fn a_late_take_over_eviction_or_forced_removal_spares_a_guest_that_came_or_came_back_since() {
+    for has_come_back in [false, true] {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        let (disk, g1) = (cluster.disk("d1").id, cluster.hello("g1", 1));
+        if has_come_back {
+            cluster.open(g1).unwrap();
+            cluster.report_gone(g1);
+        }
+        let commands = [
+            Command::TakeOver { disk },
+            Command::Evict { host: g1.gateway },
+            Command::RemoveDisk { disk, force: true },
+        ];
+        let late = commands.map(|it| cluster.give(it));
+
+        let g1 = cluster.hello("g1", 2);
+        cluster.list_clients(g1, &[1]).unwrap();
+
+        for command in &late {
+            assert_eq!(cluster.deliver(command), Err(Refusal::Overtaken));
+        }
+        assert!(cluster.disk("d1").ownership.is_owned_by(g1));
+    }
+}
+
+#[test]
+fn a_guest_cannot_keep_its_disk_by_listing_the_same_clients_again() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let g1 = cluster.hello("g1", 1);
+    cluster.open(g1).unwrap();
+    let take_over = cluster.give(Command::TakeOver { disk: cluster.disk("d1").id });
+
+    cluster.list_clients(g1, &[1]).unwrap();
+
+    cluster.deliver(&take_over).unwrap();
+}
+
+#[test]
+fn a_late_readmission_does_not_lift_a_bar_that_was_set_since() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (disk, g1) = (cluster.disk("d1").id, cluster.hello("g1", 1));
+    cluster.open(g1).unwrap();
+    let commands = [
+        Command::Readmit { host: g1.gateway, disk: None },
+        Command::SetAccess { disk, access: Access::Only(g1.gateway) },
+    ];
+    let late = commands.map(|it| cluster.give(it));
+
+    cluster.command(Command::TakeOver { disk }).unwrap();
+
+    for command in &late {
+        assert_eq!(cluster.deliver(command), Err(Refusal::Overtaken));
+    }
+    assert!(cluster.state.barred_hosts("d1").eq([g1.gateway]));
+}
+
+#[test]
+fn a_late_command_does_not_hit_a_newer_snapshot_of_the_same_name() {
+    let (mut cluster, roll_back) = with_snapshot();
+    let disk = cluster.disk("d1").id;
+    let removal = Command::RemoveSnapshot { disk, name: "monday".into() };
+    let late = [roll_back, removal.clone()].map(|it| cluster.give(it));
+
+    cluster.command(removal).unwrap();
+    cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
+
+    for command in &late {
+        assert_eq!(cluster.deliver(command), Err(Refusal::Overtaken));
+    }
+}
+
+#[test]
+fn a_request_whose_name_was_looked_up_late_does_not_hit_a_newer_disk() {
+    let mut cluster = Cluster::new(3, 3);
+    let seen = cluster.state.position();
+    cluster = cluster.with_disks(1);
+
+    let removal = Command::RemoveDisk { disk: cluster.disk("d1").id, force: true };
+
+    assert_eq!(cluster.order(Event::command(removal, seen)), Err(Refusal::Overtaken));
+}
+
+#[test]
+fn a_late_command_does_not_undo_a_later_decision_about_a_node() {
+    let mut cluster = Cluster::new(6, 3);
+    let (node, nodes) = (id("n1"), vec![id("n1")]);
+    let removal = cluster.give(Command::SetIntent { node, intent: Intent::Remove });
+    let end = cluster.give(Command::EndMaintenance { nodes: nodes.clone() });
+    let other = cluster.give(Command::SetWeight { node, weight: 2 });
+
+    cluster.command(Command::SetIntent { node, intent: Intent::Serve }).unwrap();
+    cluster
+        .command(Command::BeginMaintenance { nodes, lasts: seconds(60), grace: None, renews: false })
+        .unwrap();
+
+    assert_eq!(cluster.deliver(&removal), Err(Refusal::Overtaken));
+    assert_eq!(cluster.deliver(&end), Err(Refusal::Overtaken));
+    cluster.deliver(&other).unwrap();
+}
+
+#[test]
+fn a_repeat_is_answered_with_its_own_disk_after_that_was_removed_and_its_name_reused() {
+    let mut cluster = Cluster::new(3, 3);
+    let creation = cluster.give(Command::CreateDisk { name: "d1".into(), size: GIB });
+    cluster.deliver(&creation).unwrap();
+    let first = cluster.disk("d1").clone();
+
+    cluster.command(Command::RemoveDisk { disk: first.id, force: false }).unwrap();
+    cluster = cluster.with_disks(1);
+
+    cluster.deliver(&creation).unwrap();
+    assert_eq!(cluster.state.disk_of_command(creation.id), Some(&first));
+}
+
+#[test]
+fn a_command_is_refused_if_its_caller_is_revoked_before_it_is_applied() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let caller = Some(Caller { subject: "admin/thief".into(), serial: 7 });
+    let removal = Command::RemoveDisk { disk: cluster.disk("d1").id, force: true };
+    let removal = Event::Command(removal, Provenance { seen: cluster.state.position(), caller });
+
+    cluster.command(Command::Revoke { subject: "admin/thief".into(), through: 7 }).unwrap();
+
+    assert_eq!(cluster.order(removal), Err(Refusal::Revoked { subject: "admin thief".into() }));
+}
