@@ -6,7 +6,7 @@ use std::sync::Arc;
 use paddock_membership::{Outcome, ProposalId, Refusal, View};
 use paddock_types::{Epoch, NodeId, Peer, Position, SlotId};
 
-use crate::log::LogId;
+use crate::fork::Provenance;
 use crate::{ControlUpdate, Message, QuorumStatus};
 
 #[derive(Clone, Debug)]
@@ -79,10 +79,10 @@ impl Outbox {
 
     /// Takes the oldest output. A message leaves with the id of the sender's last installed entry, so that
     /// the receiver can detect a fork.
-    pub(crate) fn pop(&mut self, installed: LogId) -> Option<Output> {
+    pub(crate) fn pop(&mut self, provenance: Provenance) -> Option<Output> {
         let mut output = self.0.pop_front()?;
         if let Output::Send { message, .. } | Output::Contact { message, .. } = &mut output {
-            message.installed = Some(installed);
+            message.provenance = Some(provenance);
         }
         Some(output)
     }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
+use paddock_types::ClusterId;
 use rcgen::{KeyPair, PublicKeyData};
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
@@ -68,6 +69,11 @@ impl Credential {
     /// The fingerprint of the authority, which identifies the cluster that the credential belongs to.
     pub fn authority(&self) -> Fingerprint {
         Fingerprint::of(&self.chain.cert[1])
+    }
+
+    /// The short form of [`Self::authority`], by which a store and an event log name their cluster.
+    pub fn cluster(&self) -> ClusterId {
+        ClusterId(u64::from_le_bytes(*self.authority().0.first_chunk().expect("it has 32 bytes")))
     }
 }
 

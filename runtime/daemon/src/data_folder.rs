@@ -9,7 +9,7 @@ use std::sync::Arc;
 use paddock_credentials::Credential;
 use paddock_device::StoreFile;
 use paddock_membership::{Settings, View};
-use paddock_types::NodeId;
+use paddock_types::{ClusterId, NodeId};
 use rustix::fs::IFlags;
 
 use crate::event_log::{self, EventLog};
@@ -34,9 +34,8 @@ pub(crate) struct DataFolder {
 /// nothing. A host that can keep no notes cannot tell such a copy from itself.
 pub fn init(credential: &Credential, node: &NodeConfig, settings: Settings) -> Result<(), DaemonError> {
     let folder = DataFolder::lock(&node.data)?;
-    if [LOG, STORE].iter().any(|name| node.data.join(name).exists()) {
-        return Err(DaemonError::FolderNotEmpty(node.data.clone()));
-    }
+    check_unused(node)?;
+    let settings = Settings { cluster: credential.cluster(), ..settings };
     let founder = NodeId::of(&credential.identity().name);
     let mut note = Notes::open(node.notes.as_deref(), credential)?.voter;
     note.write(Some(paddock_consensus::GENESIS_NOTE))?;
@@ -45,6 +44,14 @@ pub fn init(credential: &Credential, node: &NodeConfig, settings: Settings) -> R
         None => paddock_consensus::genesis(settings, founder),
     };
     folder.open_log()?.replace(&genesis).map_err(DaemonError::file(folder.log_path()))
+}
+
+/// Fails if the data folder holds anything of an earlier node, which may have belonged to another cluster.
+pub fn check_unused(node: &NodeConfig) -> Result<(), DaemonError> {
+    if data_files(node).any(|file| file.symlink_metadata().is_ok()) {
+        return Err(DaemonError::FolderNotEmpty(node.data.clone()));
+    }
+    Ok(())
 }
 
 /// The file or device that holds the node's blocks.
@@ -91,6 +98,12 @@ impl DataFolder {
 
     pub(crate) fn log_path(&self) -> PathBuf {
         self.path.join(LOG)
+    }
+
+    /// Fails if the log is of another cluster or format.
+    pub(crate) fn check_log(&self, cluster: ClusterId) -> Result<(), DaemonError> {
+        paddock_consensus::check_header(self.open_log()?.contents(), cluster)
+            .map_err(|source| DaemonError::Log { path: self.log_path(), source })
     }
 
     /// The log is empty if it has no file yet.

@@ -35,10 +35,13 @@ pub enum DaemonError {
          next:  give that folder to the user who runs the node"
     )]
     StaleNotes { path: PathBuf, source: io::Error },
-    #[error("refusing to found a cluster in {0}: it already holds a node's data")]
+    #[error(
+        "refusing to set up a node in {0}: it already holds a node's data\n  \
+         next:  if that data is no longer needed, empty the folder; otherwise name another with --data"
+    )]
     FolderNotEmpty(PathBuf),
-    #[error("cannot read the event log {path}: {source}")]
-    Log { path: PathBuf, source: paddock_consensus::FormatError },
+    #[error("cannot use the event log {path}: {source}")]
+    Log { path: PathBuf, source: paddock_consensus::LogError },
     #[error(transparent)]
     Store(#[from] paddock_device::FileError),
     #[error("the store's device failed, so the node stops: {0}")]

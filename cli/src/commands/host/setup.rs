@@ -276,6 +276,8 @@ impl NodeArgs {
         let storage = self.storage.check(&data)?;
         let notes = Some(home.new_notes_folder());
         let node = NodeConfig::new(self.address, data, storage.capacity_bytes);
+        paddock_daemon::check_unused(&node)
+            .map_err(|refusal| Problem::from_error(Kind::Conflict, "folder_not_empty", &refusal))?;
         Ok((
             NodeConfig {
                 zone: self.zone,

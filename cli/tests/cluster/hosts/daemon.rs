@@ -88,7 +88,11 @@ fn a_data_folder_that_is_in_use_or_another_s_is_refused_untouched() {
     };
     let before = fingerprint();
     assert!(site.refusal("", "node run n2/node.toml").contains("cannot use the store"));
+    assert!(site.refusal("", "node run other/node.toml").contains("belongs to another cluster"));
+    // The store names its cluster too.
+    fs::rename(site.path("n1/data/events"), site.path("events")).unwrap();
     assert!(site.refusal("", "node run other/node.toml").contains("cannot use the store"));
+    fs::rename(site.path("events"), site.path("n1/data/events")).unwrap();
     let found_again =
         format!("init {}", node_arguments("n1", site.founder).replace("--dir n1", "--dir again"));
     assert!(site.refusal("", &found_again).contains("already holds a node's data"));

@@ -40,3 +40,29 @@ fn the_service_s_user_can_read_its_configuration_whatever_root_s_umask() {
     let mode = |file| site.path(file).metadata().unwrap().permissions().mode() & 0o777;
     assert_eq!([mode("a1/node.toml"), mode("a1/node.pem")], [0o644, 0o600]);
 }
+
+#[test]
+fn another_cluster_s_event_log_is_refused_by_join_and_stops_only_the_node_that_has_it() {
+    let mut other = Site::with_nodes(1);
+    other.stop("n1");
+    let stranger = fs::read(other.path("n1/data/events")).unwrap();
+    let site = Site::with_nodes(1);
+    let (log, token) = (site.path("n2/data/events"), site.run("token create"));
+    let join = format!("join node {}", node_arguments("n2", free_address()));
+
+    fs::create_dir_all(site.path("n2/data")).unwrap();
+    fs::write(&log, &stranger).unwrap();
+    let refusal = site.refusal(&token, &join);
+    assert!(
+        refusal.contains("already holds a node's data") && refusal.contains("empty the folder"),
+        "{refusal}"
+    );
+
+    fs::remove_file(&log).unwrap();
+    site.run_with(&token, &join);
+    fs::write(&log, &stranger).unwrap();
+    let refusal = site.refusal("", "node run n2/node.toml");
+    assert!(refusal.contains("belongs to another cluster"), "{refusal}");
+    assert!(fs::read(&log).unwrap() == stranger && !site.path("n2/data/store").exists());
+    assert!(site.status().quorum);
+}
