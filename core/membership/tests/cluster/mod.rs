@@ -153,9 +153,11 @@ impl Cluster {
         self.order(Event::CaughtUp { node: id(name), rejoin_epoch: self.member(name).rejoin_epoch }).unwrap();
     }
 
+    /// The node reports that it has resynced every slot in which it was untrusted or unverified.
     pub fn rebuild(&mut self, name: &str) -> Outcome {
         let (node, rejoin_epoch) = (id(name), self.member(name).rejoin_epoch);
-        self.order(Event::Rebuilt { node, rejoin_epoch, slots: self.state.distrusted_slots(node).collect() })
+        let slots = self.state.slots_of(node).filter(|&slot| !self.state.is_verified_source(node, slot));
+        self.order(Event::Rebuilt { node, rejoin_epoch, slots: slots.collect() })
     }
 
     /// A `Backfilled` event from each incoming replica, for all its moves.

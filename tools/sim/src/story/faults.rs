@@ -181,6 +181,22 @@ impl Cluster {
         assert!(self.world.replace_media(node, backup.0, true), "the node has not joined");
     }
 
+    /// As [`Self::restore`], and the host's note goes back to the same moment. That is what remains of a host that
+    /// is reverted with its memory, and whose process is killed before it finds out.
+    #[track_caller]
+    pub fn restore_with_its_note(&mut self, node: HostId, backup: Backup) {
+        self.restore(node, backup);
+        self.world.hosts[node.0].note = self.world.inspect(node).ok().map(|copy| copy.store.watermark());
+    }
+
+    /// As [`Self::restore`], while the host stays up and keeps its note.
+    #[track_caller]
+    pub fn exchange_drive(&mut self, node: HostId, backup: Backup) {
+        let note = self.world.host(node).latest_note();
+        self.restore(node, backup);
+        self.world.hosts[node.0].note = note;
+    }
+
     /// Reverts the node, with its memory, to its state in `earlier`: a second cluster that has played the same
     /// story up to that moment.
     pub fn revert(&mut self, node: HostId, earlier: Cluster) {

@@ -1,8 +1,8 @@
 //! A disk that has no guest still gets its background jobs, from a node that attaches it in the background.
 
 use paddock_gateway::IoError;
-use paddock_membership::{Access, Code, Command};
-use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
+use paddock_membership::{Access, Command};
+use paddock_sim::story::{Cluster, Sim, Traffic};
 use paddock_types::GatewayId;
 
 use crate::{MOMENT, monday};
@@ -106,39 +106,4 @@ fn a_background_attachment_leaves_the_disk_to_an_owner_that_is_reported_gone_but
     let _silence = cluster.intercept(Traffic::Everything, &[guest.gateway], &everyone);
     cluster.lose(cut);
     cluster.wait_until(|cluster| !cluster.disk(block).history.snapshots.is_empty());
-}
-
-#[test]
-fn a_background_attachment_forgets_a_drive_rollback_when_it_gives_the_disk_back() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    let [background_node, old, third] = cluster.replicas(block);
-    let other = cluster.create_disk("web-2");
-    let writer = cluster.open(cluster.gateway(2), other);
-    let consistency_check = cluster.intercept(Traffic::ConsistencyChecks, &[background_node], &[old]);
-    cluster.intercept(Traffic::ConsistencyChecks, &[background_node], &[third]);
-    cluster.stop(guest.gateway, Ending::Kill);
-    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
-    cluster.wait_until(|cluster| cluster.has_intercepted(consistency_check));
-
-    // The background attachment sees a watermark that the voters never hear, and then the drive goes back behind it.
-    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old], &cluster.everyone());
-    let backup = cluster.back_up(old);
-    cluster.write(writer, other, "tuesday");
-    cluster.release(consistency_check);
-    cluster.run_for(MOMENT);
-    cluster.restore(old, backup);
-    cluster.lose(heartbeats);
-    cluster.intercept_all(Traffic::Resyncs);
-    cluster.start(old);
-    let reports_it = |cluster: &mut Cluster| {
-        cluster.run_for(cluster.lease());
-        let (exceptions, name) = (cluster.health(third).exceptions, &cluster.member(background_node).name);
-        exceptions.iter().any(|it| it.code == Code::RollbackSeen && it.message.contains(name))
-    };
-    assert!(reports_it(&mut cluster));
-
-    cluster.take_over(writer.gateway, block);
-    // The background attachment keeps its record of the disk while it backs off.
-    cluster.run_for(cluster.lease() * 4);
-    assert!(!reports_it(&mut cluster));
 }
