@@ -42,7 +42,7 @@ pub use machine::ControlMachine;
 #[cfg(feature = "node")]
 pub use node_control::{RecoveryError, StorageEffect, ToNodeControl};
 #[cfg(feature = "node")]
-pub use replica::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
+pub use replica::{CLOSE_TIMEOUT, ReplicaEffect, ReplicaTask, ToReplica, Unsent};
 pub use reports::Reports;
 pub use request::ControlRequest;
 pub use workers::WorkerAssignment;

@@ -24,6 +24,7 @@ mod service;
 mod tuning;
 
 pub use counters::{Counters, ResyncBytes};
+pub use rejoin::Closing;
 pub use replica::{Output, Replica};
 pub use scrub::ScrubProgress;
 pub use service::Caller;

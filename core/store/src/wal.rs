@@ -28,6 +28,8 @@ pub(crate) struct WriteAheadLog {
     gathering: Batch,
     in_flight: Option<CommitInFlight>,
     pub(crate) durable: Durable,
+    /// See [`Self::awaited_sequence`].
+    awaited_sequence: u64,
     /// The last commit for which a commit marker has been started.
     marked_sequence: u64,
     is_writing_marker: bool,
@@ -86,6 +88,7 @@ impl WriteAheadLog {
             gathering,
             in_flight: None,
             durable,
+            awaited_sequence: sequence,
             marked_sequence: sequence,
             is_writing_marker: false,
         }
@@ -118,6 +121,11 @@ impl WriteAheadLog {
         self.next_sequence() - u64::from(!self.is_gathering())
     }
 
+    /// The sequence of the commit that contains the latest change which reads and barriers must wait for.
+    pub(crate) fn awaited_sequence(&self) -> u64 {
+        self.awaited_sequence
+    }
+
     pub(crate) fn is_gathering(&self) -> bool {
         !self.gathering.items.is_empty()
     }
@@ -131,6 +139,12 @@ impl WriteAheadLog {
     }
 
     pub(crate) fn add(&mut self, item: &Item) {
+        self.awaited_sequence = self.next_sequence();
+        self.add_unawaited(item);
+    }
+
+    /// Adds an item that no answer depends on. If the file system is full, its commit then holds up no read.
+    pub(crate) fn add_unawaited(&mut self, item: &Item) {
         frame::append(&mut self.gathering.items, item);
     }
 

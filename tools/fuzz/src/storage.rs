@@ -344,6 +344,7 @@ impl Cluster {
             }
             replica::Output::Propose(event) => self.events.push_back(event),
             replica::Output::Behind(_) => {}
+            replica::Output::Closed => unreachable!("no replica is closed"),
             replica::Output::Rejoin { found, lost, proof } => {
                 let session = self.nodes[index].session;
                 self.must_order(arrival(&self.view, NODES[index], session, found, lost, proof));

@@ -11,7 +11,7 @@ use std::time::Instant;
 use std::{fs, io, thread};
 
 use clap::Parser;
-use paddock_sim::{Detail, Feature, Features, Totals, Trace};
+use paddock_sim::{Aim, Detail, Feature, Features, Totals, Trace};
 
 /// The cores allocate a great deal, on every thread at once, which mimalloc handles faster than the system's
 /// allocator.
@@ -28,6 +28,9 @@ struct Arguments {
     /// Of those seeds, run only the ones that draw all of these features.
     #[arg(long, value_delimiter = ',')]
     with: Vec<Feature>,
+    /// Make every other fault one of this kind.
+    #[arg(long)]
+    aim: Option<Aim>,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -71,7 +74,7 @@ fn run(arguments: &Arguments) -> io::Result<Totals> {
                 continue;
             }
             let trace = arguments.trace.map(|detail| Trace::new(io::stdout(), detail));
-            let outcome = paddock_sim::run(seed, trace).unwrap_or_else(|failure| {
+            let outcome = paddock_sim::run_aimed(seed, arguments.aim, trace).unwrap_or_else(|failure| {
                 eprintln!("{failure}");
                 Totals { seeds: 1, failed_seeds: vec![seed], ..Totals::default() }
             });

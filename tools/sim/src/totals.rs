@@ -10,11 +10,11 @@ use crate::features::Feature;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
-    /// How many seeds were run. Each has passed, failed, been cut short, or been checked only in part.
+    /// How many seeds were run. Each has passed, failed, been counted apart, or been checked only in part.
     pub seeds: u64,
     pub passed: u64,
-    /// Runs that met a wrong answer which the limits of promise 7 allow, and so were not checked to their end.
-    pub cut_short_seeds: Vec<u64>,
+    /// Runs that ended at a write which both of its drives had lost unnoticed. That is a limit of promise 7.
+    pub lost_twice_seeds: Vec<u64>,
     /// Runs that failed no check, but turned off the checks of their virtual machines or their snapshot load, as
     /// after a loss was accepted on those disks.
     pub partly_checked_seeds: Vec<u64>,
@@ -66,14 +66,12 @@ pub enum Work {
     StallsForForcedQuorum,
     /// Runs that stalled as the no-silent-loss rule says, until the operator accepted the loss.
     StallsForLoss,
-    /// Nodes that rejoined with an old drive and were trusted, because no voter knew a watermark that would have
-    /// shown it.
+    /// Nodes that rejoined with an old drive which no known watermark gave away, so that only verification kept
+    /// their answers right.
     UnnoticedRollbacks,
     /// Runs in which the trial beside a hung replica stalled as the rejoin rule says: an unverified copy needed
     /// that replica.
     StallsForVerification,
-    /// Runs in which a gateway that had seen a rollback waited for a replica that was gone, until it was restarted.
-    StallsForGatewayRestart,
     Snapshots,
     SnapshotsRestored,
     Clones,
@@ -179,8 +177,8 @@ impl AddAssign for Totals {
     fn add_assign(&mut self, other: Self) {
         self.seeds += other.seeds;
         self.passed += other.passed;
-        self.cut_short_seeds.extend(other.cut_short_seeds);
-        self.cut_short_seeds.sort_unstable();
+        self.lost_twice_seeds.extend(other.lost_twice_seeds);
+        self.lost_twice_seeds.sort_unstable();
         self.partly_checked_seeds.extend(other.partly_checked_seeds);
         self.partly_checked_seeds.sort_unstable();
         self.simulated_millis += other.simulated_millis;
@@ -215,11 +213,11 @@ impl fmt::Display for Totals {
             writeln!(f, "{count:>14}  {}", in_words(fault))?;
         }
         let (hours, failed) = (self.simulated_millis as f64 / 3.6e6, self.failed_seeds.len());
-        let (seeds, passed, cut_short) = (self.seeds, self.passed, self.cut_short_seeds.len());
+        let (seeds, passed, lost_twice) = (self.seeds, self.passed, self.lost_twice_seeds.len());
         let in_part = self.partly_checked_seeds.len();
         write!(
             f,
-            "{seeds} seeds, {hours:.1} simulated hours: {passed} passed, {in_part} checked in part, {cut_short} cut short, {failed} failed"
+            "{seeds} seeds, {hours:.1} simulated hours: {passed} passed, {in_part} checked in part, {lost_twice} lost a write from both drives, {failed} failed"
         )
     }
 }

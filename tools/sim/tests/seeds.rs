@@ -5,18 +5,23 @@ use std::io::{self, Write};
 use std::rc::Rc;
 use std::thread;
 
-use paddock_sim::{Detail, Fault, Feature, Features, Totals, Trace, Work, run};
+use paddock_sim::{Aim, Detail, Fault, Feature, Features, Totals, Trace, Work, run, run_aimed};
 use strum::IntoEnumIterator;
 
 const SEEDS: u64 = 400;
 
 /// Runs the first `count` seeds that draw all of `features`, whatever else they draw.
 fn run_all(features: &[Feature], count: u64) -> Totals {
+    run_all_aimed(features, None, count)
+}
+
+fn run_all_aimed(features: &[Feature], aim: Option<Aim>, count: u64) -> Totals {
     let seeds = (0..).filter(|&seed| Features::of(seed).has_all(features));
     let seeds = Vec::from_iter(seeds.take(count.try_into().unwrap()));
     let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let share =
-        |first| Vec::from_iter(seeds.iter().skip(first).step_by(threads).map(|&seed| run(seed, None)));
+    let share = |first| {
+        Vec::from_iter(seeds.iter().skip(first).step_by(threads).map(|&seed| run_aimed(seed, aim, None)))
+    };
     let outcomes: Vec<_> = thread::scope(|scope| {
         let shares: Vec<_> = (0..threads).map(|first| scope.spawn(move || share(first))).collect();
         shares.into_iter().flat_map(|share| share.join().unwrap()).collect()
@@ -96,11 +101,11 @@ fn objects_that_are_overwritten_in_order_keep_every_promise_through_every_kind_o
 fn every_promise_holds_through_every_kind_of_fault() {
     let totals = run_all(&[], SEEDS);
 
-    // A run that is cut short has not passed, and only a rare coincidence may cut one short.
-    let [cut_short, in_part] =
-        [&totals.cut_short_seeds, &totals.partly_checked_seeds].map(|it| it.len() as u64);
-    assert_eq!(totals.passed + cut_short + in_part, SEEDS);
-    assert!(cut_short <= SEEDS / 50, "{:?} were cut short", totals.cut_short_seeds);
+    // A run that has lost a write from both drives has not passed, and only a rare coincidence may do that.
+    let [lost_twice, in_part] =
+        [&totals.lost_twice_seeds, &totals.partly_checked_seeds].map(|it| it.len() as u64);
+    assert_eq!(totals.passed + lost_twice + in_part, SEEDS);
+    assert!(lost_twice <= SEEDS / 50, "{:?} lost a write twice", totals.lost_twice_seeds);
     // Nor has one that gave up some of its checks when a loss was accepted.
     assert!(in_part <= SEEDS / 10, "{:?} were checked in part", totals.partly_checked_seeds);
     assert!(totals.work[&Work::UnnoticedRollbacks] > SEEDS / 8);
@@ -119,6 +124,13 @@ fn every_promise_holds_through_every_kind_of_fault() {
     ] {
         assert!(totals.work[&work] > SEEDS / 4, "too few {work:?}");
     }
+}
+
+#[test]
+fn one_old_drive_gives_no_wrong_answer_although_every_other_fault_is_a_late_rollback() {
+    let totals = run_all_aimed(&[], Some(Aim::LateRollbacks), SEEDS / 2);
+    assert!(totals.work[&Work::UnnoticedRollbacks] > SEEDS / 4);
+    assert!(totals.lost_twice_seeds.len() as u64 <= SEEDS / 50, "{:?}", totals.lost_twice_seeds);
 }
 
 #[test]

@@ -7,10 +7,12 @@ use std::time::Duration;
 use paddock_device::{Progress, Timings};
 use paddock_event_loop::{LoopHandle, Mailbox};
 use paddock_net::Accepted;
-use paddock_process::ToReplica;
-use paddock_replica::ScrubProgress;
+use paddock_process::{CLOSE_TIMEOUT, ToReplica};
+use paddock_replica::{Closing, ScrubProgress};
 use paddock_types::Time;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
+use tracing::warn;
 
 use crate::Clock;
 
@@ -31,11 +33,13 @@ pub(crate) struct DataPath {
     threads: [OnceLock<Arc<LoopHandle<DataInput>>>; MAX_DATA_THREADS],
     device: Progress,
     lease_micros: AtomicU64,
+    closed: Notify,
 }
 
 impl DataPath {
     pub(crate) fn new(first: Arc<LoopHandle<DataInput>>, device: Progress) -> Self {
-        let path = Self { threads: Default::default(), device, lease_micros: 0.into() };
+        let path =
+            Self { threads: Default::default(), device, lease_micros: 0.into(), closed: Notify::new() };
         path.add_thread(FIRST_THREAD, first);
         path
     }
@@ -61,6 +65,18 @@ impl DataPath {
         if Time::from_micros(self.lease_micros.swap(until.as_micros(), Ordering::SeqCst)) <= clock.now() {
             self.mailbox().wake();
         }
+    }
+
+    /// Stops the replica for good, and waits for a bounded time until its drive has recorded that (rejoin rule).
+    pub(crate) async fn close(&self, closing: Closing) {
+        self.mailbox().post(DataInput::Task(ToReplica::Close(closing)));
+        if timeout(CLOSE_TIMEOUT, self.closed.notified()).await.is_err() {
+            warn!("the drive did not record this stop in time, so a reboot will count as a loss of power");
+        }
+    }
+
+    pub(crate) fn report_closed(&self) {
+        self.closed.notify_one();
     }
 
     pub(crate) fn device_timings(&self) -> &Timings {

@@ -52,9 +52,11 @@ pub enum Violation {
     NeedlessMove { slot: SlotId },
     #[error("promise 7: {host} came back with an old drive, and was trusted")]
     OldDriveTrusted { host: String },
-    /// A wrong answer that the limits of promise 7 allow. The run ends, and counts as cut short instead of failed.
-    #[error("{0}; that follows a rollback that nobody could notice, which is a stated limit")]
-    LateRollback(Box<Violation>),
+    /// A wrong answer that the limits of promise 7 allow. The run ends, and is counted apart instead of failed.
+    #[error("{0}; both drives that had that write lost it unnoticed, which is a stated limit")]
+    LostTwice(Box<Violation>),
+    #[error("rejoin rule: {host} waits for {verifier} in slot {slot}, and no fault explains that")]
+    NeedlessWait { host: String, verifier: String, slot: SlotId },
     #[error("rejoin rule: {host} came back with all that it had, and was not trusted")]
     IntactDriveDistrusted { host: String },
     #[error("operation {tag} got an answer of the wrong kind or length, or two answers")]

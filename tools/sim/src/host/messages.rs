@@ -124,6 +124,8 @@ pub(crate) enum Effect {
         kept_to_limits: bool,
     },
     Stop(Stop),
+    /// The replica has closed its drive.
+    Closed,
     SyncFailed,
 }
 

@@ -186,7 +186,7 @@ impl Cluster {
     #[track_caller]
     pub fn restore_with_its_note(&mut self, node: HostId, backup: Backup) {
         self.restore(node, backup);
-        self.world.hosts[node.0].note = self.world.inspect(node).ok().map(|copy| copy.store.watermark());
+        self.world.revert_note(node);
     }
 
     /// As [`Self::restore`], while the host stays up and keeps its note.

@@ -281,21 +281,6 @@ impl Cluster {
         Health::after_waiting(self.state(), &reports.collect(), waited)
     }
 
-    /// Whether the operator of a seeded run may restart this gateway, to end its wait after a rollback.
-    pub fn needs_restart(&self, gateway: HostId) -> bool {
-        self.world.needs_restart(gateway)
-    }
-
-    /// Whether the operator of a seeded run may accept a loss because the node's verifier has lost its data.
-    pub fn may_have_lost_verifier(&self, node: HostId, verifier: HostId) -> bool {
-        self.world.may_have_lost_verifier(self.id(node), self.id(verifier))
-    }
-
-    /// Whether the simulator's own record allows the node's copy of the block to wait for a verifier.
-    pub fn may_await_verifier(&self, node: HostId, block: Block) -> bool {
-        self.world.justified_waits().any(|(of, slot, _)| (of, slot) == (self.id(node), self.slot_id(block)))
-    }
-
     pub fn force_quorum(&mut self, through: HostId) {
         self.world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum));
     }

@@ -87,9 +87,6 @@ impl World {
             return Ok(());
         }
         self.trace_packet(from, "->", to, &packet);
-        if let (Packet::Liveness(message), Peer::Node(_)) = (&packet, peer) {
-            self.note_heartbeat(message, from, to);
-        }
         let input = match (packet, peer) {
             (Packet::Message(message), _) => Input::Control(ToControl::Message(peer, message)),
             (Packet::Liveness(message), _) => Input::Liveness(ToLiveness::Message(peer, message)),
