@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 
-use paddock_admin_types::{NodeState, Status, VoterState};
+use paddock_admin_types::{NewDisk, NodeState, Status, VoterState};
 use paddock_dev::Options;
 use serde_json::Value;
 
@@ -230,6 +230,39 @@ fn a_slot_with_two_copies_wiped_stalls_until_the_operator_accepts_the_loss() {
     rig.run("accept-loss --yes");
     rig.settle();
     assert_eq!(rig.client("vm").read(0, 4096).unwrap(), [7; 4096], "the one copy left had the write");
+}
+
+#[test]
+fn an_accepted_loss_names_the_snapshots_that_it_changes_and_fails_their_readers() {
+    let rig = Rig::new();
+    rig.run("disk create image 4M");
+    rig.client("image").write(0, &[7; 4096]).unwrap();
+    rig.run("disk snapshot image clean");
+    let mut backup = rig.client("image@clean");
+    rig.settle();
+    let wiped = &rig.replicas("image", 0)[..2];
+    rig.wipe(wiped).unwrap();
+    rig.start(wiped).unwrap();
+    rig.until_status("the slot is lost", |status| status.slots.lost == 1);
+
+    assert!(rig.run("accept-loss --yes").contains("image@clean"));
+    rig.settle();
+    assert!(backup.read(0, 4096).is_err(), "a backup would mix the data from before and after the loss");
+}
+
+#[test]
+fn a_loss_is_accepted_although_the_names_of_its_disks_would_not_fit_in_a_request() {
+    let rig = Rig::with(&Options { nodes: 5, lease: Options::default().lease, ..rig::options() });
+    let disk = |number| NewDisk { name: format!("{number:0>120}"), size: 1 << 20 };
+    rig.admin().create_disks(&Vec::from_iter((0..40_000).map(disk))).unwrap();
+    // The third zone has a single node, so these two share half of the slots.
+    let wiped = [rig.zone("z2").remove(0), rig.zone("z3").remove(0)];
+    rig.wipe(&wiped).unwrap();
+    rig.start(&wiped).unwrap();
+    rig.until_status("the slots are lost", |status| status.slots.lost > 0);
+
+    assert!(rig.run("accept-loss --yes").len() > 2 << 20);
+    assert_eq!(rig.status().slots.lost, 0);
 }
 
 #[test]

@@ -177,6 +177,6 @@ pub enum OpenError {
         "disk {name} is in use on gateway {owner}, and an import, export or apply shares a disk with nobody"
     )]
     Exclusive { name: String, owner: String },
-    #[error("{name} does not descend from a snapshot named {since}")]
+    #[error("{name} does not descend from a snapshot named {since}, or that has lost data")]
     NoAncestor { name: String, since: String },
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_types::{DiskId, GatewayId, NodeId, Position, SlotId};
+use paddock_types::{DiskId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, CopyId, Intent, Limits};
@@ -62,10 +62,11 @@ pub enum Command {
     PauseRecovery(bool),
     /// In bytes a second, for each receiving node.
     CapRecovery(Option<u64>),
-    /// Gives up on the missing copies of those of these slots that are still lost (no-silent-loss rule).
-    /// See [`State::lost_slots`](crate::State::lost_slots).
+    /// Carries out the [`LossPlan`](crate::LossPlan) for these nodes (no-silent-loss rule). Refused unless that
+    /// still has this fingerprint.
     AcceptLoss {
-        slots: Vec<SlotId>,
+        nodes: Vec<NodeId>,
+        fingerprint: u64,
     },
     /// Revokes the subject's credentials with serials up to this one. Serials follow the clock.
     Revoke {

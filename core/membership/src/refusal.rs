@@ -56,8 +56,14 @@ pub enum Refusal {
         "3 copies need nodes in 3 zones, and there would be {zones}\n  next:  add a node in another zone"
     )]
     TooFewZones { zones: usize },
-    #[error("no data has been lost\n  next:  wait for absent nodes, or remove those that will never return")]
+    #[error(
+        "no data has been lost\n  next:  wait for absent nodes, or name those that will never return with --node"
+    )]
     NothingLost,
+    #[error(
+        "the loss is no longer the one that was shown, so nothing was given up\n  next:  paddock accept-loss"
+    )]
+    LossChanged,
     #[error(transparent)]
     Unsafe(#[from] UnsafeToStop),
     #[error(

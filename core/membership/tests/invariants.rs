@@ -121,7 +121,7 @@ impl History {
             4 | 5 => Command::SetIntent { node, intent: Intent::Serve },
             6 => Command::SetWeight { node, weight: rng.u32(..4) },
             7 => self.rezones.then_some(Command::SetZone { node, zone })?,
-            8 => Command::AcceptLoss { slots: state.slots().map(|(slot, _)| slot).collect() },
+            8 => state.plan_loss(&[]).unwrap().command(),
             9 => Command::BeginMaintenance {
                 nodes: vec![node],
                 lasts: seconds(20),
@@ -141,7 +141,7 @@ impl History {
             cluster.join(name, "z4");
             _ = cluster.order(Event::CaughtUp { node: id(name), rejoin_epoch: cluster.state.epoch() });
         }
-        _ = cluster.command(Command::AcceptLoss { slots: cluster.state.lost_slots() });
+        _ = cluster.command(cluster.state.plan_loss(&[]).unwrap().command());
         NAMES.into_iter().for_each(|name| _ = cluster.rebuild(name));
         cluster.settle();
         check_state(&cluster.state, cluster.state.placement().zones() >= 3);

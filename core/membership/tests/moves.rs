@@ -199,16 +199,16 @@ fn a_preview_names_what_will_move() {
 #[test]
 fn lost_slots_stall_their_disks_until_the_operator_accepts_the_loss() {
     let mut cluster = Cluster::new(6, 3).with_disks(1);
-    let accept = Command::AcceptLoss { slots: cluster.disk("d1").slots() };
+    let accept = |cluster: &mut Cluster| cluster.command(cluster.state.plan_loss(&[]).unwrap().command());
     cluster.stop("n1");
     cluster.stop("n3");
     assert_eq!(cluster.health().stalled_disks, ["d1"]);
-    assert_eq!(cluster.command(accept.clone()), Err(Refusal::NothingLost), "they may still return");
+    assert_eq!(accept(&mut cluster), Err(Refusal::NothingLost), "they may still return");
 
     cluster.run_for(seconds(3600));
     let lost = cluster.state.lost_slots();
     assert_eq!((cluster.health().slots.stalled, cluster.codes()[0]), (lost.len(), Code::DataLost));
-    cluster.command(accept).unwrap();
+    accept(&mut cluster).unwrap();
     assert!(
         cluster.disk("d1").unclean && cluster.disk("d1").generation.position() == cluster.state.position()
     );

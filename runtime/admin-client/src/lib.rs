@@ -249,13 +249,14 @@ impl Client {
         self.send(&Request::get("/revocations"))
     }
 
-    pub fn loss(&self) -> Result<Loss> {
-        self.send(&Request::get("/loss"))
+    /// What accepting a loss would give up: in the slots of these nodes, or in all if there are none.
+    pub fn loss(&self, nodes: &[String]) -> Result<Loss> {
+        self.send(&Request::get(format!("/loss?nodes={}", escaped(&nodes.join(",")))))
     }
 
-    /// Gives up on the missing copies of what [`loss`](Self::loss) listed.
+    /// Accepts what [`loss`](Self::loss) has shown. Refused if the loss has changed since.
     pub fn accept_loss(&self, loss: &Loss) -> Result<()> {
-        self.send(&Request::new(Method::POST, "/loss/accept").with(loss))
+        self.send(&Request::new(Method::POST, "/loss/accept").with(&loss.acceptance))
     }
 
     /// Lets the waiting voters vote without proof that their logs are current. Every listed node is

@@ -15,7 +15,7 @@ mod status;
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{NewToken, Revocation, Role, Token};
 pub use disk::{Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk, Snapshot, Unfinished};
-pub use loss::Loss;
+pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};
 pub use node::{
     EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Preview, Scrub, VoterState, WebPageAddress,

@@ -1,10 +1,28 @@
 //! Data that the cluster can no longer serve, until an operator accepts the loss.
 
 super::json! {
-    /// The slots that have too few trusted replicas left, even if every node that is away rejoins.
+    /// What accepting a loss would give up.
     pub struct Loss {
+        /// The nodes that would no longer be waited for, because they are out or have lost data.
+        pub nodes: Vec<String>,
+        /// The slots that have too few trusted replicas left, even if every node that is away rejoins. Their
+        /// blocks may go back to older data or to zeroes.
         pub slots: Vec<u32>,
-        /// The disks that use those slots.
+        /// The disks that read from those slots, clones included. Their clients would get an error.
         pub disks: Vec<String>,
+        /// The same for snapshots, each as `DISK@SNAPSHOT`.
+        pub snapshots: Vec<String>,
+        /// The slots in which nothing is known to be lost, but whose drives only those nodes could have verified.
+        /// Their clients would go on.
+        pub unverified_slots: Vec<u32>,
+        /// What to send in order to accept exactly this.
+        pub acceptance: LossAcceptance,
+    }
+
+    /// Accepts a loss, unless it has changed since it was shown.
+    pub struct LossAcceptance {
+        /// The nodes for which the loss was shown. Those that are absent are removed.
+        pub nodes: Vec<String>,
+        pub fingerprint: String,
     }
 }

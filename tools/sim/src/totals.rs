@@ -138,6 +138,8 @@ pub enum Fault {
     OldVoterDrive,
     /// A loss of data before the previous one was repaired, which is beyond what the design survives.
     SecondLoss,
+    /// The operator accepts a loss while the faults go on.
+    EarlyAcceptance,
     /// A node vanishes for good.
     Destruction,
     /// A gateway stops, and its guest goes to another.

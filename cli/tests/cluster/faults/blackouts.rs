@@ -40,16 +40,14 @@ fn an_operator_can_give_up_on_the_replica_that_an_unverified_drive_waits_for() {
     let (rig, mut probe, [_, partner, behind]) = cluster_with_a_probe();
     rig.stop(&[&behind]).unwrap();
     probe.write(0, &NEW).unwrap();
-    drop(probe);
-    rig.kill(&rig.nodes()).unwrap();
+    rig.power_off(&rig.nodes()).unwrap();
     rig.start(&rig.all_but(&[partner.clone(), "g1".into()])).unwrap();
     await_report(&rig, "DRIVES_UNVERIFIED");
 
-    rig.run(&format!("node remove {partner} --yes"));
-    assert!(rig.run("accept-loss --yes").contains("probe"));
+    assert!(rig.run(&format!("accept-loss --node {partner} --yes")).contains("nothing is known to be lost"));
+    // The drive was intact after all, and the guest was not cut off.
+    assert_eq!(probe.read(0, 4096).unwrap(), NEW);
     rig.settle();
-    // The drive was intact after all, so nothing is lost.
-    assert_eq!(rig.client("probe").read(0, 4096).unwrap(), NEW);
 }
 
 #[test]

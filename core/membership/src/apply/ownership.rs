@@ -313,13 +313,15 @@ impl Change<'_> {
         }
     }
 
-    /// Bars the readers of a snapshot that is being removed.
+    /// Bars the readers of a snapshot that is being removed, or has lost data.
     pub(super) fn end_reader_claims(&mut self, name: &str, snapshot: SnapshotId) {
         let readers = self.state.snapshot_claims.iter().filter(|(_, it)| it.claims.contains_key(&snapshot));
         for host in Vec::from_iter(readers.map(|(&host, _)| host)) {
             if let Some(SnapshotClaim { claim, .. }) =
                 self.state.snapshot_claims[&host].claims.remove(&snapshot)
             {
+                // A list that the host proposed before its claim began must not bring the claim back.
+                self.state.snapshot_claims[&host].last_release = self.state.position;
                 self.bar_clients(name, claim.by, claim.clients);
             }
         }

@@ -55,7 +55,7 @@ macro_rules! codes {
 codes! {
     DataLost = "DATA_LOST", Stalled, "start the nodes that are out; if they are gone for good, paddock accept-loss";
     DisksStalled = "DISKS_STALLED", Stalled, "start the absent nodes; the disks resume by themselves";
-    DrivesUnverified = "DRIVES_UNVERIFIED", Degraded, "start the nodes that they wait for; if those are gone for good, remove them and run paddock accept-loss";
+    DrivesUnverified = "DRIVES_UNVERIFIED", Degraded, "start the nodes that they wait for; if one is gone for good, paddock accept-loss --node NODE";
     RollbackSeen = "ROLLBACK_SEEN", Degraded, "start the absent nodes; if they are gone for good, stop the guests that wait and restart their gateway";
     NodesOut = "NODES_OUT", Degraded, "start them if you can; otherwise paddock wait, while their copies are made anew";
     NodesAway = "NODES_AWAY", Degraded, "start them before their grace ends, and nothing is copied";
@@ -93,6 +93,7 @@ pub(super) fn find(
 ) -> Vec<Exception> {
     let mut found = ExceptionList { state, list: Vec::new() };
     found.in_slots(reports, health, findings);
+    found.in_verifiers();
     found.in_drives(reports);
     found.in_blocks();
     found.in_guests(reports, health);
@@ -113,12 +114,14 @@ impl ExceptionList<'_> {
     fn in_slots(&mut self, reports: &Reports, health: &Health, findings: &Findings) {
         let (slots, zones) = (health.slots, self.state.placement().zones());
         let some = |number| count(number, "slot");
-        self.add(Code::DataLost, slots.lost > 0, || {
-            format!("too few trusted copies are left of {}", some(slots.lost))
-        });
+        self.in_lost_slots(slots.lost, findings);
         self.add(Code::DisksStalled, slots.stalled > 0, || {
             format!("stalled: {}", list(&health.stalled_disks))
         });
+        if !findings.stalls_for_absent_node {
+            let next = "no replica is absent; see the other exceptions, or paddock wait if there are none";
+            self.advise(Code::DisksStalled, next);
+        }
         // Only a gateway knows that a replica missed its write, so it is believed, and named in case it lies.
         let names = |ids: BTreeSet<_>| Vec::from_iter(ids.into_iter().map(|id| self.state.host_name(id)));
         let (owing, unheard) =
@@ -140,22 +143,48 @@ impl ExceptionList<'_> {
         self.add(Code::Rebalancing, slots.moving > 0, || format!("{} to move", some(slots.moving)));
     }
 
-    /// Names the drives that may be old, and the replicas that reads wait for because of that (rejoin rule).
-    fn in_drives(&mut self, reports: &Reports) {
+    /// Names the nodes whose copies the lost slots lack.
+    fn in_lost_slots(&mut self, slots: usize, findings: &Findings) {
+        let (out, untrusted) = (&findings.out_of_lost_slots, &findings.untrusted_in_lost_slots);
+        let prefix =
+            format!("too few trusted copies are left of {}; out, or back without data", count(slots, "slot"));
+        self.nodes(Code::DataLost, &prefix, |node, _| out.contains(&node) || untrusted.contains(&node));
+        if out.is_empty() {
+            self.advise(
+                Code::DataLost,
+                "put back any replaced drive that still reads; then paddock accept-loss",
+            );
+        }
+    }
+
+    /// Names the replicas that reads wait for, because other drives may be old (rejoin rule).
+    fn in_verifiers(&mut self) {
         let state = self.state;
         let (mut unverified, mut awaited) = (BTreeSet::new(), BTreeSet::new());
-        for (node, _, verifier) in state.unverified_copies() {
-            // A copy whose verifier is running is only catching up.
-            if state.is_present(node) && !state.is_present(verifier) {
+        for (node, slot, verifier) in state.unverified_copies() {
+            // A copy whose verifier is running, and has its data, is only catching up.
+            let cannot_verify = !state.is_present(verifier) || state.has_lost_verifier(node, slot, verifier);
+            if cannot_verify && state.is_present(node) && !state.lacks_trusted_copies(slot) {
                 unverified.insert(node);
                 awaited.insert(verifier);
             }
         }
-        let awaited = list(&Vec::from_iter(awaited.into_iter().map(|node| state.name_of(node))));
-        let prefix =
-            format!("after a blackout only {awaited} can show that no write was lost from the drives of");
-        self.nodes(Code::DrivesUnverified, &prefix, |node, _| unverified.contains(&node));
+        let unverified = list(&Vec::from_iter(unverified.into_iter().map(|node| state.name_of(node))));
+        let prefix = format!(
+            "nothing is known to be lost, but the drives of {unverified} can be verified only by nodes that are \
+             absent or have lost data"
+        );
+        self.nodes(Code::DrivesUnverified, &prefix, |node, _| awaited.contains(&node));
+        if awaited.iter().all(|&node| state.is_present(node)) {
+            self.advise(
+                Code::DrivesUnverified,
+                "if no drive was put back from an older copy, paddock accept-loss",
+            );
+        }
+    }
 
+    fn in_drives(&mut self, reports: &Reports) {
+        let state = self.state;
         let (mut gateways, mut rolled_back) = (Vec::new(), BTreeSet::new());
         for peer in running(state) {
             let Some(node) = reports.get(&peer).and_then(|received| received.report.gateway.rolled_back)
@@ -271,6 +300,13 @@ impl ExceptionList<'_> {
                 next: code.next_step().into(),
                 names: Vec::new(),
             });
+        }
+    }
+
+    /// Replaces the usual next step of the exception with this code, if there is one.
+    fn advise(&mut self, code: Code, next: &str) {
+        if let Some(exception) = self.list.iter_mut().find(|exception| exception.code == code) {
+            exception.next = next.into();
         }
     }
 

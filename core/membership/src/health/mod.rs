@@ -74,7 +74,7 @@ pub struct SlotCounts {
     pub moving: usize,
     /// With too few usable copies to serve. They count as degraded too.
     pub stalled: usize,
-    /// Stalled, and would stay so even if every node that is away rejoined (no-silent-loss rule).
+    /// With too few trusted copies, even if every node that is away rejoined (no-silent-loss rule).
     pub lost: usize,
 }
 
@@ -87,6 +87,11 @@ struct Findings {
     outgoing: BTreeSet<NodeId>,
     /// Slots that the heartbeats say are behind. One slot may be counted by several processes.
     behind: usize,
+    /// The nodes that are out, and those that have lost data, among the replicas of the lost slots.
+    out_of_lost_slots: BTreeSet<NodeId>,
+    untrusted_in_lost_slots: BTreeSet<NodeId>,
+    /// Whether a replica of any stalled slot is absent.
+    stalls_for_absent_node: bool,
 }
 
 impl Health {
@@ -173,7 +178,20 @@ impl Health {
             }
         }
         self.slots.stalled = stalled.len();
-        self.slots.lost = stalled.iter().filter(|&&slot| state.is_lost(slot)).count();
+        for &slot in &stalled {
+            let replicas = state.slots.nodes(slot).expect("the slot is in use");
+            findings.stalls_for_absent_node |= replicas.iter().any(|&node| !state.is_present(node));
+            if state.lacks_trusted_copies(slot) {
+                self.slots.lost += 1;
+                for node in replicas {
+                    if state.is_out(node) {
+                        findings.out_of_lost_slots.insert(node);
+                    } else if !state.trusts(node, slot) {
+                        findings.untrusted_in_lost_slots.insert(node);
+                    }
+                }
+            }
+        }
         self.stalled_disks = state.disks_using(&stalled).iter().map(|disk| disk.name.clone()).collect();
     }
 

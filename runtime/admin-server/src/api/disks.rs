@@ -1,4 +1,4 @@
-//! Creating, listing, resizing and removing disks, and accepting the loss of their data.
+//! Creating, listing, resizing and removing disks.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -7,11 +7,9 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures_util::future::try_join_all;
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
-use paddock_admin_types::{
-    Disk, DiskSize, Kind, Limits, Location, Loss, NewDisk, Problem, Snapshot, Unfinished,
-};
+use paddock_admin_types::{Disk, DiskSize, Kind, Limits, Location, NewDisk, Problem, Snapshot, Unfinished};
 use paddock_membership::{self as membership, Access, Claim, Command, Hold, View};
-use paddock_types::{ObjectIndex, SlotId};
+use paddock_types::ObjectIndex;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -157,29 +155,6 @@ pub(super) async fn locate(
         replicas: slot.old_replicas().map(|node| view.name_of(node)).into(),
         incoming_replica: slot.moving.map(|moving| view.name_of(moving.incoming_replica)),
     }))
-}
-
-/// Show the slots that have too few trusted replicas left, and their disks
-#[utoipa::path(get, path = "/loss", responses((status = OK, body = Loss)))]
-pub(super) async fn loss(State(cluster): State<Cluster>) -> JsonResult<Loss> {
-    let view = cluster.view().await?;
-    let find = move || {
-        let slots = view.lost_slots();
-        let disks = view.disks_using(&slots).into_iter().map(|disk| disk.name.clone()).collect();
-        Loss { slots: slots.into_iter().map(|slot| slot.0).collect(), disks }
-    };
-    Ok(Json(run_blocking(find).await))
-}
-
-/// Accept the loss of data in these slots. A slot that has recovered meanwhile is left alone
-#[utoipa::path(post, path = "/loss/accept", params(IdempotencyKeyHeader), responses((status = OK)))]
-pub(super) async fn accept_loss(
-    State(cluster): State<Cluster>,
-    key: IdempotencyKey,
-    Json(loss): Json<Loss>,
-) -> Result<(), ApiError> {
-    let slots = loss.slots.iter().copied().map(SlotId).collect();
-    cluster.command(key.with(&loss), |_| Ok(Command::AcceptLoss { slots })).await.map(drop)
 }
 
 fn creation(new: &NewDisk) -> Command {

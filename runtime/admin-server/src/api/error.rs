@@ -61,6 +61,7 @@ impl From<Refusal> for ApiError {
             Refusal::AttachedElsewhere { .. } => (Kind::Conflict, "attached_elsewhere"),
             Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),
             Refusal::NothingLost => (Kind::Failed, "nothing_lost"),
+            Refusal::LossChanged => (Kind::Conflict, "loss_changed"),
             Refusal::NoSuchSnapshot { .. } => (Kind::NotFound, "no_such_snapshot"),
             Refusal::NoSuchGateway => (Kind::NotFound, "no_such_gateway"),
             Refusal::SnapshotExists { .. } => (Kind::Conflict, "snapshot_exists"),

@@ -10,6 +10,7 @@ mod disks;
 mod error;
 mod gateways;
 mod local;
+mod loss;
 mod maintenance;
 mod nodes;
 mod snapshots;
@@ -107,8 +108,8 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(copies::finish_import))
         .routes(routes!(copies::begin_apply))
         .routes(routes!(copies::finish_apply))
-        .routes(routes!(disks::loss))
-        .routes(routes!(disks::accept_loss))
+        .routes(routes!(loss::show))
+        .routes(routes!(loss::accept))
         .routes(routes!(nodes::list))
         .routes(routes!(nodes::change))
         .routes(routes!(nodes::preview))

@@ -55,6 +55,9 @@ impl Dictionary {
             let rejoin_epoch = state.member(moving.incoming_replica).map(|member| member.rejoin_epoch);
             self.add(&(moving.incoming_replica, rejoin_epoch, slot, moving.epoch));
         }
+        if let Ok(plan) = state.plan_loss(&[]) {
+            self.add(&(plan.named, plan.fingerprint));
+        }
         for slot in state.slots().map(|(slot, _)| slot).filter(|&slot| state.is_lost(slot)).take(4) {
             self.add(&slot);
         }

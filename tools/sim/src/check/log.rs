@@ -192,6 +192,7 @@ fn has_expired(earlier: &State, later: &View, node: NodeId) -> bool {
         let departs =
             matches!(*event, Event::Retire { node: it } | Event::Leave { node: it, .. } if it == node);
         matches!(*event, Event::Command(Command::SetIntent { node: it, intent: Intent::Remove }, _) if it == node)
+            || matches!(event, Event::Command(Command::AcceptLoss { nodes, .. }, _) if nodes.contains(&node))
             || (departs && was.intent == Intent::Remove)
     };
     match &later.entries_after(earlier.position())[..] {

@@ -19,6 +19,7 @@ use paddock_types::{DiskId, Epoch, Position, SlotId};
 
 pub use self::continuity::Discontinuity;
 pub(crate) use self::continuity::{Attempt, Continuity};
+pub(crate) use self::copies::Inspections;
 pub use self::history::Anomaly;
 pub(crate) use self::history::{History, Rank};
 pub(crate) use self::limits::Meters;

@@ -124,8 +124,14 @@ impl Step<'_> {
                     _,
                 ) => id == disk.id,
                 Event::Command(Command::Evict { host }, _) => host == claim.host(),
-                Event::Command(Command::AcceptLoss { ref slots }, _) => {
-                    disk.slots().iter().any(|it| slots.contains(it))
+                Event::Command(Command::AcceptLoss { .. }, _) => {
+                    let mut slots = self.later.losses_accepted_since(self.earlier);
+                    // No client is cut off where nothing is known to be lost.
+                    slots.retain(|&slot| {
+                        self.earlier.lacks_trusted_copies(slot)
+                            || self.later.slot(slot).is_some_and(|slot| slot.loss_accepted)
+                    });
+                    self.earlier.disks_using(&slots).iter().any(|it| it.id == disk.id)
                 }
                 Event::HoldsElapsed(ref holds) => holds.iter().any(|reading| {
                     claim.hold == Hold::Running(reading.since)

@@ -262,6 +262,21 @@ impl Cluster {
         self.world.command(self.leader().expect("there is one"), command);
     }
 
+    /// Accepts the loss of every slot that is lost now, and waits until the cluster has done so.
+    pub fn accept_loss(&mut self) {
+        self.accept_loss_of(&[]);
+    }
+
+    /// The same for the slots of these nodes, which are removed if they are absent.
+    pub fn accept_loss_of(&mut self, nodes: &[HostId]) {
+        self.wait_until(|cluster| cluster.leader().is_some());
+        let nodes = Vec::from_iter(nodes.iter().map(|&node| self.id(node)));
+        let (plan, epoch) = (self.state().plan_loss(&nodes).expect("they are nodes"), self.state().epoch());
+        let slot = *plan.lost_slots.iter().chain(&plan.unverified_slots).next().expect("a slot is lost");
+        self.command(plan.command());
+        self.wait_until(|cluster| cluster.state().loss_accepted_at(slot) > Some(epoch));
+    }
+
     pub fn quorum_status(&mut self, through: HostId) -> QuorumStatus {
         self.world.quorum_status = None;
         self.world.enqueue(through, Input::Control(ToControl::QuorumStatus));

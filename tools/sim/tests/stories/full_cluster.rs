@@ -445,7 +445,7 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_sp
     for node in wiped {
         cluster.set_capacity(node, SMALL_BYTES);
     }
-    cluster.command(Command::AcceptLoss { slots: vec![cluster.slot_id(block)] });
+    cluster.accept_loss();
     cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
 
     let guest = cluster.open(cluster.gateway(2), block);
@@ -477,7 +477,7 @@ fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_over
     for node in small {
         cluster.set_capacity(node, SMALL_BYTES);
     }
-    cluster.command(Command::AcceptLoss { slots: vec![slot] });
+    cluster.accept_loss();
     cluster.wait_until(|cluster| small.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
     let lacks_data = |&block: &Block| small.iter().all(|&node| cluster.copy_on(node, block).is_none());
     let erased = (1..=100).map(|number| block.plus(number)).find(lacks_data).unwrap();
@@ -516,7 +516,7 @@ fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_on
     }
     cluster.start(last);
     let slow = cluster.intercept(Traffic::Notices, &[last], &cluster.everyone());
-    cluster.command(Command::AcceptLoss { slots: vec![slot] });
+    cluster.accept_loss();
     cluster.wait_until(|cluster| wiped.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
 
     let guest = cluster.open(cluster.gateway(2), block);

@@ -2,7 +2,7 @@
 //! no-silent-loss rules).
 
 use paddock_gateway::IoError;
-use paddock_membership::{Command, MemberState};
+use paddock_membership::MemberState;
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Thread, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::Refusal;
@@ -173,7 +173,7 @@ fn a_slot_that_lost_two_copies_stalls_until_the_operator_accepts_the_loss() {
     assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
     assert_eq!(cluster.member(first).state, MemberState::Up);
 
-    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
+    cluster.accept_loss();
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
     let guest = cluster.open(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
@@ -219,7 +219,7 @@ fn drives_that_are_put_back_keep_their_data_where_no_two_others_can_replace_it()
         cluster.start(node);
     }
     cluster.lose(resyncs);
-    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
+    cluster.accept_loss();
     cluster.settle();
     assert_eq!(cluster.copy_on(behind, block), Some("tuesday"));
 }

@@ -147,7 +147,8 @@ impl SnapshotLoad {
                     self.destinations.insert((disk.name.clone(), to));
                 }
             }
-            Event::Command(Command::AcceptLoss { slots }, _) => {
+            Event::Command(Command::AcceptLoss { .. }, _) => {
+                let slots = &self.log_reader.state().losses_accepted_since(earlier);
                 let has_lost =
                     |state: &State| state.disks_using(slots).iter().any(|disk| disk.name.starts_with('a'));
                 if has_lost(earlier) || has_lost(self.log_reader.state()) {

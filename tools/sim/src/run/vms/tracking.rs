@@ -33,7 +33,7 @@ impl Vms {
         {
             let later = self.log_reader.state().clone();
             match step {
-                LogStep::Entry { earlier, events } if !self.accepts_own_loss(&events, [&earlier, &later]) => {
+                LogStep::Entry { earlier, events } if !self.accepts_own_loss(&earlier, &later) => {
                     for at in 0..self.disks.len() {
                         self.follow_readmissions(world, at, &earlier, &events);
                         if let Some(was) = earlier.disk_named(&self.disks[at].name) {
@@ -51,12 +51,10 @@ impl Vms {
         Ok(())
     }
 
-    fn accepts_own_loss(&self, events: &[Event], states: [&State; 2]) -> bool {
-        events.iter().any(|event| {
-            let Event::Command(Command::AcceptLoss { slots }, _) = event else { return false };
-            let mut disks = states.into_iter().flat_map(|state| state.disks_using(slots));
-            disks.any(|disk| self.disks.iter().any(|own| own.name == disk.name))
-        })
+    fn accepts_own_loss(&self, earlier: &State, later: &State) -> bool {
+        let slots = later.losses_accepted_since(earlier);
+        let mut disks = [earlier, later].into_iter().flat_map(|state| state.disks_using(&slots));
+        disks.any(|disk| self.disks.iter().any(|own| own.name == disk.name))
     }
 
     /// Stops a host's old guests when the host is readmitted, as an admin must do first. It is done here because

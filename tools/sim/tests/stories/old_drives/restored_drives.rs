@@ -1,6 +1,6 @@
 //! Drives that are put back after they were replaced, and hosts that are reverted together with their memory.
 
-use paddock_membership::{Command, Intent, MemberState};
+use paddock_membership::{Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 
 use super::is_trusted;
@@ -49,7 +49,7 @@ fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_co
     cluster.restore(replica, first_drive);
     cluster.start(replica);
     cluster.lose(resyncs);
-    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
+    cluster.accept_loss();
     cluster.wait_for_copy(behind, block, "tuesday");
 }
 

@@ -1,0 +1,116 @@
+//! Carries out an operator's acceptance of a loss (no-silent-loss rule). `loss.rs` in the parent folder works
+//! out what that covers.
+
+use paddock_types::{NodeId, SlotId};
+
+use super::{Change, Outcome};
+use crate::{AssignedReplica, Intent, LossPlan, PlannedMove, Refusal, ReplicaSet};
+
+impl Change<'_> {
+    /// Refused unless the loss is still the one that the operator saw.
+    pub(super) fn accept_loss(&mut self, nodes: &[NodeId], fingerprint: u64) -> Outcome {
+        let plan = self.state.plan_loss(nodes)?;
+        if plan.is_empty() {
+            return Err(Refusal::NothingLost);
+        }
+        if plan.fingerprint != fingerprint {
+            return Err(Refusal::LossChanged);
+        }
+        for &node in nodes {
+            if !self.state.is_present(node) {
+                self.set_intent(node, Intent::Remove).expect("the plan has tried that");
+            }
+        }
+        for &slot in &plan.unverified_slots {
+            self.give_up_verifiers(slot);
+        }
+        for &slot in &plan.lost_slots {
+            self.rebuild_from_what_is_left(slot);
+        }
+        self.cut_off_clients(&plan);
+        Ok(())
+    }
+
+    /// Ends the acceptance in the slots of a node that is going out. The operator gave up the copies that were
+    /// missing then, and this one may be the last.
+    pub(super) fn withdraw_acceptances(&mut self, node: NodeId) {
+        let is_replica = |slot: &SlotId| self.state.slots.nodes(*slot).is_some_and(|it| it.contains(&node));
+        for slot in Vec::from_iter(self.state.loss_accepted.iter().copied().filter(is_replica)) {
+            self.state.loss_accepted.remove(&slot);
+        }
+    }
+
+    /// Stops waiting for the verifiers that are out. One that has lost data goes on verifying with what it has
+    /// left, because the write that another drive lacks may be among that.
+    fn give_up_verifiers(&mut self, slot: SlotId) {
+        for node in self.state.slots.nodes(slot).into_iter().flatten() {
+            for verifier in Vec::from_iter(self.state.verifiers(node, slot)) {
+                self.state.lost_verifiers.remove(&(slot, verifier, node));
+                if self.state.is_out(verifier) {
+                    self.state.unverified.remove(&(node, slot, verifier));
+                }
+            }
+        }
+        self.state.accepted_losses.insert(slot, self.epoch);
+        self.causes.count("slot", "taken without a verifier");
+    }
+
+    /// Replaces the replicas that are out, and lets each untrusted one rebuild from all that are not.
+    fn rebuild_from_what_is_left(&mut self, slot: SlotId) {
+        // At most one copy is trusted, so every read hears a rebuilt one, which has what any verifier had.
+        for node in self.state.slots.nodes(slot).into_iter().flatten() {
+            self.state.forget_verifiers(node, slot);
+        }
+        self.call_off(slot);
+        while let Some(PlannedMove { outgoing_replica, incoming_replica, .. }) = self.replacement(slot) {
+            self.assign_empty(slot, outgoing_replica, incoming_replica);
+        }
+        // A slot that has too few nodes to go on waits for another acceptance, and keeps its copies until then.
+        let replicas = self.state.slots.nodes(slot).expect("the plan lists slots in use");
+        if ReplicaSet::new(replicas).has_enough_copies(|node| !self.state.is_out(node)) {
+            // A copy that was given up must not return with its writes, under clients that have gone on without.
+            if let Some(node) = replicas.into_iter().find(|&node| self.state.is_out(node)) {
+                self.assign_empty(slot, node, node);
+            }
+            self.state.loss_accepted.insert(slot);
+        }
+        self.state.accepted_losses.insert(slot, self.epoch);
+        self.causes.count("slot", "accepted as lost");
+    }
+
+    /// Gives the outgoing replica's place to a node that begins with no data, which may be the same node.
+    fn assign_empty(&mut self, slot: SlotId, outgoing: NodeId, incoming: NodeId) {
+        self.replace(slot, outgoing, AssignedReplica { node: incoming, assignment: self.epoch });
+        self.distrust_copy(incoming, slot);
+    }
+
+    /// A running node of the target to put in place of a replica that is `Out`, if there are both.
+    fn replacement(&self, slot: SlotId) -> Option<PlannedMove> {
+        let (target, replicas) = (self.state.placement().target(slot)?, self.state.slots.nodes(slot)?);
+        let dead = replicas.into_iter().filter(|&node| self.state.is_out(node));
+        dead.flat_map(|outgoing_replica| {
+            target.map(|incoming_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
+        })
+        .find(|&step| {
+            self.state.is_present(step.incoming_replica) && self.state.leads_to(target, replicas, step)
+        })
+    }
+
+    /// No client may carry on as if its data were still there.
+    fn cut_off_clients(&mut self, plan: &LossPlan) {
+        for &disk in &plan.disks {
+            self.end_all_claims(disk);
+            // The copies that are left may disagree, as after any attachment that did not quiesce (unclean-disk
+            // rule).
+            self.fence_attachment(disk);
+        }
+        for &(id, snapshot) in &plan.snapshots {
+            let disk = self.disk_mut(id);
+            let listed = disk.history.snapshots.iter_mut().find(|it| it.id == snapshot);
+            let listed = listed.expect("the plan lists snapshots that exist");
+            listed.has_lost_data = true;
+            let export = format!("{}@{}", disk.name, listed.name);
+            self.end_reader_claims(&export, snapshot);
+        }
+    }
+}

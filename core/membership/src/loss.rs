@@ -1,0 +1,131 @@
+//! What an operator gives up with `accept-loss`, and whose data that changes (no-silent-loss rule).
+//!
+//! A slot that [is lost](State::is_lost) waits for the operator, for one of two reasons:
+//!
+//! - Fewer than two copies are left that the cluster trusts. The other two may have been alone with some writes,
+//!   so its data [counts as lost](State::lacks_trusted_copies), and its clients must get an error.
+//! - Two trusted copies are left, but one waits for a verifier that is out or has lost its data. Nothing is
+//!   known to be lost. The operator vouches for the drives, and the clients go on.
+
+use std::collections::BTreeSet;
+use std::iter;
+
+use paddock_types::{DiskId, LayerId, Lineage, NodeId, SlotId};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Command, Disk, Intent, Refusal, ReplicaSet, Snapshot, SnapshotId, State};
+
+/// All that accepting a loss would do. It is shown to the operator, and carried out only if it still holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LossPlan {
+    /// The nodes that the operator has named. Those that are absent are removed.
+    pub named: Vec<NodeId>,
+    /// The nodes that are no longer waited for, because they are out or have lost data.
+    pub given_up: BTreeSet<NodeId>,
+    /// The slots in which nothing is known to be lost.
+    pub unverified_slots: Vec<SlotId>,
+    /// The slots whose blocks may go back to older data or to zeroes.
+    pub lost_slots: Vec<SlotId>,
+    /// The disks that show data of `lost_slots`, in order of name.
+    pub disks: Vec<DiskId>,
+    /// The snapshots that do.
+    pub snapshots: Vec<(DiskId, SnapshotId)>,
+    /// Differs after any further loss in these slots, and if other disks or snapshots would change.
+    pub fingerprint: u64,
+}
+
+impl LossPlan {
+    /// The command that carries this plan out. Its size does not depend on the size of the loss.
+    pub fn command(&self) -> Command {
+        Command::AcceptLoss { nodes: self.named.clone(), fingerprint: self.fingerprint }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.unverified_slots.is_empty() && self.lost_slots.is_empty()
+    }
+}
+
+impl State {
+    /// What accepting a loss would do now. If no node is named, that covers every lost slot. Otherwise it covers
+    /// the slots of the named nodes that can go on without giving up any other node that is out.
+    pub fn plan_loss(&self, named: &[NodeId]) -> Result<LossPlan, Refusal> {
+        let mut state = self.clone();
+        for &node in named.iter().filter(|&&node| !self.is_present(node)) {
+            state = state.dry_run_alone(&Command::SetIntent { node, intent: Intent::Remove })?;
+        }
+        let is_covered = |replicas: [NodeId; 3]| {
+            named.is_empty()
+                || (replicas.iter().any(|node| named.contains(node))
+                    && replicas.iter().all(|node| named.contains(node) || !state.is_out(*node)))
+        };
+        let mut plan = LossPlan { named: named.to_vec(), ..LossPlan::default() };
+        let mut numbers = Vec::new();
+        for (slot, replicas) in state.slots().filter(|&(slot, it)| is_covered(it) && state.is_lost(slot)) {
+            let is_data_lost = state.lacks_trusted_copies(slot);
+            if is_data_lost { &mut plan.lost_slots } else { &mut plan.unverified_slots }.push(slot);
+            let accepted_at = state.loss_accepted_at(slot).unwrap_or_default();
+            numbers.extend([slot.0.into(), is_data_lost.into(), accepted_at.0]);
+            for node in replicas.into_iter().filter(|&node| !state.has_trusted_copy(node, slot)) {
+                plan.given_up.insert(node);
+                // These epochs tell this absence or loss of the node from any later one.
+                let continuity = &state.expect_member(node).continuity;
+                let left_at = if state.is_out(node) { continuity.left_at.0 } else { 0 };
+                numbers.extend([node.0.into(), left_at, continuity.lost_at.0]);
+            }
+        }
+        let lineages = state.lineages_in(&plan.lost_slots);
+        for disk in state.disks().filter(|_| !lineages.is_empty()) {
+            if state.shows_any_of(disk.top, &lineages) {
+                plan.disks.push(disk.id);
+            }
+            let is_changed = |snapshot: &&Snapshot| state.shows_any_of(snapshot.layer, &lineages);
+            plan.snapshots
+                .extend(disk.history.snapshots.iter().filter(is_changed).map(|it| (disk.id, it.id)));
+        }
+        numbers.extend(plan.disks.iter().map(|disk| disk.0));
+        numbers.extend(plan.snapshots.iter().map(|(_, snapshot)| snapshot.0));
+        let mut hasher = Xxh3::new();
+        for number in numbers {
+            hasher.update(&number.to_le_bytes());
+        }
+        Ok(LossPlan { fingerprint: hasher.digest(), ..plan })
+    }
+
+    /// Whether the slot is lost even if every drive that the cluster has no evidence against is intact.
+    pub fn lacks_trusted_copies(&self, slot: SlotId) -> bool {
+        let counts = |node| !self.is_out(node) && (self.trusts(node, slot) || self.is_accepted(slot));
+        self.slots.nodes(slot).is_some_and(|replicas| !ReplicaSet::new(replicas).has_enough_copies(counts))
+    }
+
+    /// The disks that read from any of these slots, in order of name. A clone reads from the slots of the
+    /// snapshot under it too, and so on to any depth.
+    pub fn disks_using(&self, slots: &[SlotId]) -> Vec<&Disk> {
+        let lineages = self.lineages_in(slots);
+        if lineages.is_empty() {
+            return Vec::new();
+        }
+        self.disks().filter(|disk| self.shows_any_of(disk.top, &lineages)).collect()
+    }
+
+    /// The slots in which an operator has accepted a loss since the `earlier` state.
+    pub fn losses_accepted_since(&self, earlier: &State) -> Vec<SlotId> {
+        self.accepted_losses.iter().filter(|&(_, &at)| at > earlier.epoch()).map(|(&slot, _)| slot).collect()
+    }
+
+    pub(crate) fn has_trusted_copy(&self, node: NodeId, slot: SlotId) -> bool {
+        !self.is_out(node) && self.trusts(node, slot)
+    }
+
+    /// The lineages that store objects in any of these slots.
+    fn lineages_in(&self, slots: &[SlotId]) -> BTreeSet<Lineage> {
+        let slots = BTreeSet::from_iter(slots);
+        let uses_one = |disk: &&Disk| !slots.is_empty() && disk.slots().iter().any(|it| slots.contains(it));
+        self.disks().filter(uses_one).map(|disk| disk.lineage).collect()
+    }
+
+    /// Whether a read of the layer can return data of one of these lineages.
+    fn shows_any_of(&self, layer: LayerId, lineages: &BTreeSet<Lineage>) -> bool {
+        iter::successors(Some(layer), |&layer| self.base(layer))
+            .any(|layer| self.layer(layer).is_some_and(|layer| lineages.contains(&layer.lineage)))
+    }
+}

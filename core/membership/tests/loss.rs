@@ -1,0 +1,129 @@
+//! What `accept-loss` covers, and what status says before it.
+
+mod cluster;
+
+use cluster::*;
+use paddock_membership::*;
+use paddock_types::*;
+
+fn replace_drives(cluster: &mut Cluster, names: &[&str]) {
+    for name in names {
+        cluster.stop(name);
+        cluster.wipe(name);
+    }
+    for name in names {
+        cluster.start(name);
+    }
+}
+
+/// Every node loses power, and all but these return.
+fn black_out(cluster: &mut Cluster, dead: &[&str]) {
+    let names = Vec::from_iter(cluster.state.members().map(|(_, member)| member.name.clone()));
+    let proof = DriveProof { complete_before: cluster.state.epoch(), last: None };
+    for name in names.iter().filter(|name| !dead.contains(&name.as_str())) {
+        let arrival = Arrival { proof, ..cluster.arrival(name, "") };
+        cluster.arrive(arrival).unwrap();
+    }
+    for name in dead {
+        cluster.stop(name);
+    }
+}
+
+fn exception(cluster: &Cluster, code: Code) -> Exception {
+    cluster.health().exceptions.into_iter().find(|it| it.code == code).unwrap()
+}
+
+fn snapshot(cluster: &mut Cluster, disk: &str) -> DiskId {
+    let disk = cluster.disk(disk).id;
+    cluster.command(Command::Snapshot { disk, name: "clean".into() }).unwrap();
+    disk
+}
+
+#[test]
+fn one_command_gives_up_a_node_that_did_not_survive_a_blackout_and_cuts_nobody_off() {
+    let mut cluster = Cluster::new(4, 4).with_disks(1);
+    let gateway = cluster.hello("g1", 1);
+    cluster.open(gateway).unwrap();
+    black_out(&mut cluster, &["n2"]);
+    let (before, unverified) = (cluster.disk("d1").clone(), exception(&cluster, Code::DrivesUnverified));
+    assert_eq!(unverified.names, ["n2"]);
+    assert!(unverified.message.starts_with("nothing is known to be lost"));
+
+    let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
+    assert!(plan.lost_slots.is_empty() && plan.disks.is_empty() && plan.given_up.iter().eq(&[id("n2")]));
+    cluster.command(plan.command()).unwrap();
+    assert_eq!((cluster.member("n2").state, cluster.member("n2").intent), (MemberState::Out, Intent::Remove));
+    assert_eq!((cluster.disk("d1"), cluster.state.lost_slots()), (&before, vec![]));
+}
+
+#[test]
+fn a_verifier_that_is_out_is_not_reported_as_lost_data() {
+    let mut cluster = Cluster::new(4, 4).with_disks(1);
+    black_out(&mut cluster, &["n2"]);
+    cluster.run_for(seconds(3600));
+    assert!(!cluster.state.lost_slots().is_empty() && !cluster.codes().contains(&Code::DataLost));
+    assert_eq!(exception(&cluster, Code::DrivesUnverified).names, ["n2"]);
+}
+
+#[test]
+fn naming_a_node_gives_up_no_other_that_is_out() {
+    let mut cluster = Cluster::new(6, 6).with_disks(4);
+    black_out(&mut cluster, &["n2", "n5"]);
+    cluster.run_for(seconds(3600));
+    let of_other = Vec::from_iter(cluster.state.slots_of(id("n5")));
+
+    cluster.command(cluster.state.plan_loss(&[id("n2")]).unwrap().command()).unwrap();
+    assert_eq!(cluster.state.lost_slots(), of_other);
+}
+
+#[test]
+fn after_two_lost_drives_status_names_them_and_asks_to_start_no_node() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    replace_drives(&mut cluster, &["n1", "n3"]);
+    assert_eq!(exception(&cluster, Code::DataLost).names, ["n1", "n3"]);
+    for exception in cluster.health().exceptions {
+        assert!(!exception.next.contains("start"), "{exception:?}");
+    }
+}
+
+#[test]
+fn an_acceptance_is_refused_if_it_would_change_a_disk_that_was_not_shown() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let disk = snapshot(&mut cluster, "d1");
+    replace_drives(&mut cluster, &["n1", "n3"]);
+    let shown = cluster.state.plan_loss(&[]).unwrap();
+    cluster.command(Command::Clone { disk, snapshot: "clean".into(), name: "clone".into() }).unwrap();
+    assert_eq!(cluster.command(shown.command()), Err(Refusal::LossChanged));
+}
+
+#[test]
+fn an_acceptance_that_is_repeated_covers_no_later_loss_of_the_same_drives() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    replace_drives(&mut cluster, &["n1", "n3"]);
+    let shown = cluster.state.plan_loss(&[]).unwrap();
+    cluster.command(shown.command()).unwrap();
+    replace_drives(&mut cluster, &["n1", "n3"]);
+    assert_eq!(cluster.command(shown.command()), Err(Refusal::LossChanged));
+}
+
+#[test]
+fn a_loss_in_an_image_changes_its_snapshots_and_their_clones_to_any_depth() {
+    let mut cluster = Cluster::new(3, 3).with_disks(2);
+    let disk = snapshot(&mut cluster, "d1");
+    cluster.command(Command::Clone { disk, snapshot: "clean".into(), name: "child".into() }).unwrap();
+    let disk = snapshot(&mut cluster, "child");
+    cluster.command(Command::Clone { disk, snapshot: "clean".into(), name: "grandchild".into() }).unwrap();
+    let mut arrivals = ["n1", "n3"].map(|name| cluster.arrival(name, ""));
+    for arrival in &mut arrivals {
+        arrival.losses = Losses::Slots([cluster.disk("d1").slots()[0]].into());
+        cluster.arrive(arrival.clone()).unwrap();
+    }
+    assert_eq!(cluster.health().stalled_disks, ["child", "d1", "grandchild"]);
+
+    let plan = cluster.state.plan_loss(&[]).unwrap();
+    assert_eq!((plan.disks.len(), plan.snapshots.len()), (3, 2));
+    assert!(cluster.state.changes_since("child", "clean").is_some());
+    cluster.command(plan.command()).unwrap();
+    assert!(cluster.disk("grandchild").unclean && !cluster.disk("d2").unclean);
+    assert_eq!(cluster.state.changes_since("child", "clean"), None, "stamps do not show what a loss changed");
+}

@@ -1,0 +1,21 @@
+# After two lost drives, status said to start nodes, although none was absent
+
+## How it showed
+
+`DATA_LOST` and `DISKS_STALLED` both advised starting nodes, and neither named the nodes that had lost their data.
+
+## Cause
+
+Each code had one fixed next step.
+
+## Fix
+
+`DATA_LOST` names the nodes. Its next step, and those of `DISKS_STALLED` and `DRIVES_UNVERIFIED`, depend on whether a replica is absent.
+
+## Cost
+
+None.
+
+## Test
+
+`after_two_lost_drives_status_names_them_and_asks_to_start_no_node`.

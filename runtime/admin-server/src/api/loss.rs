@@ -1,0 +1,77 @@
+//! Showing what has been lost, and accepting that.
+
+use axum::Json;
+use axum::extract::{Query, State};
+use paddock_admin_types::{Kind, Loss, LossAcceptance, Problem};
+use paddock_membership::words::natural;
+use paddock_membership::{Command, LossPlan, View};
+use paddock_types::NodeId;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::nodes::find_node;
+use super::{ApiError, JsonResult};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Named {
+    /// Only the slots of these nodes, separated by commas. Those that are absent count as removed.
+    #[serde(default)]
+    nodes: String,
+}
+
+/// Show what accepting a loss would give up
+#[utoipa::path(
+    get, path = "/loss", operation_id = "loss",
+    params(Named), responses((status = OK, body = Loss))
+)]
+pub(super) async fn show(State(cluster): State<Cluster>, Query(named): Query<Named>) -> JsonResult<Loss> {
+    let view = cluster.view().await?;
+    let nodes = find_nodes(&view, named.nodes.split_terminator(','))?;
+    Ok(Json(run_blocking(move || view.plan_loss(&nodes).map(|plan| describe(&view, &plan))).await?))
+}
+
+/// Accept a loss, unless it has changed since it was shown
+#[utoipa::path(
+    post, path = "/loss/accept", operation_id = "accept_loss", request_body = LossAcceptance,
+    params(IdempotencyKeyHeader), responses((status = OK))
+)]
+pub(super) async fn accept(
+    State(cluster): State<Cluster>,
+    key: IdempotencyKey,
+    Json(acceptance): Json<LossAcceptance>,
+) -> Result<(), ApiError> {
+    let fingerprint = u64::from_str_radix(&acceptance.fingerprint, 16).map_err(|_| {
+        Problem::new(Kind::Invalid, "bad_fingerprint", "that is no fingerprint of a loss").next("GET /loss")
+    })?;
+    let command = |view: &View| {
+        let nodes = find_nodes(view, acceptance.nodes.iter().map(String::as_str))?;
+        Ok(Command::AcceptLoss { nodes, fingerprint })
+    };
+    cluster.command(key.with(&acceptance), command).await.map(drop)
+}
+
+fn find_nodes<'a>(view: &View, names: impl Iterator<Item = &'a str>) -> Result<Vec<NodeId>, Problem> {
+    names.map(|name| find_node(view, name)).collect()
+}
+
+fn describe(view: &View, plan: &LossPlan) -> Loss {
+    let mut nodes = Vec::from_iter(plan.given_up.iter().map(|&node| view.name_of(node)));
+    nodes.sort_by(|a, b| natural(a).cmp(&natural(b)));
+    let snapshots = plan.snapshots.iter().filter_map(|&(disk, snapshot)| {
+        let disk = view.disk(disk)?;
+        Some(format!("{}@{}", disk.name, disk.history.snapshot(snapshot)?.name))
+    });
+    Loss {
+        nodes,
+        slots: plan.lost_slots.iter().map(|slot| slot.0).collect(),
+        disks: plan.disks.iter().filter_map(|&disk| Some(view.disk(disk)?.name.clone())).collect(),
+        snapshots: snapshots.collect(),
+        unverified_slots: plan.unverified_slots.iter().map(|slot| slot.0).collect(),
+        acceptance: LossAcceptance {
+            nodes: plan.named.iter().map(|&node| view.name_of(node)).collect(),
+            fingerprint: format!("{:016x}", plan.fingerprint),
+        },
+    }
+}

@@ -1,0 +1,42 @@
+//! What the checks forgive when an operator accepts a loss: only the writes that no replica in reach still has
+//! (no-silent-loss rule).
+
+use std::collections::BTreeSet;
+
+use paddock_membership::{MemberState, State};
+use paddock_types::{NodeId, ObjectIndex, SlotId};
+
+use super::World;
+use crate::check::Inspections;
+
+impl World {
+    pub(super) fn forgive_accepted_losses(&mut self, earlier: &State, head: &State) {
+        let slots = BTreeSet::from_iter(head.losses_accepted_since(earlier));
+        if slots.is_empty() {
+            return;
+        }
+        let (in_a_block, mut inspections) = (self.guests.sectors.in_a_block(), Inspections::new());
+        for (id, sector) in Vec::from_iter(self.guests.histories.keys().copied()) {
+            let index = ObjectIndex::containing(self.guests.sectors.offset(sector));
+            let Some(disk) = head.disk(id).filter(|disk| slots.contains(&disk.slot_of(index))) else {
+                continue;
+            };
+            let within = usize::try_from(sector % in_a_block).expect("a block has few sectors");
+            let mut left = Vec::new();
+            for (host, values) in self.copies(disk, sector / in_a_block, &mut inspections) {
+                let member = self.host(host).node().and_then(|node| head.member(node));
+                if member.is_some_and(|it| it.state != MemberState::Out) && !self.retired.contains(&host) {
+                    left.extend(values.map(|values| values[within]));
+                }
+            }
+            self.guests.histories.get_mut(&(id, sector)).expect("it was just listed").forgive(&left);
+        }
+    }
+
+    /// Whether the replica has yet to fetch what was left after an accepted loss, which may be a single copy.
+    pub(crate) fn recovers_from_accepted_loss(&self, node: NodeId, slot: SlotId) -> bool {
+        let head = self.head();
+        let is_up = head.member(node).is_some_and(|member| member.state == MemberState::Up);
+        head.loss_accepted_at(slot).is_some() && !(is_up && head.trusts(node, slot))
+    }
+}

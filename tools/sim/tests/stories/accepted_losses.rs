@@ -1,0 +1,185 @@
+//! An accepted loss covers what the operator saw, gives up no more than it must, and changes no client's data
+//! without an error (no-silent-loss rule).
+
+use paddock_gateway::IoError;
+use paddock_membership::{Code, Command, MemberState};
+use paddock_sim::story::{Block, Cluster, Ending, HostId, Traffic};
+
+use crate::{minutes, monday, seven_nodes};
+
+fn replace_drives(cluster: &mut Cluster, nodes: &[HostId]) {
+    for &node in nodes {
+        cluster.wipe(node);
+    }
+    for &node in nodes {
+        cluster.start(node);
+    }
+}
+
+/// The read must neither return data nor fail, and the slot must be reported as lost.
+fn awaits_the_operator(cluster: &mut Cluster, block: Block) {
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(minutes(1));
+    assert!(!cluster.has_ended(read), "nobody has accepted this loss");
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+}
+
+#[test]
+fn a_last_copy_that_goes_out_after_an_accepted_loss_needs_a_new_acceptance() {
+    let (mut cluster, _, block) = monday(seven_nodes().grace(minutes(1)));
+    let [last, wiped @ ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    replace_drives(&mut cluster, &wiped);
+    cluster.accept_loss();
+    cluster.stop(last, Ending::Kill);
+    cluster.lose(resyncs);
+    cluster.wait_until(|cluster| cluster.member(last).state == MemberState::Out);
+    awaits_the_operator(&mut cluster, block);
+
+    cluster.start(last);
+    cluster.accept_loss();
+    cluster.settle();
+    assert!(cluster.replicas(block).iter().all(|&node| cluster.copy_on(node, block) == Some("monday")));
+}
+
+#[test]
+fn a_write_that_is_lost_after_an_accepted_loss_needs_a_new_acceptance() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    let [_, wiped @ ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    replace_drives(&mut cluster, &wiped);
+    cluster.accept_loss();
+    let guest = cluster.open(cluster.gateway(2), block);
+    cluster.write_to(&wiped, guest, block, "tuesday");
+    replace_drives(&mut cluster, &wiped);
+    cluster.lose(resyncs);
+
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(minutes(1));
+    assert!(!cluster.has_ended(read), "nobody has accepted this loss");
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+}
+
+#[test]
+fn an_acceptance_that_arrives_after_a_further_loss_gives_up_nothing() {
+    let (mut cluster, _, block) = monday(seven_nodes().grace(minutes(1)));
+    let [last, wiped @ ..] = cluster.replicas(block);
+    replace_drives(&mut cluster, &wiped);
+    let shown = cluster.state().plan_loss(&[]).unwrap();
+    cluster.stop(last, Ending::Kill);
+    cluster.wait_until(|cluster| cluster.member(last).state == MemberState::Out);
+
+    cluster.command(shown.command());
+    awaits_the_operator(&mut cluster, block);
+}
+
+/// No read of a snapshot is made stable by a new stamp, so a returning write would change what it shows.
+#[test]
+fn a_copy_that_was_given_up_does_not_change_the_slot_when_its_node_returns() {
+    let (mut cluster, guest, block) = monday(seven_nodes().zones(3).grace(minutes(1)));
+    let [dead, wiped, behind] = cluster.replicas(block);
+    let repairs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&[dead, wiped], guest, block, "tuesday");
+    // With the whole zone out, no other node can take the replica's place.
+    let mut zone = cluster.nodes();
+    zone.retain(|&node| cluster.member(node).zone == cluster.member(dead).zone);
+    replace_drives(&mut cluster, &[wiped]);
+    cluster.run_for(cluster.lease() * 2);
+    cluster.stop_all(&zone, Ending::Kill);
+    cluster.lose(repairs);
+    cluster.wait_until(|cluster| zone.iter().all(|&node| cluster.member(node).state == MemberState::Out));
+    cluster.accept_loss();
+
+    for node in zone {
+        cluster.launch(node);
+    }
+    cluster.settle();
+    assert_eq!([dead, wiped, behind].map(|node| cluster.copy_on(node, block)), [Some("monday"); 3]);
+}
+
+#[test]
+fn an_accepted_loss_in_an_image_cuts_off_the_guests_of_its_clones() {
+    let (mut cluster, _, image) = monday(seven_nodes());
+    cluster.command(Command::Snapshot { disk: image.disk, name: "clean".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@clean").is_some());
+    let [_, wiped @ ..] = cluster.replicas(image);
+    let mut clones = (2..).map(|number| {
+        let clone = cluster.clone_disk(image, "clean", &format!("web-{number}"));
+        (clone, cluster.replicas(clone))
+    });
+    let (clone, _) = clones.find(|(_, replicas)| !wiped.iter().any(|node| replicas.contains(node))).unwrap();
+    let guest = cluster.open(cluster.gateway(2), clone);
+    cluster.settle();
+    replace_drives(&mut cluster, &wiped);
+    let read = cluster.begin_read(guest, clone);
+    assert!(cluster.stalls(read));
+    let name = cluster.disk(clone).name.clone();
+    assert!(cluster.health(wiped[0]).stalled_disks.contains(&name));
+
+    cluster.accept_loss();
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+}
+
+/// Both drives that acknowledged "tuesday" go back, but only that of `unnoticed` goes back far enough to lose it.
+#[test]
+fn a_verifier_that_has_lost_data_is_still_asked_for_what_it_has_left() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [unnoticed, noticed, behind] = cluster.replicas(block);
+    cluster.run_for(cluster.lease() * 2);
+    let repairs = cluster.intercept_all(Traffic::Resyncs);
+    let without_tuesday = cluster.back_up(unnoticed);
+    cluster.write_to(&[unnoticed, noticed], guest, block, "tuesday");
+    cluster.stop(unnoticed, Ending::PowerLoss);
+    let with_tuesday = cluster.back_up(noticed);
+    cluster.write(guest, block.plus(1), "wednesday");
+    cluster.stop(noticed, Ending::Goodbye);
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.lose(repairs);
+    cluster.restore(unnoticed, without_tuesday);
+    cluster.restore(noticed, with_tuesday);
+    let slow = cluster.intercept(Traffic::Resyncs, &[unnoticed, behind], &[noticed]);
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    let exceptions = cluster.health(behind).exceptions;
+    let unverified = exceptions.iter().find(|it| it.code == Code::DrivesUnverified).unwrap();
+    assert_eq!(unverified.names, [cluster.member(noticed).name.clone()]);
+    assert!(exceptions.iter().all(|it| it.code != Code::DataLost));
+
+    let guest = cluster.open(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.accept_loss_of(&[noticed]);
+    assert!(cluster.stalls(read));
+    cluster.release(slow);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+    cluster.settle();
+}
+
+#[test]
+fn a_rebuild_that_has_only_its_stamps_goes_on_when_a_dead_verifier_is_given_up() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.settle();
+    let ([small, dead, intact], slot) = (cluster.replicas(block), cluster.slot_id(block));
+    cluster.wipe(small);
+    cluster.set_capacity(small, 256 << 10);
+    // The rebuild now holds up a verification, and so makes do with the stamps.
+    cluster.run_for(cluster.lease());
+    let verification = cluster.intercept(Traffic::Notices, &[intact], &cluster.everyone());
+    cluster.stop(intact, Ending::PowerLoss);
+    cluster.start(intact);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(small), slot));
+    cluster.release(verification);
+    cluster.wait_until(|cluster| cluster.state().is_verified(cluster.id(intact), slot));
+    cluster.destroy(dead);
+    cluster.wait_until(|cluster| !cluster.member(dead).state.is_present());
+    cluster.accept_loss_of(&[dead]);
+
+    cluster.set_capacity(small, 1 << 30);
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&dead));
+    assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
+}
