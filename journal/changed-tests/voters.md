@@ -15,6 +15,8 @@ Attestation is gone, a killed process now keeps its note, and voters are even in
 | consensus `a_paused_leader_cannot_commit_on_an_acknowledgement_that_a_wiped_voter_has_forgotten` | A wiped voter makes no survey now, so the test had become empty. | `..._that_an_old_drive_has_forgotten` plays the same scene with an old drive. |
 | consensus `random.rs` | It demanded that one bad drive never needs an operator, also in a blackout of three voters. | It forces a quorum only if a log was lost and there are at most four nodes, and fails for more. |
 | consensus `bad_drives.rs` (new with the rule) | Eleven seeds took a new host's empty drive for a good one, and so forced a quorum with two lost logs. | The bookkeeping counts that drive as lost until it has rejoined. |
+| consensus `a_corrupt_or_torn_file_counts_as_an_old_drive` | Its nodes have no replica, and so never caught up. Such nodes now take no new disks. | They report that they have caught up after each round. |
+| consensus, every test that forces a quorum | The command now names the processes that the operator saw. | They ask for the status first, as the command line does. |
 | simulator, `needs_forced_quorum` | 28 of 4,000 seeds stalled with a sole founder that had lost power. | The operator may force a quorum in that case too. |
 
 ## Gone with attestation

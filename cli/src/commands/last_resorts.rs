@@ -2,11 +2,18 @@
 //!
 //! Each says exactly what is at risk, and acts only when the operator confirms.
 
-use paddock_admin_types::{Kind, Loss, Problem, VoterState};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use paddock_admin_types::{Kind, Loss, Problem, Status, VoterState, VoterStatus};
 use serde_json::json;
 
 use crate::context::{Confirmation, Context, Outcome};
 use crate::format::{count, list};
+
+/// How long forced voters may take to elect a leader.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -41,25 +48,58 @@ pub(crate) struct AcceptLoss {
 impl ForceQuorum {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
-        let status = client.status()?;
-        let waiting = status.voters.into_iter().filter(|status| status.state == VoterState::Waiting);
-        let waiting: Vec<String> = waiting.map(|status| status.node).collect();
-        if status.quorum || waiting.is_empty() {
-            let cause =
-                if status.quorum { "the cluster has a quorum" } else { "no running voter is waiting" };
+        let Status { quorum, voters, .. } = client.status()?;
+        let waiting = names(&voters, |voter| voter.state == VoterState::Waiting);
+        let silent = names(&voters, |voter| voter.state == VoterState::Silent);
+        let nothing_to_force = |cause| {
             let problem = Problem::new(Kind::Failed, "nothing_to_force", "there is no quorum to force");
-            return Err(problem.because(cause).next("paddock status"));
+            Err(problem.because(cause).next("paddock status"))
+        };
+        if quorum {
+            return nothing_to_force("the cluster has a quorum");
+        } else if waiting.is_empty() {
+            return nothing_to_force("no running voter is waiting");
+        } else if 2 * silent.len() >= voters.len() {
+            return nothing_to_force("half the voters or more are silent");
         }
-        let risk = format!(
-            "This is safe only if none of these nodes had its drive put back from an older copy: {}. If one had, the \
-             cluster may forget its latest changes, and acknowledged writes may be lost.",
-            waiting.join(", ")
-        );
-        self.confirmation.ask(risk, "force-quorum")?;
-        client.force_quorum()?;
+        self.confirmation.ask(risk_of_forcing(&voters), "force-quorum")?;
+        client.force_quorum(&paddock_admin_types::ForceQuorum { voters })?;
+
+        let deadline = Instant::now() + ELECTION_TIMEOUT;
+        while !client.status().is_ok_and(|status| status.quorum) {
+            if Instant::now() >= deadline {
+                let problem = Problem::new(Kind::Failed, "not_forced", "there is still no quorum");
+                let cause =
+                    "a voter has restarted or stopped since it was listed, or cannot reach the others";
+                return Err(problem.because(cause).next("paddock status"));
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
         context.show(&json!({ "nodes": waiting }), format!("forced a quorum with {}", list(&waiting)));
         Ok(())
     }
+}
+
+/// An event is committed once a majority has it. So none is lost if the whole logs include one of every majority.
+fn risk_of_forcing(voters: &[VoterStatus]) -> String {
+    let is_whole = |voter: &VoterStatus| voter.process.as_ref().is_some_and(|process| process.has_whole_log);
+    let missing = names(voters, |voter| !is_whole(voter));
+    if 2 * missing.len() > voters.len() {
+        return format!(
+            "This is not safe. These voters are silent or have lost their event logs, and may have been the only ones \
+             to know of the latest changes: {}. Disks and snapshots may vanish, and acknowledged writes may be lost.",
+            missing.join(", ")
+        );
+    }
+    format!(
+        "This is safe only if none of these nodes had its drive put back from an older copy: {}. If one had, the \
+         cluster may forget its latest changes, and acknowledged writes may be lost.",
+        names(voters, is_whole).join(", ")
+    )
+}
+
+fn names(voters: &[VoterStatus], is_wanted: impl Fn(&VoterStatus) -> bool) -> Vec<String> {
+    voters.iter().filter(|voter| is_wanted(voter)).map(|voter| voter.node.clone()).collect()
 }
 
 impl AcceptLoss {

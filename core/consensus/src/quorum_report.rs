@@ -1,20 +1,21 @@
 //! A voter's reply to a request for the quorum's status.
 
 use paddock_learner::liveness::{Fitness, LivenessTable};
-use paddock_learner::{QuorumReport, VoterState, majority};
+use paddock_learner::{QuorumReport, RunningVoter, VoterState, majority};
 use paddock_membership::State;
-use paddock_types::{NodeId, Time};
+use paddock_types::Time;
 
 use crate::raft_node::RaftNode;
 use crate::voter_plan::VoterPlan;
 
 pub(crate) fn compile(
     now: Time,
-    me: NodeId,
+    sender: RunningVoter,
     state: &State,
     raft: &RaftNode,
     liveness: &LivenessTable,
 ) -> QuorumReport {
+    let me = sender.node;
     let state_of = |voter| {
         if voter == me && raft.unmet_floor().is_some() {
             // This voter votes only for a newer log than its own, and the voter that had that log may be gone
@@ -40,6 +41,7 @@ pub(crate) fn compile(
     }
     QuorumReport {
         has_quorum: raft.leads() && voting >= majority(voters.len()),
+        sender,
         position: state.position(),
         voters,
         voters_moving: raft.leads() && !VoterPlan::plan(state, |_| Fitness::Ready).is_reached(state),

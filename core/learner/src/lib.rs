@@ -50,7 +50,7 @@ pub use learner::Learner;
 pub use liveness::{ControlUpdate, Liveness, LivenessMessage, LivenessOutput, LivenessUpdate};
 pub use message::Message;
 pub use output::{Exit, Outbox, Output};
-pub use quorum_status::{Heard, QuorumReport, QuorumStatus, VoterState};
+pub use quorum_status::{Heard, QuorumReport, QuorumStatus, RunningVoter, VoterState};
 
 /// The smallest number of voters that is more than half of `voters`.
 pub fn majority(voters: usize) -> usize {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Report, State};
+use paddock_membership::{Report, Session, State};
 use paddock_types::{NodeId, Peer, Position, Time};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub struct QuorumStatus {
     /// a view.
     pub position: Position,
     pub voters: Vec<(NodeId, VoterState)>,
+    /// The voters that answered. It may leave some out if there is a leader.
+    pub running: Vec<RunningVoter>,
     /// The leader still intends to add or replace voters.
     pub voters_moving: bool,
     pub heard: Vec<Heard>,
@@ -34,6 +36,15 @@ pub enum VoterState {
     /// The voter has restarted, and cannot yet prove that its log is current (voter-recovery rule).
     Waiting,
     Silent,
+}
+
+/// A voter's process, as the operator sees it before forcing a quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningVoter {
+    pub node: NodeId,
+    pub session: Session,
+    /// Its log has all that it ever acknowledged, unless its drive is old.
+    pub has_whole_log: bool,
 }
 
 /// A process's latest heartbeat.
@@ -50,6 +61,7 @@ pub struct Heard {
 pub struct QuorumReport {
     /// The sender leads, and a majority of voters answer it.
     pub has_quorum: bool,
+    pub sender: RunningVoter,
     pub position: Position,
     /// Every voter if the sender leads, and otherwise only the sender.
     pub voters: Vec<(NodeId, VoterState)>,
@@ -101,11 +113,14 @@ impl StatusRequest {
     /// A leader's report is complete. Without one, each voter speaks for itself, and the heartbeats are those
     /// of the voter that has heard the most processes.
     fn combine(&self, state: &State) -> QuorumStatus {
+        let senders = self.reports.values().map(|report| report.sender);
+        let running = senders.filter(|sender| state.is_voter(sender.node)).collect();
         if let Some((leader, report)) = self.leader() {
             return QuorumStatus {
                 leader: Some(leader),
                 position: report.position,
                 voters: report.voters.clone(),
+                running,
                 voters_moving: report.voters_moving,
                 heard: self.heard(report),
             };
@@ -120,6 +135,7 @@ impl StatusRequest {
                 .voters()
                 .map(|voter| own_state(voter).unwrap_or((voter, VoterState::Silent)))
                 .collect(),
+            running,
             voters_moving: fullest.is_some_and(|report| report.voters_moving),
             heard: fullest.map(|report| self.heard(report)).unwrap_or_default(),
         }

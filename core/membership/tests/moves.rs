@@ -209,9 +209,7 @@ fn lost_slots_stall_their_disks_until_the_operator_accepts_the_loss() {
     let lost = cluster.state.lost_slots();
     assert_eq!((cluster.health().slots.stalled, cluster.codes()[0]), (lost.len(), Code::DataLost));
     accept(&mut cluster).unwrap();
-    assert!(
-        cluster.disk("d1").unclean && cluster.disk("d1").generation.position() == cluster.state.position()
-    );
+    assert!(cluster.disk("d1").unclean && cluster.disk("d1").generation == cluster.state.latest_generation());
     assert!(cluster.state.distrusted_slots(id("n2")).eq(lost.iter().copied()));
 
     cluster.rebuild("n2").unwrap();

@@ -30,9 +30,9 @@ use transport::{Request, Transport};
 
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
-    Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, MaintenancePlan, MaintenanceReservation,
-    NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem, Revocation, Scrub, Settings,
-    SettingsChange, Status, Token, Wave,
+    Disk, DiskSize, EpochRecord, ForceQuorum, Kind, Limits, Location, Loss, MaintenancePlan,
+    MaintenanceReservation, NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem, Revocation,
+    Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for voters to find each other after a restart.
@@ -261,8 +261,8 @@ impl Client {
 
     /// Lets the waiting voters vote without proof that their logs are current. Every listed node is
     /// told, since without a quorum there is no knowing which can reach the voters.
-    pub fn force_quorum(&self) -> Result<()> {
-        let request = Request::new(Method::POST, "/self/force-quorum");
+    pub fn force_quorum(&self, seen: &ForceQuorum) -> Result<()> {
+        let request = Request::new(Method::POST, "/self/force-quorum").with(seen);
         let told = self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_TIMEOUT));
         if told.is_empty() { self.ask(&self.contacts, &request, NODE_TIMEOUT) } else { Ok(()) }
     }

@@ -21,7 +21,10 @@ pub use node::{
     EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Preview, Scrub, VoterState, WebPageAddress,
 };
 pub use problem::{Kind, Problem};
-pub use status::{Exception, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterStatus};
+pub use status::{
+    Exception, ForceQuorum, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterProcess,
+    VoterStatus,
+};
 
 /// Where a gateway serves NBD unless it is configured otherwise.
 pub const DEFAULT_SOCKET: &str = "/run/paddock/nbd.sock";

@@ -79,6 +79,22 @@ super::json! {
     pub struct VoterStatus {
         pub node: String,
         pub state: VoterState,
+        /// Given only while there is no quorum, and only if the voter answers.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub process: Option<VoterProcess>,
+    }
+
+    pub struct VoterProcess {
+        /// Differs from one start of the node to the next.
+        pub session: String,
+        /// Its event log has all that it ever acknowledged, unless its drive is an old copy.
+        pub has_whole_log: bool,
+    }
+
+    /// A forced quorum applies only to the processes that the operator has seen.
+    pub struct ForceQuorum {
+        /// The `voters` of the status on which the decision rests.
+        pub voters: Vec<VoterStatus>,
     }
 
     /// Something that is not as it should be.

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use hyper::http::request::Parts;
 use paddock_client::Environment;
-use paddock_consensus::QuorumStatus;
+use paddock_consensus::{QuorumStatus, RunningVoter};
 use paddock_control::Unavailable;
 use paddock_credentials::{Authority, Identity, WebTokenVerifier};
 use paddock_membership::{Attachment, EpochRecord, Event, Outcome, ProposalId, View};
@@ -83,8 +83,8 @@ impl Handle {
     }
 
     /// Passes on the operator's statement that the waiting voters were not restored from old copies (voter-recovery rule).
-    pub fn force_quorum(&self) {
-        self.0.plane.try_call(|task, now| task.handle_node_input(now, ToNodeControl::ForceQuorum));
+    pub fn force_quorum(&self, seen: Vec<RunningVoter>) {
+        self.0.plane.try_call(|task, now| task.handle_node_input(now, ToNodeControl::ForceQuorum(seen)));
     }
 
     /// The progress of this node's scrub. With `start`, it first scrubs the event log and begins a pass over the store.

@@ -85,3 +85,23 @@ fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() 
     site.run("wait --timeout 120s");
     assert_eq!(site.client("n2", "vm").read(0, 6).unwrap(), b"monday");
 }
+
+#[test]
+fn forcing_a_quorum_is_called_safe_only_if_the_whole_logs_meet_every_majority() {
+    let mut site = Site::with_nodes(3);
+    for node in ["n1", "n2", "n3"] {
+        site.power_off(node);
+    }
+    fs::remove_dir_all(site.path("n2/data")).unwrap();
+    for node in ["n1", "n2"] {
+        site.start("node", node);
+    }
+    site.until_voters_wait(2);
+    assert!(site.refusal("", "force-quorum").contains("This is not safe"));
+
+    site.start("node", "n3");
+    site.until_voters_wait(3);
+    assert!(site.refusal("", "force-quorum").contains("This is safe only if"));
+    site.run("force-quorum --yes");
+    assert!(site.status().quorum);
+}

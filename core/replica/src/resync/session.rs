@@ -139,7 +139,7 @@ impl Session {
             }
             (Query::Blocks { object, range, with_data }, ReplyBody::Blocks(theirs))
                 if theirs.range() == range
-                    && theirs.highest_stamp().generation.position() <= cx.view.position() =>
+                    && theirs.highest_stamp().generation <= cx.view.latest_generation() =>
             {
                 if theirs.is_complete() && with_data {
                     self.store(cx, object, theirs);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, SEEN_HEADER};
-use paddock_admin_types::{Kind, Problem, VoterState};
+use paddock_admin_types::{Kind, Problem, VoterProcess, VoterState};
 use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
 use paddock_daemon::Handle;
 use paddock_membership::{
@@ -189,6 +189,14 @@ impl ClusterReport {
             Some(consensus::VoterState::Voting) => VoterState::Voting,
             Some(consensus::VoterState::Waiting) => VoterState::Waiting,
             Some(consensus::VoterState::Silent) | None => VoterState::Silent,
+        })
+    }
+
+    pub(super) fn voter_process(&self, node: NodeId) -> Option<VoterProcess> {
+        let voter = self.quorum_status.running.iter().find(|voter| voter.node == node && !self.has_quorum)?;
+        Some(VoterProcess {
+            session: format!("{:016x}", voter.session.0),
+            has_whole_log: voter.has_whole_log,
         })
     }
 

@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use axum::Json;
 use axum::extract::State;
 use paddock_admin_types::WebPageAddress;
-use paddock_admin_types::{EpochRecord, Scrub};
+use paddock_admin_types::{EpochRecord, ForceQuorum, Scrub, VoterStatus};
+use paddock_consensus::RunningVoter;
+use paddock_membership::Session;
+use paddock_types::NodeId;
 
 use super::JsonResult;
 use super::cluster::Cluster;
@@ -24,9 +27,14 @@ pub(super) async fn epochs(State(cluster): State<Cluster>) -> JsonResult<Vec<Epo
 }
 
 /// Let the waiting voters vote without proof that their logs are current
-#[utoipa::path(post, path = "/self/force-quorum", responses((status = OK)))]
-pub(super) async fn force_quorum(State(cluster): State<Cluster>) {
-    cluster.handle.force_quorum();
+#[utoipa::path(post, path = "/self/force-quorum", request_body = ForceQuorum, responses((status = OK)))]
+pub(super) async fn force_quorum(State(cluster): State<Cluster>, Json(request): Json<ForceQuorum>) {
+    let process = |voter: &VoterStatus| {
+        let process = voter.process.as_ref()?;
+        let session = Session(u64::from_str_radix(&process.session, 16).ok()?);
+        Some(RunningVoter { node: NodeId::of(&voter.node), session, has_whole_log: process.has_whole_log })
+    };
+    cluster.handle.force_quorum(request.voters.iter().filter_map(process).collect());
 }
 
 /// Show the progress of this node's scrub

@@ -102,8 +102,13 @@ fn settings_in(view: &View) -> Settings {
 
 pub(crate) fn status_in(report: &ClusterReport, waited: Duration) -> Status {
     let health = membership::Health::after_waiting(&report.view, &report.reports, waited);
-    let status =
-        |node| Some(VoterStatus { node: report.view.name_of(node), state: report.voter_state(node)? });
+    let status = |node| {
+        Some(VoterStatus {
+            node: report.view.name_of(node),
+            state: report.voter_state(node)?,
+            process: report.voter_process(node),
+        })
+    };
     let mut voters: Vec<VoterStatus> = report.view.voters().filter_map(status).collect();
     voters.sort_by(|a, b| natural(&a.node).cmp(&natural(&b.node)));
     let of_voters = voter_exception(&voters, report);

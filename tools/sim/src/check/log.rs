@@ -32,6 +32,8 @@ pub(crate) struct LogCheck {
     ownership: OwnershipCheck,
     /// Some clock has not kept true time, so leases and grace may have been short.
     pub(crate) clocks_skewed: bool,
+    /// A forced quorum has given up entries, so a store may be ahead of the log.
+    pub(crate) has_given_up_entries: bool,
 }
 
 impl LogCheck {
@@ -45,12 +47,21 @@ impl LogCheck {
             at_rest: Vec::new(),
             ownership: OwnershipCheck::default(),
             clocks_skewed: false,
+            has_given_up_entries: false,
         }
     }
 
     /// The newest state that any process has installed.
     pub(crate) fn head(&self) -> &Arc<View> {
         &self.head
+    }
+
+    /// Forgets the states after `position`, which a forced quorum is about to give up.
+    pub(crate) fn give_up_after(&mut self, position: Position) {
+        self.views.retain(|&at, _| at <= position);
+        self.head = Arc::clone(&self.views[&position]);
+        self.began.retain(|&epoch, _| epoch <= self.head.epoch());
+        (self.ownership, self.has_given_up_entries) = (OwnershipCheck::default(), true);
     }
 
     /// When this epoch, or the first later one that anybody installed, was first installed.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use paddock_gateway::{ClientId, Extent, Io, IoError, Outcome};
 use paddock_membership::ClientIdentity;
-use paddock_types::{DiskId, Epoch, Generation, Time};
+use paddock_types::{DiskId, Epoch, Time};
 
 pub(crate) use self::sector::Sectors;
 pub use self::sector::Value;
@@ -90,7 +90,7 @@ impl Guests {
         let Client { host, disk, admission, .. } = self.clients[&client];
         let tag = self.draw_tag();
         let admission = admission.expect("the disk is open");
-        let rank = Rank { generation: Generation(admission.seen_at.0), tag };
+        let rank = Rank { generation: admission.seen_at, tag };
         let mut floors = Vec::new();
         for sector in sectors.clone() {
             let history = self.histories.entry((disk, sector)).or_default();

@@ -142,6 +142,20 @@ impl Cluster {
         self.restore(node, Backup(blank));
     }
 
+    /// Cuts the node's power, and empties its event log. Its store stays.
+    pub fn lose_log(&mut self, node: HostId) {
+        self.stop(node, Ending::PowerLoss);
+        self.world.hosts[node.0].media.log.clear();
+    }
+
+    /// Forces a quorum that gives up every entry which this node lacks. The checks go on from its last one.
+    pub fn force_quorum_back_to(&mut self, node: HostId) {
+        let view = self.control(node).and_then(|control| control.view()).expect("the node has a log");
+        let position = view.position();
+        self.world.log.give_up_after(position);
+        self.force_quorum(node);
+    }
+
     /// Cuts the node's power for good.
     pub fn destroy(&mut self, node: HostId) {
         self.world.destroy(node);

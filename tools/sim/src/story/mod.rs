@@ -297,7 +297,8 @@ impl Cluster {
     }
 
     pub fn force_quorum(&mut self, through: HostId) {
-        self.world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum));
+        let seen = self.quorum_status(through).running;
+        self.world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum(seen)));
     }
 
     pub fn run_for(&mut self, span: Duration) {

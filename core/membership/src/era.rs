@@ -1,0 +1,67 @@
+//! Eras: the stretches of the log between two forced quorums.
+//!
+//! A forced quorum may give up entries that were committed, and the stores may have been written under those. So
+//! the log from then on must not reuse any of their numbers. A forced voter moves to a term of the next era, and
+//! so does every leader that it helps to elect. The first entry of such a term begins the era, before anything
+//! else can be ordered. Generations and ids carry their era in their high bits, and so outrank all that were lost.
+
+use paddock_types::{Epoch, Generation, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::State;
+
+/// A term has its era above this many bits.
+const TERM_BITS: u32 = 32;
+/// A generation or an id has its era above this many bits.
+const NUMBER_BITS: u32 = 40;
+
+/// Grows with each forced quorum. A cluster begins in era 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(u64);
+
+impl Era {
+    /// The era to which a term of Raft belongs.
+    pub fn of_term(term: u64) -> Self {
+        Self(term >> TERM_BITS)
+    }
+
+    /// The lowest term that begins a later era.
+    pub fn next_term(self) -> u64 {
+        (self.0 + 1) << TERM_BITS
+    }
+
+    /// Every generation and id of an earlier era is below this.
+    pub(crate) fn first_number(self) -> u64 {
+        self.0 << NUMBER_BITS
+    }
+}
+
+/// The first entry of an era.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EraStart {
+    pub(crate) era: Era,
+    pub(crate) position: Position,
+    pub(crate) epoch: Epoch,
+}
+
+impl State {
+    pub fn era(&self) -> Era {
+        self.era_at(self.position)
+    }
+
+    /// The era of this history's entry at `position`, which must be no later than the state's own.
+    pub fn era_at(&self, position: Position) -> Era {
+        self.eras.iter().rfind(|start| start.position <= position).map_or(Era::default(), |start| start.era)
+    }
+
+    /// The epoch that the latest forced quorum began, or epoch 0 if there has been none.
+    pub fn forced_at(&self) -> Epoch {
+        self.eras.last().map_or(Epoch::default(), |start| start.epoch)
+    }
+
+    /// The generation that the last entry has begun, if it began one. This state knows of no later one, and any
+    /// that a forced quorum gave up is earlier.
+    pub fn latest_generation(&self) -> Generation {
+        Generation(self.era().first_number() + self.position.0)
+    }
+}

@@ -1,0 +1,68 @@
+//! A forced quorum that gives entries up, beside stores that were written under those (voter-recovery rule).
+
+use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
+
+use crate::{minutes, monday};
+
+/// Two of three nodes go on for a while, and then lose their logs. The operator forces a quorum with the third.
+fn lose_the_entries_of(cluster: &mut Cluster, block: Block, events: impl FnOnce(&mut Cluster, HostId)) {
+    let [stale, first, second] = cluster.replicas(block);
+    cluster.stop(stale, Ending::PowerLoss);
+    events(cluster, first);
+    for host in cluster.everyone() {
+        cluster.stop(host, Ending::PowerLoss);
+    }
+    cluster.lose_log(first);
+    cluster.lose_log(second);
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(stale);
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+}
+
+fn create_disks(cluster: &mut Cluster, prefix: &str) {
+    for number in 0..100 {
+        cluster.create_disk(&format!("{prefix}-{number}"));
+    }
+}
+
+#[test]
+fn a_write_after_a_forced_quorum_outranks_one_of_a_generation_that_was_given_up() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.close(guest);
+    lose_the_entries_of(&mut cluster, block, |cluster, _| {
+        create_disks(cluster, "given-up");
+        let guest = cluster.open(cluster.gateway(1), block);
+        cluster.write(guest, block, "tuesday");
+    });
+
+    let guest = cluster.open(cluster.gateway(1), block);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+    cluster.write(guest, block, "wednesday");
+    create_disks(&mut cluster, "later");
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+#[test]
+fn a_disk_made_after_a_forced_quorum_does_not_take_the_place_of_one_that_was_given_up() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let mut given_up = None;
+    lose_the_entries_of(&mut cluster, block, |cluster, _| given_up = Some(cluster.create_disk("given-up")));
+
+    assert!(cluster.create_disk("later").disk > given_up.unwrap().disk);
+}
+
+#[test]
+fn a_store_that_is_ahead_of_a_forced_log_is_not_trusted_until_it_is_rebuilt() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let ahead = cluster.replicas(block)[1];
+    cluster.intercept_all(Traffic::Resyncs);
+    lose_the_entries_of(&mut cluster, block, |cluster, node| {
+        cluster.stop(node, Ending::Kill);
+        cluster.start(node);
+    });
+
+    assert!(!cluster.state().trusts(cluster.id(ahead), cluster.slot_id(block)));
+}
