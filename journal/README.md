@@ -20,6 +20,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
+| [Keyed checksums](keyed-checksums.md) | What keeps a guest or a gateway from choosing bytes that a node will trust? |
 | [The store's interface](store-interface.md) | How can another engine be put behind the replica, and what must it pass? |
 | [A log, or extents](log-or-extents.md) | Would a log-structured store be better? |
 | [Notes and pace](notes.md) | Must a small write cost a table page, and a commit wait behind a checkpoint? |

@@ -45,15 +45,15 @@ Tables have a parity sector a page too. The label, root, catalogue and a checkpo
 | Damage | Cost |
 | --- | --- |
 | one bit or sector, anywhere | nothing, or one block that is `Damaged` and keeps its stamp |
-| one page | the same, or one object and a listed loss of its slot |
+| one page | the same, or the 168 blocks of a table page and a listed loss of their slot |
 | both frames of a commit | the store goes back to before it, and lists every slot as lost |
 | both roots, both copies of a catalogue page, or a commit during its checkpoint | the store starts empty under a new id, which the cluster treats as a wipe |
+| pages that cannot be read, and would cost one of the last two rows | [the node does not start](bugs/read-errors-at-a-start-erase-the-store.md) |
 | both labels | refused as foreign: nothing says that it is ours to format |
 
-**Two limits.** A commit that loses more than a sector of data, or both frames, and also has no seal and no
-successor, passes for torn. Only the mark shows that (R10). And a device that acknowledges a table write
-and never makes it leaves an old page with sound checksums. That is found, by the digest, when the whole
-object's versions are next read, as a scrub or a merge does, and not before.
+**A limit.** A commit that loses more than a sector of data, or both frames, and also has no seal and no
+successor, passes for torn. Only the mark shows that (R10). A table write that the device acknowledges and never makes
+[is found](bugs/stale-table-page-is-believed.md) when the page is next read. The figures below are from before [checksums were keyed](keyed-checksums.md).
 
 ## Figures
 

@@ -50,7 +50,7 @@ pub enum Action {
 pub enum Outcome {
     Done,
     Read(Bytes),
-    /// The drive reported a media error. The store treats this like a failed checksum.
+    /// The read failed. That may pass, and may concern only one of its pages.
     Unreadable,
     /// The file system had no space for this write, and may have stored a part of it. The store hands the
     /// write out again after the next [`set_file_system_space`](crate::BlockStore::set_file_system_space).

@@ -22,6 +22,11 @@ pub enum OpenError {
     Blank,
     #[error("its format is version {found}, and this program knows only {known}; upgrade Paddock")]
     NewerFormat { found: u32, known: u32 },
+    #[error(
+        "its format is version {found}, and this program reads only {known}; \
+         run the program that wrote it, or erase it if other nodes have its data"
+    )]
+    OlderFormat { found: u32, known: u32 },
     #[error("it belongs to another cluster; use that cluster's credentials, or erase the store")]
     OtherCluster { found: Identity },
     #[error("it belongs to another node (id {}); start it under that node's name, or erase it", found.node)]
@@ -30,6 +35,13 @@ pub enum OpenError {
     TooSmall { found: u64, needed: u64 },
     #[error("its metadata is corrupt beyond repair; a node started on it rebuilds from the other replicas")]
     Unrecoverable,
+    #[error(
+        "the drive cannot read the page at byte {offset}, which the store needs; nothing was changed; \
+         check the drive and start again, or replace it if other nodes have its data"
+    )]
+    Unreadable { offset: u64 },
+    #[error("its metadata contradicts itself; nothing was changed; erase it if other nodes have its data")]
+    Inconsistent,
     #[error("the device failed: {0}")]
     Device(#[from] io::Error),
 }

@@ -6,12 +6,14 @@
 //! Nothing here depends on how an engine lays out its bytes. Users are generic over the trait, so no
 //! operation is boxed or dispatched dynamically.
 
+mod chosen_data;
 mod device;
 mod error;
 mod memory;
 mod op;
 mod store;
 
+pub use chosen_data::crc_neutral_word;
 pub use device::{Action, Device, FileSystemSpace, Io, IoId, Outcome, PAGE_BYTES, SECTOR_BYTES};
 pub use error::{Identity, OpenError};
 pub use memory::MemoryDevice;

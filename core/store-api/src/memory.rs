@@ -2,7 +2,7 @@
 //!
 //! It also plays the driver's part: it polls a store for I/O, and reports the file system's free space.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ pub struct MemoryDevice {
     fixed_bytes: Option<u64>,
     max_delay: Duration,
     fail_next_sync: bool,
+    fails_reads: bool,
+    /// The pages that cannot be read until they are written.
+    unreadable: BTreeSet<u64>,
     /// What reads see.
     current: Pages,
     /// What is certain to survive a loss of power.
@@ -63,6 +66,8 @@ impl MemoryDevice {
             fixed_bytes: None,
             max_delay: Duration::ZERO,
             fail_next_sync: false,
+            fails_reads: false,
+            unreadable: BTreeSet::new(),
             current: Pages::default(),
             durable: Pages::default(),
             unsynced: VecDeque::new(),
@@ -177,6 +182,22 @@ impl MemoryDevice {
         self.fail_next_sync = false;
     }
 
+    /// Makes every read fail, until [`Self::restore_reads`].
+    pub fn fail_reads(&mut self) {
+        self.fails_reads = true;
+    }
+
+    /// Makes the reads that include this page fail, until it is written or until [`Self::restore_reads`].
+    pub fn fail_reads_of(&mut self, offset: u64) {
+        self.unreadable.insert(offset / PAGE);
+    }
+
+    /// Lets all reads succeed again, with the bytes that were there.
+    pub fn restore_reads(&mut self) {
+        self.fails_reads = false;
+        self.unreadable.clear();
+    }
+
     /// Flips a random bit among all that is stored, and says in which byte.
     pub fn flip_random_bit(&mut self) -> Option<u64> {
         let offset = self.random.choice(self.pages())? + self.random.u64(..PAGE);
@@ -246,7 +267,13 @@ impl MemoryDevice {
 
     fn finish(&mut self, action: &Action, covers: usize) -> io::Result<Outcome> {
         match *action {
-            Action::Read { offset, length } => return Ok(Outcome::Read(self.current.read(offset, length))),
+            Action::Read { offset, length } => {
+                let mut unreadable = self.unreadable.range(offset / PAGE..(offset + length as u64) / PAGE);
+                if self.fails_reads || unreadable.next().is_some() {
+                    return Ok(Outcome::Unreadable);
+                }
+                return Ok(Outcome::Read(self.current.read(offset, length)));
+            }
             Action::Sync if std::mem::take(&mut self.fail_next_sync) => {
                 self.lose_power();
                 return Err(io::Error::other("the device failed to sync"));
@@ -273,6 +300,7 @@ impl MemoryDevice {
             let end = offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
             assert!(offset % PAGE == 0 && end % PAGE == 0, "a write is not aligned");
             assert!(self.fixed_bytes.is_none_or(|size| end <= size), "a write passes the device's end");
+            self.unreadable.retain(|page| !(offset / PAGE..end / PAGE).contains(page));
         }
         self.current.apply(action);
         self.unsynced.push_back(action.clone());

@@ -62,9 +62,18 @@ impl<E: Engine> Bench<E> {
         self.device.run(Time::ZERO, &mut self.store).unwrap();
     }
 
+    /// Lets the time pass for which the store waits, up to `end`.
+    pub fn run_until(&mut self, end: Time) {
+        self.run_until_idle();
+        while self.store.deadline() < end {
+            self.store.expire(self.store.deadline());
+            self.run_until_idle();
+        }
+    }
+
     pub fn attempt(&mut self, op: Op) -> Result<Done, OpError> {
         self.store.submit(0, op);
-        self.run_until_idle();
+        self.run_until(Time::NEVER);
         self.store.poll_done().expect("the operation finishes").1
     }
 

@@ -20,7 +20,8 @@ pub trait Engine {
     /// them.
     const COMMIT_MARKER_OFFSETS: &[u64];
 
-    /// The default settings. `fresh_id` is the id that the store takes if it formats the device.
+    /// The default settings, with [`DIGEST_KEY`](crate::model::DIGEST_KEY). `fresh_id` is the id that the store
+    /// takes if it formats the device.
     fn settings(identity: Identity, fresh_id: StoreId, capacity_bytes: u64) -> Self::Settings;
 
     fn with_fresh_id(settings: Self::Settings, fresh_id: StoreId) -> Self::Settings;

@@ -1,4 +1,5 @@
-//! The tests that every store engine must pass: durability, loss of power, torn writes, bit rot and space.
+//! The tests that every store engine must pass: durability, loss of power, torn writes, bit rot, failed reads
+//! and space.
 //!
 //! They use an engine only through [`BlockStore`](paddock_store_api::BlockStore), run it on a simulated
 //! device, and compare it with a [`model`]. To run them, implement [`Engine`] in the engine's own tests, and
@@ -12,6 +13,7 @@ mod engine;
 pub mod model;
 mod operations;
 mod races;
+mod read_errors;
 mod seeds;
 mod space;
 mod workload;
@@ -52,6 +54,11 @@ suite! {
     corruption::corruption_under_a_running_store_never_reaches_a_reader,
     crashes::no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp,
     crashes::a_crash_and_a_corrupt_page_together_lose_no_stamp_silently,
+    read_errors::an_unreadable_page_costs_none_of_the_blocks_that_were_read_with_it,
+    read_errors::a_damaged_block_is_sound_again_once_its_bytes_can_be_read,
+    read_errors::a_drive_that_fails_all_reads_for_an_hour_costs_no_stamp,
+    read_errors::reads_that_fail_now_and_then_lose_nothing,
+    read_errors::a_store_that_cannot_be_read_is_neither_formatted_nor_cut_short,
     operations::what_is_submitted_together_shares_one_commit,
     operations::nobody_hears_of_a_write_before_it_is_durable,
     operations::restarts_and_checkpoints_leave_the_watermark_alone,

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use paddock_store_api::Op;
+use paddock_store_api::{Op, SECTOR_BYTES, crc_neutral_word};
 use paddock_types::{
-    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Digest, Epoch, LayerId, ObjectId, SlotId, Stamp, Version,
+    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Digest, DigestKey, Epoch, LayerId, ObjectId, SlotId,
+    Stamp, Version,
 };
+
+/// The key with which the engine under test must be set up.
+pub const DIGEST_KEY: DigestKey = DigestKey(*b"the suite's key.");
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SlotModel {
@@ -52,7 +56,7 @@ impl SlotModel {
     pub fn digests(&self) -> BTreeMap<ObjectId, Digest> {
         let mut digests = BTreeMap::<_, Digest>::new();
         for (&(object, block), &version) in &self.blocks {
-            *digests.entry(object).or_default() += Digest::of_block(object, block, version);
+            *digests.entry(object).or_default() += Digest::of_block(DIGEST_KEY, object, block, version);
         }
         digests
     }
@@ -62,11 +66,16 @@ impl SlotModel {
     }
 }
 
-/// Data follows from its stamp and its block, and differs in every sector.
+/// Data follows from its stamp and its block, and differs in every sector. It is chosen so that no tear
+/// changes its CRC-32C.
 pub fn data_of(stamp: Stamp, block: u16) -> Vec<u8> {
     let mut data = vec![0; BLOCK_BYTES];
     let mut random = fastrand::Rng::with_seed(stamp.sequence << 10 | u64::from(block));
-    data.chunks_mut(512).for_each(|sector| random.fill(&mut sector[..16]));
+    for sector in data.chunks_mut(SECTOR_BYTES) {
+        let mut payload = [0; 12];
+        random.fill(&mut payload);
+        sector[..16].copy_from_slice(&crc_neutral_word(payload));
+    }
     data
 }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::CommitMarker;
 use crate::contents::{Contents, Pending};
-use crate::frame::Kind;
+use crate::keys::Kind;
 use crate::layout::{
     CHECKPOINT_MARKERS, CHECKPOINT_RECORD_PAGES, CHECKPOINT_RECORDS, EXTENT_PAGES, PAGE, PAGE_BYTES, Place,
 };

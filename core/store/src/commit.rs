@@ -11,16 +11,18 @@
 use std::io;
 
 use bytes::Bytes;
-use paddock_store_api::Device;
+use paddock_store_api::{Device, OpenError};
 use paddock_types::{BlockRange, ObjectId, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::frame::{self, Key, Kind};
+use crate::frame;
 use crate::index::{Change, Record};
-use crate::layout::{Extent, MAX_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, pages_in};
+use crate::keys::{Checksum, Key, Kind};
+use crate::layout::{Extent, MAX_COMMIT_PAGES, PAGE, PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::pages::read_pages;
 use crate::parity::Sector;
+use crate::reader::Reader;
 use crate::superblock::Superblock;
 use crate::table::Entry;
 
@@ -48,6 +50,17 @@ pub(crate) enum Item {
     Write(Written),
     /// A write of one run, whose data went to this shadow of its object.
     Shadowed(Written, Extent),
+    Verdict(Verdict),
+}
+
+/// A read has found a block's bytes damaged, or sound again. The block's entry and the object's record
+/// change, and the bytes stay where they are.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    pub(crate) object: ObjectId,
+    pub(crate) record: Record,
+    pub(crate) block: u16,
+    pub(crate) entry: Entry,
 }
 
 /// The blocks that a write actually replaced, and the object's record afterwards.
@@ -57,7 +70,7 @@ pub(crate) struct Written {
     pub(crate) record: Record,
     pub(crate) runs: SmallVec<[Run; 1]>,
     /// One for each block with data.
-    pub(crate) checksums: SmallVec<[u32; 2]>,
+    pub(crate) checksums: SmallVec<[Checksum; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -87,7 +100,7 @@ impl Written {
         let mut checksums = self.checksums.iter().copied();
         self.runs.iter().flat_map(|run| run.range.iter().map(move |block| (block, run))).map(
             move |(block, run)| {
-                let checksum = run.version.has_data().then(|| checksums.next()).flatten().unwrap_or(0);
+                let checksum = run.version.has_data().then(|| checksums.next()).flatten();
                 (block, Entry { version: run.version, checksum }, run.in_place)
             },
         )
@@ -115,14 +128,18 @@ fn key(superblock: &Superblock, segment: u64) -> Key {
 impl Commit {
     /// Every commit of the segment of which either frame is intact, also those behind a gap.
     pub(crate) fn find_all(
-        device: &mut dyn Device,
+        reader: &mut Reader,
         superblock: &Superblock,
         segment: u64,
-    ) -> io::Result<Vec<Self>> {
+    ) -> Result<Vec<Self>, OpenError> {
         let (mut commits, mut area) = (Vec::new(), superblock.wal_area(segment));
-        while let Some(commit) = Self::find(device, key(superblock, segment), area.start, area.end)? {
+        while let Some(commit) = Self::find(reader, key(superblock, segment), area.start, area.end)? {
             area.start = commit.frame_pages()[1] + pages_in(&commit.frame);
             commits.push(commit);
+        }
+        // One more commit would have a frame right here, and its other frame further on.
+        if reader.is_unreadable(area.start) && reader.unreadable_among(area.clone()) > 1 {
+            return Err(OpenError::Unreadable { offset: area.start * PAGE });
         }
         Ok(commits)
     }
@@ -156,7 +173,10 @@ impl Commit {
                 };
                 let commit = Self::decode(key, read_pages(device, page, count)?);
                 if let Some(commit) = commit.filter(|commit| {
-                    commit.header.first_page >= start && commit.frame_pages().contains(&page)
+                    let Header { first_page, data_pages, .. } = commit.header;
+                    (start..end).contains(&first_page)
+                        && data_pages < end - first_page
+                        && commit.frame_pages().contains(&page)
                 }) {
                     return Ok(Some(commit));
                 }

@@ -7,19 +7,20 @@ use std::{io, iter};
 
 use bytes::Bytes;
 use paddock_store_api::Device;
-use paddock_types::{BlockRange, ObjectId};
+use paddock_types::{BlockRange, Digest, DigestKey, ObjectId};
 use smallvec::SmallVec;
 
-use crate::commit::Written;
+use crate::commit::{Verdict, Written};
 use crate::deltas::{Delta, MAX_DELTAS_PER_WRITE};
-use crate::frame::Key;
 use crate::index::{Change, Index, Record};
+use crate::keys::{Key, Kind};
 use crate::layout::{EXTENT_PAGES, Extent, Place, TABLE_PAGES};
 use crate::manifest::{Manifest, ManifestLocation};
 use crate::pages::read_pages;
 use crate::shadow::{Shadow, ShadowProgress, Shadows};
 use crate::space::Space;
-use crate::table::{self, Entry, TablePage};
+use crate::superblock::Superblock;
+use crate::table::{self, Entry, Loaded, TablePage};
 use crate::table_cache::{PageState, TableCache};
 
 /// A pending hole takes far less memory than a page. This many count as one.
@@ -33,6 +34,8 @@ pub(crate) struct Contents {
     pub(crate) manifest: Manifest,
     pub(crate) tables: TableCache,
     table_key: Key,
+    pub(crate) block_key: Key,
+    pub(crate) digest_key: DigestKey,
     /// The pages of extents that this segment has changed.
     dirty: BTreeMap<u64, Pending>,
     /// The changed pages of the previous segment, which the running checkpoint has yet to write.
@@ -54,13 +57,15 @@ pub(crate) enum Pending {
 }
 
 impl Contents {
-    pub(crate) fn new(index: Index, manifest: Manifest, table_key: Key) -> Self {
+    pub(crate) fn new(index: Index, manifest: Manifest, superblock: &Superblock) -> Self {
         let (dirty, frozen) = (BTreeMap::new(), BTreeMap::new());
         Self {
             index,
             manifest,
             tables: TableCache::default(),
-            table_key,
+            table_key: superblock.key(Kind::Table),
+            block_key: superblock.key(Kind::Block),
+            digest_key: superblock.keys.digests,
             dirty,
             frozen,
             shadows: Shadows::default(),
@@ -98,11 +103,7 @@ impl Contents {
         let mut data = data.into_iter();
         let is_small = written.blocks().nth(MAX_DELTAS_PER_WRITE).is_none();
         for (block, entry, _) in written.blocks() {
-            if let Some(page) = record.page(table::part_of(block))
-                && self.tables.set(page, block, entry, is_small)
-            {
-                self.change(&Change::Delta(Delta { object, page, block, entry }));
-            }
+            self.set_entry(object, record, block, entry, is_small);
             let Some(page) = record.extent.map(|extent| extent.page(block)) else { continue };
             if !entry.version.has_data() {
                 self.dirty.insert(page, Pending::Hole);
@@ -114,6 +115,20 @@ impl Contents {
             }
         }
         self.change(&Change::Object(object, record));
+    }
+
+    /// Applies a logged verdict. The block's table page must have been loaded.
+    pub(crate) fn judge(&mut self, Verdict { object, record, block, entry }: Verdict) {
+        self.set_entry(object, record, block, entry, true);
+        self.change(&Change::Object(object, record));
+    }
+
+    fn set_entry(&mut self, object: ObjectId, record: Record, block: u16, entry: Entry, may_use_delta: bool) {
+        if let Some(page) = record.page(table::part_of(block))
+            && self.tables.set(page, block, entry, may_use_delta)
+        {
+            self.change(&Change::Delta(Delta { object, page, block, entry }));
+        }
     }
 
     /// Applies a write whose blocks went to a shadow. If it completes the object, its record names the shadow
@@ -173,34 +188,58 @@ impl Contents {
         entries
     }
 
-    /// Returns the worst state among the table pages of these blocks, and calls `absent` for each that is not
-    /// loaded.
+    /// Returns the worst state among the table pages of these blocks, and calls `absent` with the part and the
+    /// page number of each that is not loaded.
     pub(crate) fn touch(
         &mut self,
         record: Record,
         range: BlockRange,
-        mut absent: impl FnMut(u64),
+        mut absent: impl FnMut(u8, u64),
     ) -> PageState {
-        let pages = table::parts_of(range).filter_map(|part| record.page(part));
-        pages.fold(PageState::Cached, |worst, page| {
+        let pages = table::parts_of(range).filter_map(|part| Some((part, record.page(part)?)));
+        pages.fold(PageState::Cached, |worst, (part, page)| {
             let state = self.tables.touch(page);
             if state == PageState::NotLoaded {
-                absent(page);
+                absent(part, page);
             }
             worst.max(state)
         })
     }
 
-    /// Takes a table page from the device, unless its object has been removed meanwhile.
-    pub(crate) fn loaded(&mut self, object: ObjectId, page: u64, bytes: &[u8]) {
-        if self
-            .index
-            .get(object)
-            .and_then(|record| record.table)
-            .is_some_and(|table| table.pages().contains(&page))
-        {
-            self.tables.insert(page, TablePage::decode(table::page_key(self.table_key, object, page), bytes));
+    /// Takes a table page from the device, unless its object has lost it meanwhile. A page that does not
+    /// match the object's record counts as corrupt.
+    pub(crate) fn loaded(&mut self, object: ObjectId, part: u8, page: u64, bytes: &[u8]) {
+        let Some(record) = self.index.get(object).filter(|record| record.page(part) == Some(page)) else {
+            return;
+        };
+        let loaded = match self.decode(object, page, bytes) {
+            Loaded::Intact(found) | Loaded::Repaired(found)
+                if !self.is_current(object, record, part, &found) =>
+            {
+                Loaded::Corrupt
+            }
+            loaded => loaded,
+        };
+        self.tables.insert(page, loaded);
+    }
+
+    pub(crate) fn decode(&self, object: ObjectId, page: u64, bytes: &[u8]) -> Loaded {
+        TablePage::decode(table::page_key(self.table_key, object, page), bytes)
+    }
+
+    /// Whether a table page has the versions that the object's record stands for.
+    pub(crate) fn is_current(&self, object: ObjectId, record: Record, part: u8, page: &TablePage) -> bool {
+        let (blank, mut found) = (record.blank(), Record::default());
+        for block in table::blocks_in(part, BlockRange::OBJECT) {
+            let entry = page.get(block);
+            if entry.has_bytes() && record.extent.is_none() {
+                return false;
+            }
+            if entry != blank {
+                found.replace(self.digest_key, object, block, blank.version, entry.version);
+            }
         }
+        found.part_digests[usize::from(part)] == record.part_digests[usize::from(part)]
     }
 
     /// Reads the table pages of these blocks, and waits for them.
@@ -212,11 +251,32 @@ impl Contents {
     ) -> io::Result<PageState> {
         let Some(record) = self.index.get(object) else { return Ok(PageState::Cached) };
         let mut absent = Vec::new();
-        self.touch(record, range, |page| absent.push(page));
-        for page in absent {
-            self.loaded(object, page, &read_pages(device, page, 1)?);
+        self.touch(record, range, |part, page| absent.push((part, page)));
+        for (part, page) in absent {
+            self.loaded(object, part, page, &read_pages(device, page, 1)?);
         }
-        Ok(self.touch(record, range, drop))
+        Ok(self.touch(record, range, |_, _| {}))
+    }
+
+    /// The change that gives up the blocks of the object's corrupt table pages, and keeps all others. Every
+    /// page of the table must have been loaded.
+    pub(crate) fn without_corrupt_pages(&self, object: ObjectId, mut record: Record) -> Change {
+        for part in 0..TABLE_PAGES {
+            if record.page(part).is_some_and(|page| self.tables.get(page).is_none()) {
+                record.parts &= !(1 << part);
+                record.part_digests[usize::from(part)] = 0;
+            }
+        }
+        if record.parts == 0 {
+            return Change::remove(object..=object);
+        }
+        (record.digest, record.data_blocks) = (Digest::EMPTY, 0);
+        for (block, entry) in BlockRange::OBJECT.iter().zip(self.entries(record, BlockRange::OBJECT)) {
+            record.digest += Digest::of_block(self.digest_key, object, block, entry.version);
+            record.data_blocks += u16::from(entry.has_bytes());
+        }
+        record.extent = record.extent.filter(|_| record.data_blocks > 0);
+        Change::Object(object, record)
     }
 
     /// The memory that this segment holds, beside the data that is in the write-ahead log too.

@@ -5,51 +5,22 @@
 //! ```
 //!
 //! The tag and the checksum depend on a [`Key`], so a frame that is stale, misplaced, another
-//! store's or forged by a guest is as invalid as one that is torn.
+//! store's or forged by a gateway is as invalid as one that is torn.
 
 use bytes::{BufMut, Bytes};
-use paddock_types::StoreId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::keys::Key;
 use crate::layout::PAGE_BYTES;
 
 pub(crate) const HEADER_BYTES: usize = 16;
 
-/// A checksum seed that identifies the store, the kind of structure and often its position.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Key(u64);
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Kind {
-    CheckpointRecord = 1,
-    CommitMarker = 2,
-    Commit = 3,
-    Manifest = 4,
-    Table = 5,
-}
-
 impl Key {
-    /// The only key that does not depend on the store's id, which the superblock itself contains.
-    pub(crate) const SUPERBLOCK: Self = Self(u64::from_le_bytes(*b"PDCKlabl"));
-
-    pub(crate) fn new(store: StoreId, kind: Kind) -> Self {
-        Self(store.0).and(kind as u64)
-    }
-
-    pub(crate) fn and(self, number: u64) -> Self {
-        Self(self.checksum(&number.to_le_bytes()))
-    }
-
-    pub(crate) fn checksum(self, bytes: &[u8]) -> u64 {
-        xxh3_64_with_seed(bytes, self.0)
-    }
-
     pub(crate) fn wrap(self, body: &[u8]) -> Bytes {
         let length = (HEADER_BYTES + body.len()).next_multiple_of(PAGE_BYTES);
         let mut frame = Vec::with_capacity(length);
-        frame.put_slice(&self.0.to_le_bytes()[..4]);
+        frame.put_slice(&self.tag());
         frame.put_u32_le(body.len().try_into().expect("frames are small"));
         frame.put_u64_le(self.checksum(body));
         frame.put_slice(body);
@@ -78,7 +49,7 @@ impl Key {
     }
 
     fn body_bytes(self, frame: &[u8]) -> Option<usize> {
-        let length = frame.strip_prefix(&self.0.to_le_bytes()[..4])?.first_chunk()?;
+        let length = frame.strip_prefix(&self.tag())?.first_chunk()?;
         Some(u32::from_le_bytes(*length) as usize)
     }
 }

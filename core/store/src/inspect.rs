@@ -11,7 +11,6 @@ use crate::layout::PAGE;
 use crate::pages::read_pages;
 use crate::recovery::Recovered;
 use crate::superblock::Superblock;
-use crate::table::checksum;
 use crate::table_cache::PageState;
 
 #[derive(Debug)]
@@ -88,7 +87,7 @@ impl<D: Device> Inspection<D> {
                 Some(Pending::Hole) | None => page,
             });
             let data = page.map(|page| read_pages(&mut self.device, page, 1)).transpose()?;
-            let intact = data.is_none_or(|data| checksum(&data) == entry.checksum);
+            let intact = data.is_none_or(|data| entry.matches(contents.block_key, object, block, &data));
             blocks.push(InspectedBlock {
                 block,
                 version: entry.version,

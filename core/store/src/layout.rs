@@ -74,7 +74,11 @@ pub(crate) struct Table(NonZeroU32);
 
 impl Table {
     pub(crate) fn extent(self) -> Extent {
-        Extent::new(self.0.get() / EXTENT_TABLES)
+        Extent::new(self.extent_number())
+    }
+
+    pub(crate) fn extent_number(self) -> u32 {
+        self.0.get() / EXTENT_TABLES
     }
 
     pub(crate) fn page(self, part: u8) -> u64 {

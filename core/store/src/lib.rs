@@ -9,6 +9,7 @@
 //!
 //! A large write keeps its data out of the write-ahead log if it replaces no data, or if it can go to a
 //! [`shadow`] extent. [`layout`] says where each of these structures lies, and [`recovery`] reads them back.
+//! Every checksum is keyed with one of the store's [`keys`].
 
 #![allow(rustdoc::private_intra_doc_links)]
 
@@ -20,11 +21,13 @@ mod deltas;
 mod frame;
 mod index;
 mod inspect;
+mod keys;
 mod layout;
 mod limits;
 mod manifest;
 mod pages;
 mod parity;
+mod reader;
 mod recovery;
 mod settings;
 mod shadow;
@@ -34,8 +37,10 @@ mod superblock;
 mod table;
 mod table_cache;
 mod uncommitted;
+mod validate;
 mod wal;
 
 pub use inspect::{InspectedBlock, Inspection};
+pub use keys::{Keys, Secret};
 pub use settings::Settings;
 pub use store::Store;

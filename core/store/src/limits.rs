@@ -15,7 +15,7 @@ use crate::superblock::Superblock;
 /// A file may grow this long. It stays under the 16 TiB that ext4 allows.
 const SPARSE_BYTES: u64 = 15 << 40;
 /// Both copies of an object's records, when the manifest is at its longest.
-const MANIFEST_BYTES_PER_OBJECT: u64 = 500;
+const MANIFEST_BYTES_PER_OBJECT: u64 = 800;
 /// Metadata does not count against the capacity until it exceeds a sixty-fourth of it, or this amount if that
 /// is more. Full objects need less than half of that, so a store of full objects holds exactly its capacity
 /// in data.

@@ -4,7 +4,7 @@
 //! The only data that it reads outside that log is that of open shadows and of the very last commit. It
 //! writes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
@@ -15,19 +15,20 @@ use crate::checkpoint::CheckpointRecord;
 use crate::commit::{Commit, CommitMarker, Item, Written};
 use crate::contents::Contents;
 use crate::deltas::{Delta, FoundDeltas};
-use crate::frame::Kind;
-use crate::index::{Change, Index};
+use crate::index::{Change, Index, Record};
+use crate::keys::{Key, Kind};
 use crate::layout::{
-    CHECKPOINT_MARKERS, CHECKPOINT_RECORD_PAGES, CHECKPOINT_RECORDS, EXTENT_PAGES, Extent, Table, WAL_MARKER,
-    blocks_of,
+    CHECKPOINT_MARKERS, CHECKPOINT_RECORD_PAGES, CHECKPOINT_RECORDS, Extent, PAGE, WAL_MARKER, blocks_of,
 };
 use crate::manifest::Manifest;
 use crate::pages::read_pages;
 use crate::parity;
+use crate::reader::Reader;
 use crate::shadow::{Shadow, ShadowProgress};
 use crate::superblock::Superblock;
-use crate::table::checksum;
+use crate::table::{Entry, Loaded, part_of, parts_of};
 use crate::table_cache::PageState;
+use crate::validate::{Validator, require};
 
 #[derive(Debug)]
 pub(crate) struct Recovered {
@@ -39,21 +40,29 @@ pub(crate) struct Recovered {
     /// For each page of an extent whose data is still in the write-ahead log or a shadow, the page where that
     /// data is.
     pub(crate) pending_pages: BTreeMap<u64, u64>,
-    /// Objects with a table page that is beyond repair.
-    corrupt: Vec<(ObjectId, Option<Table>)>,
+    /// The parts of tables that were read for the replay. Only at its end can they match their records.
+    unchecked: BTreeSet<(ObjectId, u8)>,
+    /// The pages of the write-ahead log and of shadows whose data could not be read.
+    unreadable_data: Vec<u64>,
 }
 
 /// The data of one block of a commit.
 struct Block {
+    object: ObjectId,
+    number: u16,
+    entry: Entry,
     page: u64,
-    expected: u32,
     /// None if it was written in place and has not been read.
     bytes: Option<Bytes>,
 }
 
 impl Block {
-    fn is_bad(&self) -> bool {
-        self.bytes.as_ref().is_some_and(|bytes| checksum(bytes) != self.expected)
+    fn matches(&self, key: Key, bytes: &[u8]) -> bool {
+        self.entry.matches(key, self.object, self.number, bytes)
+    }
+
+    fn is_bad(&self, key: Key) -> bool {
+        self.bytes.as_ref().is_some_and(|bytes| !self.matches(key, bytes))
     }
 }
 
@@ -70,25 +79,41 @@ impl Recovered {
         end: CommitMarker,
         repairs: Vec<(u64, Bytes)>,
     ) -> Self {
-        let contents = Contents::new(index, manifest, superblock.key(Kind::Table));
-        Self { contents, end, repairs, pending_pages: BTreeMap::new(), corrupt: Vec::new() }
+        let contents = Contents::new(index, manifest, superblock);
+        let (pending_pages, unchecked, unreadable_data) = Default::default();
+        Self { contents, end, repairs, pending_pages, unchecked, unreadable_data }
     }
 
+    /// Never says that a store is unrecoverable if a read has failed, because it may succeed at the next start.
     pub(crate) fn read(device: &mut dyn Device, superblock: &Superblock) -> Result<Self, OpenError> {
-        let mut repairs = Vec::new();
+        let mut reader = Reader::new(device);
+        match Self::read_with(&mut reader, superblock) {
+            Err(OpenError::Unrecoverable) => Err(reader.refusal().unwrap_or(OpenError::Unrecoverable)),
+            recovered => recovered,
+        }
+    }
+
+    fn read_with(reader: &mut Reader, superblock: &Superblock) -> Result<Self, OpenError> {
+        let (validator, mut repairs) = (Validator::new(superblock), Vec::new());
         let record =
-            read_checkpoint_record(device, superblock, &mut repairs)?.ok_or(OpenError::Unrecoverable)?;
+            read_checkpoint_record(reader, superblock, &mut repairs)?.ok_or(OpenError::Unrecoverable)?;
+        require(validator.checkpoint_record(&record))?;
         let manifest = Manifest::new(superblock.key(Kind::Manifest), record.location);
-        let (index, deltas) = manifest.load(device, &mut repairs)?.ok_or(OpenError::Unrecoverable)?;
+        let (index, deltas) = manifest.load(reader, &validator, &mut repairs)?;
         let end = CommitMarker { segment: record.segment + 1, sequence: record.sequence };
         let mut recovered = Self::new(superblock, index, manifest, end, repairs);
-        recovered.apply_deltas(device, deltas)?;
+        recovered.apply_deltas(reader, deltas)?;
         for progress in record.shadows {
-            recovered.read_shadow(device, progress)?;
+            recovered.read_shadow(reader, progress)?;
         }
-        recovered.replay(device, superblock, record.segment)?;
+        recovered.replay(reader, superblock, &validator, record.segment)?;
+        // The store will reuse these pages. One bad sector must not keep it from starting, but more is not
+        // given up unasked.
+        if let [page, _, ..] = recovered.unreadable_data[..] {
+            return Err(OpenError::Unreadable { offset: page * PAGE });
+        }
         recovered.contents.abort_shadows();
-        recovered.remove_corrupt();
+        recovered.check_tables(reader)?;
         Ok(recovered)
     }
 
@@ -97,41 +122,60 @@ impl Recovered {
     fn apply_deltas(&mut self, device: &mut dyn Device, deltas: FoundDeltas) -> io::Result<()> {
         for (page, deltas) in deltas {
             let Delta { object, block, .. } = deltas[0];
-            if self.contents.load(device, object, BlockRange::new(block, block + 1))? == PageState::Corrupt {
-                self.corrupt.push((object, self.contents.index.get(object).and_then(|record| record.table)));
+            let is_in_use =
+                self.contents.index.get(object).and_then(|it| it.page(part_of(block))) == Some(page);
+            if is_in_use && self.load_part(device, object, part_of(block))? == PageState::Cached {
+                for delta in deltas {
+                    let _ = self.contents.tables.set(page, delta.block, delta.entry, false);
+                }
+            } else {
                 self.contents.change(&Change::DeltasFlushed(page));
-            }
-            for delta in deltas {
-                let _ = self.contents.tables.set(page, delta.block, delta.entry, false);
             }
         }
         Ok(())
     }
 
+    /// Reads a page of a table, if it exists. An interrupted checkpoint may have left it ahead of its record.
+    fn load_part(&mut self, device: &mut dyn Device, object: ObjectId, part: u8) -> io::Result<PageState> {
+        let Some(page) = self.contents.index.get(object).and_then(|record| record.page(part)) else {
+            return Ok(PageState::Cached);
+        };
+        if self.contents.tables.touch(page) == PageState::NotLoaded {
+            let loaded = self.contents.decode(object, page, &read_pages(device, page, 1)?);
+            self.contents.tables.insert(page, loaded);
+            self.unchecked.insert((object, part));
+        }
+        Ok(self.contents.tables.touch(page))
+    }
+
     /// Corrupt data is taken as it is. The first read finds the block damaged.
-    fn read_shadow(&mut self, device: &mut dyn Device, progress: ShadowProgress) -> io::Result<()> {
+    fn read_shadow(&mut self, reader: &mut Reader, progress: ShadowProgress) -> io::Result<()> {
         let ShadowProgress { base, extent, blocks } = progress;
         let (data, mut shadow) =
-            (read_pages(device, extent.page(0), blocks.into())?, Shadow::new(base, extent));
+            (read_pages(reader, extent.page(0), blocks.into())?, Shadow::new(base, extent));
         shadow.grow(blocks_of(&data));
         self.contents.shadows.insert(shadow);
         self.pending_pages.extend(base.pages().zip(extent.pages()).take(blocks.into()));
+        self.unreadable_data
+            .extend(extent.pages().take(blocks.into()).filter(|&page| reader.is_unreadable(page)));
         Ok(())
     }
 
     fn replay(
         &mut self,
-        device: &mut dyn Device,
+        reader: &mut Reader,
         superblock: &Superblock,
+        validator: &Validator,
         segment: u64,
     ) -> Result<(), OpenError> {
-        let mut commits = Commit::find_all(device, superblock, segment)?;
-        commits.extend(Commit::find_all(device, superblock, segment + 1)?);
-        let [first, second] = CHECKPOINT_MARKERS.map(|page| read_marker(device, superblock, page, segment));
+        let mut commits = Commit::find_all(reader, superblock, segment)?;
+        commits.extend(Commit::find_all(reader, superblock, segment + 1)?);
+        require(commits.iter().all(|commit| validator.commit(commit)))?;
+        let [first, second] = CHECKPOINT_MARKERS.map(|page| read_marker(reader, superblock, page, segment));
         let checkpointed = first?.max(second?);
         let followed = commits.last().map(|last| last.header.sequence - 1);
         let whole = checkpointed
-            .max(read_marker(device, superblock, WAL_MARKER, segment)?)
+            .max(read_marker(reader, superblock, WAL_MARKER, segment)?)
             .max(followed)
             .unwrap_or(0);
 
@@ -140,17 +184,17 @@ impl Recovered {
             if sequence != self.end.sequence + 1 {
                 break;
             }
-            let mut blocks = read_blocks(device, &commit, sequence > whole)?;
+            let mut blocks = read_blocks(reader, &commit, sequence > whole)?;
             if sequence > whole {
-                if !self.is_whole(&commit, &mut blocks) {
+                if !self.is_whole(reader, &commit, &mut blocks) {
                     // It was torn, unless a checkpoint that we cannot see has written over its data.
                     return if checkpointed.is_some() { Ok(()) } else { Err(OpenError::Unrecoverable) };
                 }
                 // The commit is about to get a commit marker, and from then on must have both frames like any
                 // other.
-                self.repairs.extend(commit.missing_frames(device)?);
+                self.repairs.extend(commit.missing_frames(reader)?);
             }
-            self.apply(device, commit, blocks)?;
+            self.apply(reader, commit, blocks)?;
             self.end.sequence = sequence;
         }
         if self.end.sequence < whole {
@@ -160,82 +204,137 @@ impl Recovered {
             if checkpointed.is_none_or(|sequence| sequence > self.end.sequence) {
                 return Err(OpenError::Unrecoverable);
             }
+            if let Some(refusal) = reader.refusal() {
+                return Err(refusal);
+            }
             self.contents.change(&Change::Losses(Losses::All));
         }
         Ok(())
     }
 
-    /// Whether a commit that may have been torn is all there, if need be with one sector repaired.
-    fn is_whole(&mut self, commit: &Commit, blocks: &mut [Block]) -> bool {
-        let mut error = commit.parity;
+    /// Whether a commit that may have been torn is all there, if need be with one sector repaired. A page that
+    /// cannot be read is no sign of tearing. It costs its own block, and not the whole commit.
+    fn is_whole(&mut self, reader: &Reader, commit: &Commit, blocks: &mut [Block]) -> bool {
+        let (key, mut error) = (self.contents.block_key, commit.parity);
         for bytes in blocks.iter().flat_map(|block| &block.bytes) {
             parity::add(&mut error, bytes);
         }
-        let mut bad = blocks.iter_mut().filter(|block| block.is_bad());
-        let Some(Block { page, expected, bytes: Some(bytes) }) = bad.next() else { return true };
-        let repaired = parity::repair(bytes, &error, |repaired| checksum(repaired) == *expected);
-        let (Some(repaired), None) = (repaired, bad.next()) else { return false };
-        *bytes = repaired.into();
-        self.repairs.push((*page, bytes.clone()));
+        let mut bad =
+            blocks.iter_mut().filter(|block| block.is_bad(key) && !reader.is_unreadable(block.page));
+        let Some(block) = bad.next() else { return true };
+        let bytes = block.bytes.as_ref().expect("a bad block has been read");
+        let repaired = parity::repair(bytes, &error, |repaired| block.matches(key, repaired));
+        let (Some(repaired), None) = (repaired.map(Bytes::from), bad.next()) else { return false };
+        self.repairs.push((block.page, repaired.clone()));
+        block.bytes = Some(repaired);
         true
     }
 
-    fn apply(&mut self, device: &mut dyn Device, commit: Commit, blocks: Vec<Block>) -> io::Result<()> {
+    fn apply(&mut self, reader: &mut Reader, commit: Commit, blocks: Vec<Block>) -> Result<(), OpenError> {
         let mut blocks = blocks.into_iter();
         for item in commit.items {
             match item {
                 Item::Change(change) => self.contents.change(&change),
                 Item::Write(written) => {
-                    self.load_tables(device, &written)?;
-                    self.apply_write(&written, &mut blocks);
+                    self.load_tables(reader, &written)?;
+                    self.apply_write(reader, &written, &mut blocks);
                 }
                 Item::Shadowed(written, extent) => {
-                    self.load_tables(device, &written)?;
-                    self.apply_shadowed(&written, extent, &mut blocks);
+                    require(self.fits_shadow(&written, extent))?;
+                    self.load_tables(reader, &written)?;
+                    self.apply_shadowed(reader, &written, extent, &mut blocks);
+                }
+                Item::Verdict(verdict) => {
+                    let (old, part) = (self.record(verdict.object), part_of(verdict.block));
+                    require(old.page(part) == verdict.record.page(part))?;
+                    self.load_part(reader, verdict.object, part)?;
+                    self.contents.judge(verdict);
                 }
             }
         }
         Ok(())
     }
 
-    fn load_tables(&mut self, device: &mut dyn Device, written: &Written) -> io::Result<()> {
-        for run in &written.runs {
-            if self.contents.load(device, written.object, run.range)? == PageState::Corrupt {
-                self.corrupt.push((written.object, written.record.table));
-            }
+    fn record(&self, object: ObjectId) -> Record {
+        self.contents.index.get(object).unwrap_or_default()
+    }
+
+    fn load_tables(&mut self, device: &mut dyn Device, written: &Written) -> Result<(), OpenError> {
+        require(self.record(written.object).table.is_none_or(|table| written.record.table == Some(table)))?;
+        for part in written.runs.iter().flat_map(|run| parts_of(run.range)) {
+            self.load_part(device, written.object, part)?;
         }
         Ok(())
     }
 
-    fn apply_shadowed(&mut self, written: &Written, extent: Extent, blocks: impl Iterator<Item = Block>) {
+    /// Whether the write begins a shadow, or follows on from where its shadow has come.
+    fn fits_shadow(&self, written: &Written, extent: Extent) -> bool {
+        let Some(base) = self.record(written.object).extent else { return false };
+        let (start, progress) = (written.runs[0].range.start, self.contents.shadows.progress(base));
+        base != extent && (start == 0 || progress.is_some_and(|it| (it.extent, it.blocks) == (extent, start)))
+    }
+
+    fn apply_shadowed(
+        &mut self,
+        reader: &Reader,
+        written: &Written,
+        extent: Extent,
+        blocks: impl Iterator<Item = Block>,
+    ) {
         let mut data = Vec::new();
-        for ((page, ..), block) in data_blocks(written).zip(blocks) {
+        for ((number, ..), block) in data_blocks(written).zip(blocks) {
+            let page = extent_page(written, number);
             self.pending_pages.insert(page, block.page);
+            if page != block.page && reader.is_unreadable(block.page) {
+                self.unreadable_data.push(block.page);
+            }
             data.push(block.bytes.expect("a shadow is read"));
+        }
+        if written.record.extent == Some(extent) {
+            // The shadow has become the object's extent, where the bytes of its unreadable pages stay.
+            self.unreadable_data.retain(|page| !extent.pages().contains(page));
         }
         self.contents.write_shadowed(written, extent, data);
     }
 
-    fn apply_write(&mut self, written: &Written, blocks: impl Iterator<Item = Block>) {
+    fn apply_write(&mut self, reader: &Reader, written: &Written, blocks: impl Iterator<Item = Block>) {
         let mut data = Vec::new();
-        for ((page, _, in_place), block) in data_blocks(written).zip(blocks) {
+        for ((number, _, in_place), block) in data_blocks(written).zip(blocks) {
             // Corrupt data is left out. Its stamp stays, and the first read finds the block damaged.
-            let is_used = !in_place && !block.is_bad();
+            let is_used = !in_place && !block.is_bad(self.contents.block_key);
             if is_used {
-                self.pending_pages.insert(page, block.page);
+                self.pending_pages.insert(extent_page(written, number), block.page);
+            } else if !in_place && reader.is_unreadable(block.page) {
+                self.unreadable_data.push(block.page);
             }
             data.push(block.bytes.filter(|_| is_used));
         }
         self.contents.write(written, data);
     }
 
-    fn remove_corrupt(&mut self) {
-        for (object, table) in std::mem::take(&mut self.corrupt) {
-            if self.contents.index.get(object).is_some_and(|record| record.table == table) {
-                self.contents.change(&Change::Losses(self.contents.index.losses.with(object.slot)));
-                self.contents.change(&Change::remove(object..=object));
+    /// Gives up the table pages that were read for the replay and are corrupt or stale, and lists the losses.
+    fn check_tables(&mut self, device: &mut dyn Device) -> io::Result<()> {
+        let mut corrupt = BTreeSet::new();
+        for (object, part) in std::mem::take(&mut self.unchecked) {
+            let (record, contents) = (self.record(object), &mut self.contents);
+            let Some(page) = record.page(part) else { continue };
+            if !contents
+                .tables
+                .get(page)
+                .is_some_and(|found| contents.is_current(object, record, part, found))
+            {
+                contents.tables.forget(page);
+                contents.tables.insert(page, Loaded::Corrupt);
+                contents.change(&Change::DeltasFlushed(page));
+                corrupt.insert(object);
             }
         }
+        for object in corrupt {
+            self.contents.load(device, object, BlockRange::OBJECT)?;
+            self.contents.change(&Change::Losses(self.contents.index.losses.with(object.slot)));
+            self.contents.change(&self.contents.without_corrupt_pages(object, self.record(object)));
+        }
+        Ok(())
     }
 }
 
@@ -278,29 +377,31 @@ fn read_blocks(device: &mut dyn Device, commit: &Commit, also_in_place: bool) ->
     let mut blocks = Vec::new();
     for item in &commit.items {
         let (written, shadow) = match item {
-            Item::Change(_) => continue,
+            Item::Change(_) | Item::Verdict(_) => continue,
             Item::Write(written) => (written, None),
-            Item::Shadowed(written, extent) => (written, Some(extent.page(0))),
+            Item::Shadowed(written, extent) => (written, Some(extent)),
         };
-        for (extent_page, expected, in_place) in data_blocks(written) {
+        for (number, entry, in_place) in data_blocks(written) {
             let page = match shadow {
-                Some(first_page) => first_page + extent_page % EXTENT_PAGES,
-                None if in_place => extent_page,
+                Some(shadow) => shadow.page(number),
+                None if in_place => extent_page(written, number),
                 None => wal_page,
             };
             wal_page += u64::from(!in_place);
             let bytes = (also_in_place || !in_place || shadow.is_some())
                 .then(|| read_pages(device, page, 1))
                 .transpose()?;
-            blocks.push(Block { page, expected, bytes });
+            blocks.push(Block { object: written.object, number, entry, page, bytes });
         }
     }
     Ok(blocks)
 }
 
-/// For each block with data: its page in the extent, its checksum, and whether it was written in place.
-fn data_blocks(written: &Written) -> impl Iterator<Item = (u64, u32, bool)> {
-    written.blocks().filter(|(_, entry, _)| entry.version.has_data()).map(|(block, entry, in_place)| {
-        (written.record.extent.expect("data has an extent").page(block), entry.checksum, in_place)
-    })
+/// For each block with data: its number, its entry, and whether it was written in place.
+fn data_blocks(written: &Written) -> impl Iterator<Item = (u16, Entry, bool)> {
+    written.blocks().filter(|(_, entry, _)| entry.version.has_data())
+}
+
+fn extent_page(written: &Written, block: u16) -> u64 {
+    written.record.extent.expect("data has an extent").page(block)
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use paddock_store_api::Identity;
 use paddock_types::StoreId;
 
+use crate::Keys;
+
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
@@ -13,6 +15,7 @@ pub struct Settings {
     pub identity: Identity,
     /// The id to take if the device has to be formatted. Draw it at random for every start.
     pub fresh_id: StoreId,
+    pub keys: Keys,
     /// The most data to hold. In a file, the write-ahead log and a sixty-fourth for metadata come on top.
     pub capacity_bytes: u64,
     /// The most objects to hold, counting each layer's apart. Each takes over 100 bytes of memory.
@@ -40,10 +43,11 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn new(identity: Identity, fresh_id: StoreId, capacity_bytes: u64) -> Self {
+    pub fn new(identity: Identity, fresh_id: StoreId, keys: Keys, capacity_bytes: u64) -> Self {
         Self {
             identity,
             fresh_id,
+            keys,
             capacity_bytes,
             max_objects: 8 << 20,
             checkpoint_bytes: 4 * MIB,

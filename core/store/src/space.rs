@@ -7,10 +7,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use paddock_store_api::OpenError;
 use paddock_types::Time;
 
 use crate::layout::{EXTENT_PAGES, EXTENT_TABLES, Extent, Place, Table};
 use crate::limits::Limits;
+use crate::validate::require;
 
 #[derive(Debug)]
 pub(crate) struct Space {
@@ -42,7 +44,8 @@ enum Demand {
 }
 
 impl Space {
-    pub(crate) fn new(limits: Limits, taken: impl Iterator<Item = Place>) -> Self {
+    /// Fails if a place is taken twice.
+    pub(crate) fn new(limits: Limits, taken: impl Iterator<Item = Place>) -> Result<Self, OpenError> {
         let (mut extents, mut tables) = (Vec::new(), Vec::new());
         let mut lent = 0;
         for place in taken {
@@ -53,7 +56,7 @@ impl Space {
             }
         }
         tables.sort_unstable();
-        assert!(tables.is_sorted_by(|a, b| a < b), "two objects share a table");
+        require(tables.is_sorted_by(|a, b| a < b))?;
         let (mut table_counts, mut free_tables) = (BTreeMap::new(), BTreeSet::new());
         for taken in tables.chunk_by(|a, b| a.extent() == b.extent()) {
             table_counts.insert(taken[0].extent(), taken.len());
@@ -61,12 +64,12 @@ impl Space {
         }
         extents.extend(table_counts.keys());
         extents.sort_unstable();
-        assert!(extents.is_sorted_by(|a, b| a < b), "an extent is used twice");
+        require(extents.is_sorted_by(|a, b| a < b))?;
         let untouched =
             extents.last().map_or(limits.extents.start, |last| last.number() + 1)..limits.extents.end;
         let free_extents =
             missing((limits.extents.start..untouched.start).map(Extent::new), &extents).collect();
-        Self {
+        Ok(Self {
             limits,
             untouched,
             free_extents,
@@ -77,7 +80,7 @@ impl Space {
             spares: Vec::new(),
             lent,
             demand: Demand::LongAgo,
-        }
+        })
     }
 
     /// No extent is in two of the lists, which could give it to two users.

@@ -1,4 +1,4 @@
-//! The superblock: the store's format version, identity and geometry. It is written, in two copies, when the
+//! The superblock: the store's format version, identity, keys and geometry. It is written, in two copies, when the
 //! device is formatted.
 
 use std::io;
@@ -10,20 +10,25 @@ use paddock_types::StoreId;
 use serde::{Deserialize, Serialize};
 
 use crate::Settings;
-use crate::frame::{Key, Kind};
+use crate::keys::{Key, Keys, Kind};
 use crate::layout::{EXTENT_PAGES, HEAD_PAGES, MAX_OP_PAGES, PAGE, PAGE_BYTES, SUPERBLOCKS};
 use crate::pages::{self, read_pages};
+use crate::reader::Reader;
 
-/// The version of the layout. A store of a later version is refused, because it would be mistaken for an
+/// The version of the layout. A store of any other version is refused, because it would be mistaken for an
 /// unrecoverable one.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+
+const MIN_BACKLOG_PAGES: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Superblock {
     /// Must stay the first field in every format, so that any program can read it.
     format: u32,
     pub(crate) identity: Identity,
+    /// Every reply to a gateway shows it, so it is no secret.
     pub(crate) store: StoreId,
+    pub(crate) keys: Keys,
     /// The most pages that one segment of the write-ahead log may accumulate.
     pub(crate) backlog_pages: u32,
     /// The size of the block device when it was formatted. `None` for a file.
@@ -33,34 +38,41 @@ pub(crate) struct Superblock {
 impl Superblock {
     pub(crate) fn new(settings: &Settings, fixed_bytes: Option<u64>) -> Self {
         let backlog_bytes = settings.backlog_bytes.min(fixed_bytes.unwrap_or(settings.capacity_bytes) / 16);
-        let backlog_pages = (backlog_bytes / PAGE).try_into().unwrap_or(u32::MAX).max(16);
+        let backlog_pages = (backlog_bytes / PAGE).try_into().unwrap_or(u32::MAX).max(MIN_BACKLOG_PAGES);
         Self {
             format: FORMAT,
             identity: settings.identity,
             store: settings.fresh_id,
+            keys: settings.keys,
             backlog_pages,
             fixed_bytes,
         }
     }
 
     pub(crate) fn find(device: &mut dyn Device) -> Result<Self, OpenError> {
-        let head = read_pages(device, 0, HEAD_PAGES)?;
+        let mut reader = Reader::new(device);
+        let head = read_pages(&mut reader, 0, HEAD_PAGES)?;
         let pages = || (0..).zip(head.chunks(PAGE_BYTES));
         let found = pages().filter(|(page, _)| SUPERBLOCKS.contains(page)).find_map(|(_, bytes)| {
-            Key::SUPERBLOCK.decode::<u32>(bytes).map(|format| (format, Key::SUPERBLOCK.decode(bytes)))
+            Key::SUPERBLOCK.decode::<u32>(bytes).map(|format| (format, Key::SUPERBLOCK.decode::<Self>(bytes)))
         });
         match found {
-            Some((FORMAT, Some(superblock))) => Ok(superblock),
+            Some((FORMAT, Some(superblock))) if superblock.backlog_pages >= MIN_BACKLOG_PAGES => {
+                Ok(superblock)
+            }
+            Some((found, _)) if found < FORMAT => Err(OpenError::OlderFormat { found, known: FORMAT }),
             Some((found, _)) if found > FORMAT => Err(OpenError::NewerFormat { found, known: FORMAT }),
             None if pages().all(|(_, bytes)| bytes == [0; PAGE_BYTES]) => Err(OpenError::Blank),
-            _ => Err(OpenError::Foreign),
+            _ => Err(reader.refusal().unwrap_or(OpenError::Foreign)),
         }
     }
 
-    pub(crate) fn check(&self, identity: Identity, fixed_bytes: Option<u64>) -> Result<(), OpenError> {
-        let found = self.identity;
+    pub(crate) fn check(&self, settings: &Settings, fixed_bytes: Option<u64>) -> Result<(), OpenError> {
+        let (found, identity) = (self.identity, settings.identity);
         match (fixed_bytes, self.fixed_bytes) {
-            _ if found.cluster != identity.cluster => Err(OpenError::OtherCluster { found }),
+            _ if found.cluster != identity.cluster || self.keys.digests != settings.keys.digests => {
+                Err(OpenError::OtherCluster { found })
+            }
             _ if found.node != identity.node => Err(OpenError::OtherNode { found }),
             (Some(found), Some(needed)) if found < needed => Err(OpenError::TooSmall { found, needed }),
             _ => Ok(()),
@@ -83,7 +95,7 @@ impl Superblock {
     }
 
     pub(crate) fn key(&self, kind: Kind) -> Key {
-        Key::new(self.store, kind)
+        Key::new(self.keys.checksums, self.store, kind)
     }
 
     /// The pages of a segment. Segments alternate between two areas, and each starts at the beginning of its

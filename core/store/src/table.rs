@@ -3,13 +3,14 @@
 //! A page is seven sectors of entries and one of parity. Each sector has its own checksum, so a
 //! torn page is a harmless mix of old and new sectors, and one corrupt sector is rebuilt.
 
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut, Bytes};
 use paddock_types::{BlockRange, Content, Generation, OBJECT_BLOCKS, ObjectId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::frame::Key;
+use crate::keys::{Checksum, Key};
 use crate::layout::{PAGE_BYTES, SECTOR_BYTES, TABLE_PAGES};
 use crate::parity;
 
@@ -29,10 +30,23 @@ pub(crate) struct TablePage {
     bytes: Box<[u8]>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub(crate) version: Version,
-    pub(crate) checksum: u32,
+    /// Present if the extent holds bytes for the block. A block that this store has found damaged keeps its
+    /// bytes and its checksum, because a later read of them may succeed.
+    pub(crate) checksum: Option<Checksum>,
+}
+
+impl Entry {
+    pub(crate) fn has_bytes(self) -> bool {
+        self.checksum.is_some()
+    }
+
+    /// Whether `data` is what this entry of the block stands for.
+    pub(crate) fn matches(self, key: Key, object: ObjectId, block: u16, data: &[u8]) -> bool {
+        self.checksum == Some(key.of_block(object, block, self.version.stamp, data))
+    }
 }
 
 /// How a page came back from the device.
@@ -41,10 +55,6 @@ pub(crate) enum Loaded {
     Intact(TablePage),
     Repaired(TablePage),
     Corrupt,
-}
-
-pub(crate) fn checksum(block: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(block)
 }
 
 /// Which page of its table holds a block's entry.
@@ -111,8 +121,8 @@ impl TablePage {
     pub(crate) fn get(&self, block: u16) -> Entry {
         let mut entry = &self.bytes[offset_of(block)..][..ENTRY_BYTES];
         let stamp = Stamp { generation: Generation(entry.get_u64_le()), sequence: entry.get_u64_le() };
-        let version = Version { stamp, content: CONTENTS[usize::from(entry.get_u8())] };
-        Entry { version, checksum: entry.get_u32_le() }
+        let version = Version { stamp, content: CONTENTS[usize::from(entry.get_u8()) % CONTENTS.len()] };
+        Entry { version, checksum: NonZeroU32::new(entry.get_u32_le()).map(Checksum) }
     }
 
     pub(crate) fn set(&mut self, block: u16, Entry { version, checksum }: Entry) {
@@ -125,7 +135,7 @@ impl TablePage {
             Content::Zero => 2,
             Content::Data => 3,
         });
-        entry.put_u32_le(checksum);
+        entry.put_u32_le(checksum.map_or(0, |checksum| checksum.0.get()));
     }
 }
 

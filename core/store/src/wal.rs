@@ -11,13 +11,13 @@ use paddock_types::Epoch;
 use smallvec::SmallVec;
 
 use crate::commit::{self, CommitMarker, Header, Item};
-use crate::frame::{self, Kind};
+use crate::frame;
+use crate::keys::{Checksum, Kind};
 use crate::layout::{FULL_COMMIT_PAGES, PAGE, PAGE_BYTES, SECTOR_BYTES, WAL_MARKER, pages_in};
 use crate::pages;
 use crate::parity::{self, Sector};
 use crate::store::Reply;
 use crate::superblock::Superblock;
-use crate::table::checksum;
 
 #[derive(Debug)]
 pub(crate) struct WriteAheadLog {
@@ -153,7 +153,8 @@ impl WriteAheadLog {
         &mut self,
         data: Bytes,
         in_place_at: Option<u64>,
-        checksums: &mut impl Extend<u32>,
+        mut checksum: impl FnMut(&[u8]) -> Checksum,
+        checksums: &mut impl Extend<Checksum>,
     ) {
         let batch = &mut self.gathering;
         // Both at once, so that a large run is fetched from memory only once.

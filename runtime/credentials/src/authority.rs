@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use paddock_types::DigestKey;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
     KeyPair, KeyUsagePurpose, SerialNumber, SubjectPublicKeyInfo,
@@ -101,14 +102,23 @@ impl Authority {
         Ok(IssuedCertificate {
             certificate: certificate.der().to_vec(),
             authority: self.certificate.to_vec(),
+            digest_key: (role == Role::Node).then(|| self.digest_key()),
         })
     }
 
     /// The key that authenticates join tokens. It is derived from the signing key, so there is no second
     /// secret to keep, and no record of the tokens that were issued.
     pub(crate) fn token_key(&self) -> hmac::Key {
-        let master = hmac::Key::new(hmac::HMAC_SHA256, self.issuer.key().serialized_der());
-        hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&master, b"paddock token 1").as_ref())
+        hmac::Key::new(hmac::HMAC_SHA256, self.derive(b"paddock token 1").as_ref())
+    }
+
+    /// It is derived too, so a node gets the same key whenever, and however often, it is enrolled.
+    fn digest_key(&self) -> DigestKey {
+        DigestKey(*self.derive(b"paddock digest 1").as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+
+    fn derive(&self, purpose: &[u8]) -> hmac::Tag {
+        hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, self.issuer.key().serialized_der()), purpose)
     }
 }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::Path;
 use std::sync::Arc;
 
-use paddock_types::ClusterId;
+use paddock_types::{ClusterId, DigestKey};
 use rcgen::{KeyPair, PublicKeyData};
 use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
@@ -15,10 +15,13 @@ use serde::{Deserialize, Serialize};
 use crate::authority::new_key;
 use crate::{CredentialError, Fingerprint, Identity, secret, tls};
 
+const DIGEST_KEY_LABEL: &str = "PADDOCK DIGEST KEY";
+
 /// All that a process needs to prove its identity, and to authenticate the rest of its cluster.
 pub struct Credential {
     identity: Identity,
     key: PrivatePkcs8KeyDer<'static>,
+    digest_key: Option<DigestKey>,
     /// The subject's certificate, then the authority's.
     pub(crate) chain: Arc<CertifiedKey>,
     pub(crate) roots: Arc<RootCertStore>,
@@ -27,11 +30,13 @@ pub struct Credential {
 /// A new key that waits for its certificate. The private half never leaves the host that made it.
 pub struct CertificateRequest(KeyPair);
 
-/// The authority's answer to a [`CertificateRequest`]. It holds no secret.
+/// The authority's answer to a [`CertificateRequest`]. A node's holds the digest key, so only that node may
+/// see it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IssuedCertificate {
     pub(crate) certificate: Vec<u8>,
     pub(crate) authority: Vec<u8>,
+    pub(crate) digest_key: Option<DigestKey>,
 }
 
 impl Credential {
@@ -39,27 +44,40 @@ impl Credential {
         key: PrivatePkcs8KeyDer<'static>,
         certificate: CertificateDer<'static>,
         authority: CertificateDer<'static>,
+        digest_key: Option<DigestKey>,
     ) -> Result<Self, CredentialError> {
         let identity = Identity::of(&certificate)?;
         let mut roots = RootCertStore::empty();
         roots.add(authority.clone())?;
         let chain =
             CertifiedKey::from_der(vec![certificate, authority], key.clone_key().into(), &tls::provider())?;
-        Ok(Self { identity, key, chain: Arc::new(chain), roots: Arc::new(roots) })
+        Ok(Self { identity, key, digest_key, chain: Arc::new(chain), roots: Arc::new(roots) })
     }
 
     pub fn load(path: &Path) -> Result<Self, CredentialError> {
         let pem = secret::read(path)?;
+        let digest_key = secret::find_section(&pem, DIGEST_KEY_LABEL).and_then(|key| key.try_into().ok());
         let mut certificates = CertificateDer::pem_slice_iter(pem.as_bytes());
         match (PrivatePkcs8KeyDer::from_pem_slice(pem.as_bytes()), certificates.next(), certificates.next()) {
-            (Ok(key), Some(Ok(certificate)), Some(Ok(authority))) => Self::new(key, certificate, authority),
+            (Ok(key), Some(Ok(certificate)), Some(Ok(authority))) => {
+                Self::new(key, certificate, authority, digest_key.map(DigestKey))
+            }
             _ => Err(CredentialError::Malformed { path: path.to_owned(), expected: "credential" }),
         }
     }
 
     pub fn save(&self, path: &Path) -> Result<(), CredentialError> {
         let certificates: Vec<&[u8]> = self.chain.cert.iter().map(AsRef::as_ref).collect();
-        secret::write(path, &secret::to_pem(self.key.secret_pkcs8_der(), &certificates))
+        let mut pem = secret::to_pem(self.key.secret_pkcs8_der(), &certificates);
+        if let Some(DigestKey(key)) = self.digest_key {
+            pem.insert_str(0, &secret::section(DIGEST_KEY_LABEL, &key));
+        }
+        secret::write(path, &pem)
+    }
+
+    /// The secret that the cluster's nodes share. Only a node's credential has it.
+    pub fn digest_key(&self) -> Option<DigestKey> {
+        self.digest_key
     }
 
     pub fn identity(&self) -> &Identity {
@@ -99,6 +117,11 @@ impl CertificateRequest {
     }
 
     pub fn complete(self, grant: IssuedCertificate) -> Result<Credential, CredentialError> {
-        Credential::new(self.0.serialize_der().into(), grant.certificate.into(), grant.authority.into())
+        Credential::new(
+            self.0.serialize_der().into(),
+            grant.certificate.into(),
+            grant.authority.into(),
+            grant.digest_key,
+        )
     }
 }

@@ -42,9 +42,18 @@ pub fn write(path: &Path, text: &str) -> Result<(), CredentialError> {
 
 /// A key followed by certificates, in the form that other TLS tools read too.
 pub(crate) fn to_pem(key: &[u8], certificates: &[&[u8]]) -> String {
-    let section = |label: &str, der: &[u8]| {
-        let lines: Vec<String> = der.chunks(48).map(|line| STANDARD.encode(line)).collect();
-        format!("-----BEGIN {label}-----\n{}\n-----END {label}-----\n", lines.join("\n"))
-    };
     certificates.iter().fold(section("PRIVATE KEY", key), |text, der| text + &section("CERTIFICATE", der))
+}
+
+/// One section of a PEM file. Other tools skip a section whose label they do not know.
+pub(crate) fn section(label: &str, bytes: &[u8]) -> String {
+    let lines: Vec<String> = bytes.chunks(48).map(|line| STANDARD.encode(line)).collect();
+    format!("-----BEGIN {label}-----\n{}\n-----END {label}-----\n", lines.join("\n"))
+}
+
+/// The bytes of the first section with this label.
+pub(crate) fn find_section(pem: &str, label: &str) -> Option<Vec<u8>> {
+    let (_, rest) = pem.split_once(&format!("-----BEGIN {label}-----"))?;
+    let (body, _) = rest.split_once("-----END")?;
+    STANDARD.decode(body.split_whitespace().collect::<String>()).ok()
 }

@@ -67,6 +67,25 @@ fn a_reloaded_authority_grants_what_was_asked_and_only_to_the_key_that_asked() {
 }
 
 #[test]
+fn all_nodes_of_a_cluster_and_nobody_else_get_its_digest_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let (authority_path, path) = (folder.path().join("authority.pem"), folder.path().join("host.pem"));
+    let authority = Authority::generate().unwrap();
+    authority.save(&authority_path).unwrap();
+    let key_of = |authority: &Authority, role| {
+        authority.issue(role, "host").unwrap().save(&path).unwrap();
+        Credential::load(&path).unwrap().digest_key()
+    };
+
+    let key = key_of(&authority, Role::Node);
+
+    assert!(key.is_some());
+    assert_eq!(key_of(&Authority::load(&authority_path).unwrap(), Role::Node), key, "a node enrolled later");
+    assert_ne!(key_of(&Authority::generate().unwrap(), Role::Node), key);
+    assert_eq!([Role::Gateway, Role::Admin].map(|role| key_of(&authority, role)), [None; 2]);
+}
+
+#[test]
 fn a_name_cannot_smuggle_anything_into_a_certificate() {
     let authority = Authority::generate().unwrap();
     for name in ["", "g1,OU=admin", "node/n1", "n1\n", &"n".repeat(64)] {

@@ -24,6 +24,11 @@ pub enum DaemonError {
     Credential(#[from] CredentialError),
     #[error("a {needed} needs a {needed}'s credential, and this one is for {found}")]
     WrongRole { needed: Role, found: Identity },
+    #[error(
+        "the node's credential lacks the digest key, which all nodes share\n  \
+         next:  get a new one, with `paddock credential renew` or `paddock credential issue`"
+    )]
+    NoDigestKey,
     #[error("{0} is the authority of another cluster than the credential's")]
     OtherAuthority(PathBuf),
     #[error("the data folder {0} is in use by another process; stop that one first")]

@@ -265,7 +265,13 @@ impl Cluster {
     fn start_node(&mut self, index: usize, mut device: MemoryDevice) {
         let (id, session) = (NodeId::of(NODES[index]), Session(self.next_number()));
         let owner = Identity { cluster: 1, node: id };
-        let settings = paddock_store::Settings::new(owner, StoreId(id.0.into()), 1 << 30).tiny();
+        let settings = paddock_store::Settings::new(
+            owner,
+            StoreId(id.0.into()),
+            paddock_store::Keys::PREDICTABLE,
+            1 << 30,
+        )
+        .tiny();
         let store = Store::open(&mut device, settings).expect("the store is sound");
         let mut replica = Replica::new(id, store, self.view.clone(), self.now, replica::Tuning::default());
         replica.set_lease(Time::NEVER);

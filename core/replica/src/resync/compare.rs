@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use paddock_store_api::BlockStore;
 use paddock_types::{
-    BlockRange, Blocks, BlocksBuilder, Digest, OBJECT_BLOCKS, ObjectId, Version, whole_slot,
+    BlockRange, Blocks, BlocksBuilder, Digest, DigestKey, OBJECT_BLOCKS, ObjectId, Version, whole_slot,
 };
 use paddock_wire::{Part, RUN_BLOCKS, RUNS, Summary};
 
@@ -44,10 +44,10 @@ pub(crate) fn summarise(
 }
 
 /// The digest of each run of blocks in the object.
-pub(crate) fn runs(object: ObjectId, blocks: &Blocks) -> Box<[Digest; RUNS]> {
+pub(crate) fn runs(key: DigestKey, object: ObjectId, blocks: &Blocks) -> Box<[Digest; RUNS]> {
     let mut runs = Box::new([Digest::EMPTY; RUNS]);
     for (block, version) in iter::zip(blocks.start.., blocks.versions()) {
-        runs[usize::from(block / RUN_BLOCKS)] += Digest::of_block(object, block, version);
+        runs[usize::from(block / RUN_BLOCKS)] += Digest::of_block(key, object, block, version);
     }
     runs
 }

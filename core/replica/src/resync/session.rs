@@ -168,7 +168,8 @@ impl Session {
         match (job.step, result.map_err(Failure::Store)?) {
             (Step::Begin, _) => self.compare_objects(cx, self.scope.objects(), None),
             (Step::CompareRuns { object, theirs }, Done::Blocks(ours)) => {
-                let ranges = compare::differing_runs(&compare::runs(object, &ours), &theirs);
+                let ours = compare::runs(cx.store.digest_key(), object, &ours);
+                let ranges = compare::differing_runs(&ours, &theirs);
                 self.queries.extend(ranges.into_iter().map(|range| Query::Blocks {
                     object,
                     range,

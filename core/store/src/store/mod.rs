@@ -2,6 +2,7 @@
 //! and `admission`. `io` exchanges device operations with the driver.
 
 mod admission;
+mod failed_loads;
 mod interface;
 mod io;
 mod open;
@@ -19,6 +20,7 @@ use paddock_store_api::{Done, OpError, Requester};
 use paddock_types::{Epoch, SlotId};
 use slab::Slab;
 
+use self::failed_loads::FailedLoads;
 use self::io::Ios;
 use self::queue::Queue;
 use self::read_data::DataRead;
@@ -59,6 +61,7 @@ pub struct Store {
     chains: ChainCache,
     data_reads: Slab<DataRead>,
     ios: Ios,
+    failed_loads: FailedLoads,
     done: VecDeque<Reply>,
     /// The buffer into which the next write of a single block is copied.
     single_block_buffer: BytesMut,

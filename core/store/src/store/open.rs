@@ -8,6 +8,7 @@ use paddock_store_api::{BlockStore, Device, OpenError};
 use paddock_types::StoreId;
 use slab::Slab;
 
+use super::failed_loads::FailedLoads;
 use super::reservations::Reservations;
 use super::{Ios, Queue, Store};
 use crate::Settings;
@@ -24,29 +25,35 @@ use crate::wal::WriteAheadLog;
 impl Store {
     /// Recovers or formats the device. See [`BlockStore::open`].
     pub(super) fn recover(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
-        let (superblock, recovered) = find(device, &settings)?;
+        let (superblock, mut recovered) = find(device, &settings)?;
         let limits = Limits::new(&superblock, &settings)?;
-        for (page, bytes) in &recovered.repairs {
-            device.perform(&pages::write(*page, bytes.clone()))?;
+        let repairs = std::mem::take(&mut recovered.repairs);
+        let mut store = Self::new(superblock, settings, limits, recovered)?;
+        for (page, bytes) in repairs {
+            device.perform(&pages::write(page, bytes))?;
         }
         // This syncs, so what a killed process left in the page cache is durable before it is relied on.
         superblock.write(device)?;
-        let mut store = Self::new(superblock, settings, limits, recovered);
         store.first_checkpoint(device)?;
         Ok(store)
     }
 
-    fn new(superblock: Superblock, settings: Settings, limits: Limits, recovered: Recovered) -> Self {
+    fn new(
+        superblock: Superblock,
+        settings: Settings,
+        limits: Limits,
+        recovered: Recovered,
+    ) -> Result<Self, OpenError> {
         let Recovered { mut contents, end, .. } = recovered;
         // Pages with deltas count as part of the cache, and leave the rest of it for reads.
         contents.tables.delta_pages.max_pages =
             (settings.cache_bytes / PAGE * 3 / 4).min(u64::from(superblock.backlog_pages) / 2);
         let in_use = contents.index.objects.values().flat_map(|record| record.places());
         let manifest = contents.manifest.location.extents.iter().copied().map(Place::Extent);
-        Self {
+        Ok(Self {
             superblock,
             settings,
-            space: Space::new(limits, in_use.chain(manifest).chain(contents.freed.iter().copied())),
+            space: Space::new(limits, in_use.chain(manifest).chain(contents.freed.iter().copied()))?,
             wal: WriteAheadLog::new(superblock, end.segment, end.sequence, contents.index.boot),
             assignments: contents.index.assignments.clone(),
             contents,
@@ -59,9 +66,10 @@ impl Store {
             chains: ChainCache::new((settings.cache_bytes / PAGE).try_into().unwrap_or(usize::MAX)),
             data_reads: Slab::new(),
             ios: Ios::default(),
+            failed_loads: FailedLoads::default(),
             done: VecDeque::new(),
             single_block_buffer: BytesMut::new(),
-        }
+        })
     }
 
     /// Moves on to a segment that the device has never seen, so that the remains of a torn commit
@@ -89,7 +97,7 @@ fn find(device: &mut dyn Device, settings: &Settings) -> Result<(Superblock, Rec
         Err(OpenError::Blank) => return Ok((fresh, Recovered::empty(&fresh))),
         found => found?,
     };
-    superblock.check(settings.identity, device.fixed_bytes())?;
+    superblock.check(settings, device.fixed_bytes())?;
     match Recovered::read(device, &superblock) {
         Err(OpenError::Unrecoverable) => {
             // Every checksum depends on the id, so a new one voids all that the old store wrote.

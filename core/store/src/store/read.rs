@@ -1,14 +1,11 @@
 //! The first half of a read: finds each block's highest version among the layers.
 
-use std::collections::BTreeSet;
-
 use paddock_store_api::{OpError, Requester};
-use paddock_types::{BlockRange, Digest, LayerId, ObjectId, ObjectIndex, SlotId, Version};
+use paddock_types::{BlockRange, LayerId, ObjectId, ObjectIndex, SlotId, Version};
 use smallvec::{SmallVec, smallvec};
 
 use super::{Attempt, Store};
 use crate::chain_cache::{Below, Runs};
-use crate::index::Record;
 use crate::layout::Extent;
 use crate::table::{Entry, whole_parts};
 use crate::table_cache::PageState;
@@ -84,13 +81,6 @@ impl Store {
         }
         loop {
             if let Some(mut runs) = self.chains.winners(below, read.range) {
-                // A table is checked against its record when it is read in full, so a whole object's are.
-                if read.range == BlockRange::OBJECT {
-                    runs = throughout(
-                        &Vec::from_iter(BTreeSet::from_iter(runs.iter().map(|run| run.0))),
-                        read.range,
-                    );
-                }
                 runs.push((read.layers[0], read.range));
                 return Ok(runs);
             }
@@ -121,9 +111,6 @@ impl Store {
         let mut winners: SmallVec<[Winner; 1]> = smallvec![Winner::default(); range.count().into()];
         for (object, record, run) in records {
             let entries = self.contents.entries(record, run);
-            if !agree(object, record, run, &entries) {
-                return Err(Obstacle::Corrupt(object));
-            }
             for (winner, entry) in winners[usize::from(run.start - range.start)..].iter_mut().zip(entries) {
                 if entry.version > winner.entry.version {
                     *winner = Winner { object, extent: record.extent, entry };
@@ -136,13 +123,4 @@ impl Store {
 
 fn throughout(layers: &[LayerId], range: BlockRange) -> Runs {
     layers.iter().map(|&layer| (layer, range)).collect()
-}
-
-/// Whether the table's entries match the object's record. If the drive loses a write, an old table page with
-/// valid checksums remains, and only the record's digest shows that it is stale.
-fn agree(object: ObjectId, record: Record, range: BlockRange, entries: &[Entry]) -> bool {
-    let digests =
-        range.iter().zip(entries).map(|(block, entry)| Digest::of_block(object, block, entry.version));
-    (range != BlockRange::OBJECT || digests.sum::<Digest>() == record.digest)
-        && (record.extent.is_some() || !entries.iter().any(|entry| entry.version.has_data()))
 }

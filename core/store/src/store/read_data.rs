@@ -1,7 +1,10 @@
 //! The second half of a read: fetches the data of the versions that were found, and verifies its checksums.
+//!
+//! The bytes of a damaged block are fetched too, even if only versions were asked for. The fault may have
+//! passed, and they may be the last copy.
 
-use bytes::Bytes;
-use paddock_store_api::{Done, Requester};
+use bytes::{Bytes, BytesMut};
+use paddock_store_api::{Done, Outcome, Requester};
 use paddock_types::{Blocks, BlocksBuilder, Content, Version};
 use smallvec::SmallVec;
 
@@ -9,21 +12,28 @@ use super::Store;
 use super::queue::Job;
 use super::read::{ResolvedRead, Winner};
 use crate::contents::Pending;
-use crate::table::checksum;
+use crate::layout::PAGE_BYTES;
+use crate::pages;
 
 #[derive(Debug)]
 pub(super) struct DataRead {
     token: u64,
+    pub(super) reader: Requester,
+    /// The segment in which the read began. That segment's checkpoint waits for it.
+    pub(super) segment: u64,
     resolved: ResolvedRead,
+    with_data: bool,
     /// The data, in order. A piece is empty until the device has given it.
     pieces: SmallVec<[Bytes; 1]>,
     missing: usize,
 }
 
-/// Consecutive pages on the device that make up one piece of the data.
+/// Consecutive pages on the device that make up one piece of the data, or one page of a piece.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Wanted {
-    pub(super) piece: usize,
+    piece: usize,
+    /// Which page of the piece this is, if the piece could not be read as a whole.
+    nth: Option<usize>,
     pub(super) page: u64,
     pub(super) count: usize,
 }
@@ -36,27 +46,27 @@ impl Store {
         resolved: ResolvedRead,
         with_data: bool,
     ) {
-        let mut data_read = DataRead { token, resolved, pieces: SmallVec::new(), missing: 0 };
-        let wanted = if with_data { self.gather(&mut data_read) } else { SmallVec::new() };
+        let (pieces, wanted) = self.gather(&resolved, with_data);
+        let (segment, missing) = (self.wal.segment, wanted.len());
+        let data_read = DataRead { token, reader, segment, resolved, with_data, pieces, missing };
         if wanted.is_empty() {
-            return self.reply_after(
-                data_read.resolved.sequence,
-                token,
-                Ok(Done::Blocks(data_read.blocks())),
-            );
+            return self.finish_read(&data_read, false);
         }
-        data_read.missing = wanted.len();
         let key = self.data_reads.insert(data_read);
         for wanted in wanted {
-            self.read_piece(reader, key, wanted);
+            self.read_piece(key, wanted);
         }
     }
 
-    /// Takes the data that is in memory, and returns what must come from the device.
-    fn gather(&self, DataRead { resolved, pieces, .. }: &mut DataRead) -> SmallVec<[Wanted; 1]> {
-        let mut wanted: SmallVec<[Wanted; 1]> = SmallVec::new();
+    /// Returns the pieces, with the data that is in memory, and what must come from the device.
+    fn gather(
+        &self,
+        resolved: &ResolvedRead,
+        with_data: bool,
+    ) -> (SmallVec<[Bytes; 1]>, SmallVec<[Wanted; 1]>) {
+        let (mut pieces, mut wanted) = (SmallVec::new(), SmallVec::<[Wanted; 1]>::new());
         for (block, winner) in resolved.range.iter().zip(&resolved.winners) {
-            let Some(extent) = winner.extent.filter(|_| winner.entry.version.has_data()) else { continue };
+            let Some(extent) = winner.extent.filter(|_| is_fetched(winner, with_data)) else { continue };
             let (page, piece) = (extent.page(block), pieces.len());
             let in_memory = match self.contents.pending(page) {
                 Some(Pending::Data(bytes)) => Some(bytes.clone()),
@@ -68,59 +78,86 @@ impl Store {
                     last.count += 1
                 }
                 (None, _) => {
-                    wanted.push(Wanted { piece, page, count: 1 });
+                    wanted.push(Wanted { piece, nth: None, page, count: 1 });
                     pieces.push(Bytes::new());
                 }
             }
         }
-        wanted
+        (pieces, wanted)
     }
 
-    pub(super) fn piece_read(&mut self, key: usize, piece: usize, bytes: Bytes) {
+    /// A piece that fails is read again page by page, so that one bad page does not cost its neighbours.
+    pub(super) fn piece_read(&mut self, key: usize, wanted: Wanted, outcome: Outcome) {
+        let retries =
+            if matches!(outcome, Outcome::Unreadable) && wanted.count > 1 { wanted.count } else { 0 };
         let data_read = &mut self.data_reads[key];
-        data_read.pieces[piece] = bytes;
-        data_read.missing -= 1;
-        if data_read.missing > 0 {
-            return;
+        data_read.fill(wanted, pages::from_outcome(outcome, wanted.count));
+        data_read.missing = data_read.missing + retries - 1;
+        if data_read.missing == 0 {
+            let data_read = self.data_reads.remove(key);
+            self.finish_read(&data_read, true);
         }
-        let data_read = self.data_reads.remove(key);
-        let (blocks, DataRead { token, resolved, .. }) = (data_read.blocks(), data_read);
-        if blocks.iter().zip(&resolved.winners).any(|((_, _, data), winner)| is_damaged(winner, data)) {
-            self.reply_with_damage(token, &resolved, &blocks);
-        } else {
-            self.reply_after(resolved.sequence, token, Ok(Done::Blocks(blocks)));
+        for (nth, page) in (0..retries).zip(wanted.page..) {
+            self.read_piece(key, Wanted { nth: Some(nth), page, count: 1, ..wanted });
         }
     }
 
-    /// Records the damage before replying, so that whoever learns of it finds it in the digests too.
-    fn reply_with_damage(&mut self, token: u64, resolved: &ResolvedRead, unchecked: &Blocks) {
-        let mut checked = BlocksBuilder::new(resolved.range.start);
-        for ((block, version, data), winner) in unchecked.iter().zip(&resolved.winners) {
-            if is_damaged(winner, data) {
-                self.enqueue(token, Job::MarkDamaged { object: winner.object, block, stamp: version.stamp });
-                checked.push(Version { content: Content::Damaged, ..version }, None);
-            } else {
-                checked.push(version, data);
+    /// Records what has changed before replying, so that whoever learns of it finds it in the digests too.
+    fn finish_read(&mut self, data_read: &DataRead, has_used_device: bool) {
+        let &DataRead { token, ref resolved, with_data, .. } = data_read;
+        let (data, mut answer) = (data_read.data(), BlocksBuilder::new(resolved.range.start));
+        let (mut fetched, mut verdicts) = (data.chunks(PAGE_BYTES), Vec::new());
+        let mut has_damage = false;
+        for (block, winner @ &Winner { object, entry, .. }) in resolved.range.iter().zip(&resolved.winners) {
+            let mut found = entry.version.content;
+            if is_fetched(winner, with_data) {
+                let bytes = fetched.next().expect("a block with bytes has an extent");
+                let is_known_sound = found == Content::Data && !has_used_device;
+                let is_sound = is_known_sound || entry.matches(self.contents.block_key, object, block, bytes);
+                found = if is_sound { Content::Data } else { Content::Damaged };
+                has_damage |= !is_sound;
             }
+            if found != entry.version.content {
+                verdicts.push(Job::Judge { object, block, entry, found });
+            }
+            answer.push(Version { content: found, ..entry.version }, None);
         }
-        self.enqueue(token, Job::Answer(checked.finish()));
+        let mut answer = answer.finish();
+        if with_data {
+            answer.data = if has_damage { sound_data(resolved, &answer, &data) } else { data };
+        }
+        if verdicts.is_empty() {
+            return self.reply_after(resolved.sequence, token, Ok(Done::Blocks(answer)));
+        }
+        self.queue.follow_up(token, verdicts.into_iter().chain([Job::Answer(answer)]));
     }
-}
-
-fn is_damaged(winner: &Winner, data: Option<&[u8]>) -> bool {
-    data.is_some_and(|data| checksum(data) != winner.entry.checksum)
 }
 
 impl DataRead {
-    fn blocks(&self) -> Blocks {
-        let mut versions = BlocksBuilder::new(self.resolved.range.start);
-        for winner in &self.resolved.winners {
-            versions.push(winner.entry.version, None);
-        }
-        let data = match &self.pieces[..] {
+    fn fill(&mut self, wanted: Wanted, bytes: Bytes) {
+        let piece = &mut self.pieces[wanted.piece];
+        let Some(nth) = wanted.nth else { return *piece = bytes };
+        let mut whole = BytesMut::from(std::mem::take(piece));
+        whole[nth * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(&bytes);
+        *piece = whole.freeze();
+    }
+
+    fn data(&self) -> Bytes {
+        match &self.pieces[..] {
             [only] => only.clone(),
             pieces => pieces.concat().into(),
-        };
-        Blocks { data, ..versions.finish() }
+        }
     }
+}
+
+fn is_fetched(winner: &Winner, with_data: bool) -> bool {
+    winner.entry.has_bytes() && (with_data || winner.entry.version.content == Content::Damaged)
+}
+
+/// The fetched data, without that of the blocks which the answer calls damaged.
+fn sound_data(resolved: &ResolvedRead, answer: &Blocks, data: &[u8]) -> Bytes {
+    let fetched =
+        resolved.winners.iter().zip(answer.versions()).filter(|(winner, _)| winner.entry.has_bytes());
+    let sound = fetched.zip(data.chunks(PAGE_BYTES)).filter(|((_, version), _)| version.has_data());
+    sound.map(|(_, bytes)| bytes).collect::<Vec<_>>().concat().into()
 }

@@ -3,7 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use paddock_store_api::{Done, OpError, Requester};
 use paddock_types::{
-    BLOCK_BYTES, BlockRange, Blocks, Content, Digest, OBJECT_BLOCKS, ObjectId, ReserveAccess, Stamp, Time,
+    BLOCK_BYTES, BlockRange, Blocks, Content, DigestKey, OBJECT_BLOCKS, ObjectId, ReserveAccess, Stamp, Time,
     Version,
 };
 use smallvec::SmallVec;
@@ -11,11 +11,11 @@ use smallvec::SmallVec;
 use super::admission::Admission;
 use super::reservations::Reservation;
 use super::{Attempt, Store};
-use crate::commit::{Item, Run, Written};
+use crate::commit::{Item, Run, Verdict, Written};
 use crate::index::{Change, Record};
 use crate::layout::{Extent, blocks_of};
 use crate::limits::Amount;
-use crate::table::part_of;
+use crate::table::Entry;
 use crate::table_cache::PageState;
 
 /// Shorter data is copied: it waits for a checkpoint, and must not pin the large buffer it came in.
@@ -23,6 +23,7 @@ const MIN_KEPT_BYTES: usize = 64 << 10;
 
 /// What a write will do to one object.
 struct Plan {
+    key: DigestKey,
     object: ObjectId,
     old: Record,
     /// Its table and extent are those of `old` until the plan is applied.
@@ -32,17 +33,14 @@ struct Plan {
 }
 
 impl Plan {
-    fn new(object: ObjectId, old: Record) -> Self {
-        Self { object, old, new: old, runs: SmallVec::new() }
+    fn new(key: DigestKey, object: ObjectId, old: Record) -> Self {
+        Self { key, object, old, new: old, runs: SmallVec::new() }
     }
 
-    fn replace(&mut self, block: u16, old: Version, version: Version, data_at: usize, in_place: bool) {
-        let Self { object, new, runs, .. } = self;
-        new.digest += Digest::of_block(*object, block, version) - Digest::of_block(*object, block, old);
-        // The count is off only if the device lost a table page. Reads find that out, and list the loss.
-        new.data_blocks =
-            (new.data_blocks + u16::from(version.has_data())).saturating_sub(old.has_data().into());
-        new.parts |= 1 << part_of(block);
+    fn replace(&mut self, block: u16, old: Entry, version: Version, data_at: usize, in_place: bool) {
+        let Self { key, object, new, runs, .. } = self;
+        new.replace(*key, *object, block, old.version, version);
+        new.data_blocks = new.data_blocks + u16::from(version.has_data()) - u16::from(old.has_bytes());
         match runs.last_mut() {
             Some((run, _)) if (run.range.end, run.version, run.in_place) == (block, version, in_place) => {
                 run.range.end += 1
@@ -153,25 +151,29 @@ impl Store {
         }
     }
 
-    /// Marks a block as damaged, unless it has been overwritten since the read that found the damage.
-    pub(super) fn mark_damaged(&mut self, object: ObjectId, block: u16, stamp: Stamp) -> Attempt {
+    /// Records what a read has found of a block's bytes, unless the block has changed since.
+    pub(super) fn judge(&mut self, object: ObjectId, block: u16, read: Entry, found: Content) -> Attempt {
         let range = BlockRange::new(block, block + 1);
-        let record = match self.fetch(object, range) {
+        let old = match self.fetch(object, range) {
             (record, PageState::Cached) if self.can_log_more() => record.unwrap_or_default(),
             (_, PageState::Corrupt) => return self.record_loss(object, None),
             _ => return Attempt::Later,
         };
-        let old = self.contents.entries(record, range)[0].version;
-        if old == (Version { stamp, content: Content::Data }) {
-            let mut plan = Plan::new(object, record);
-            plan.replace(block, old, Version { stamp, content: Content::Damaged }, 0, false);
-            self.apply_plan(plan, range, &Bytes::new());
+        if self.contents.entries(old, range)[0] == read {
+            let entry = Entry { version: Version { content: found, ..read.version }, ..read };
+            let mut record = old;
+            record.replace(self.contents.digest_key, object, block, read.version, entry.version);
+            self.note_change(object, range, old, record);
+            let verdict = Verdict { object, record, block, entry };
+            self.contents.judge(verdict);
+            self.wal.add(&Item::Verdict(verdict));
         }
         Attempt::Over
     }
 
     fn plan(&self, object: ObjectId, old: Record, blocks: &Blocks) -> Plan {
-        let (range, mut plan, mut data_at) = (blocks.range(), Plan::new(object, old), 0);
+        let (range, mut plan, mut data_at) =
+            (blocks.range(), Plan::new(self.contents.digest_key, object, old), 0);
         for ((block, version), entry) in
             range.iter().zip(blocks.versions()).zip(self.contents.entries(old, range))
         {
@@ -179,9 +181,9 @@ impl Store {
                 // Safe where a torn write harms nothing, and no checkpoint or replay will write over it.
                 let in_place = self.is_large(blocks.data.len())
                     && version.has_data()
-                    && !entry.version.has_data()
+                    && !entry.has_bytes()
                     && old.extent.is_none_or(|extent| self.contents.pending(extent.page(block)).is_none());
-                plan.replace(block, entry.version, version, data_at, in_place);
+                plan.replace(block, entry, version, data_at, in_place);
             }
             data_at += usize::from(version.has_data()) * BLOCK_BYTES;
         }
@@ -214,8 +216,7 @@ impl Store {
 
     fn apply_plan(&mut self, plan: Plan, range: BlockRange, data: &Bytes) {
         let Plan { object, old, new, .. } = plan;
-        self.uncommitted.write(self.wal.next_sequence(), object, range, new.digest - old.digest);
-        self.chains.written(object);
+        self.note_change(object, range, old, new);
         if let Some(zeroed) = plan.zeroes_all() {
             return self
                 .change(Change::Object(object, Record { digest: new.digest, zeroed, ..Record::default() }));
@@ -249,7 +250,7 @@ impl Store {
         let mut written =
             Written::new(plan.object, Record { extent, ..plan.new }, [Run { in_place: true, ..run }]);
         let bytes = self.keep(data, data_at, run);
-        self.wal.add_data(bytes.clone(), Some(shadow.page(run.range.start)), &mut written.checksums);
+        self.log_data(&mut written, run, bytes.clone(), Some(shadow.page(run.range.start)));
         self.contents.write_shadowed(&written, shadow, blocks_of(&bytes));
         self.wal.add(&Item::Shadowed(written, shadow));
     }
@@ -271,6 +272,15 @@ impl Store {
         }
     }
 
+    /// Adds the data of a run to the commit, and its checksums to `written`.
+    fn log_data(&mut self, written: &mut Written, run: Run, data: Bytes, in_place_at: Option<u64>) {
+        let (key, object, mut blocks) = (self.contents.block_key, written.object, run.range.iter());
+        let checksum = |data: &[u8]| {
+            key.of_block(object, blocks.next().expect("the data is the run's"), run.version.stamp, data)
+        };
+        self.wal.add_data(data, in_place_at, checksum, &mut written.checksums);
+    }
+
     fn log_runs(&mut self, object: ObjectId, record: Record, runs: &[(Run, usize)], data: &Bytes) {
         let mut written = Written::new(object, record, runs.iter().map(|&(run, _)| run));
         let mut pending: SmallVec<[_; 1]> = SmallVec::new();
@@ -279,7 +289,7 @@ impl Store {
             pending.extend(blocks_of(&bytes).map(|block| (!run.in_place).then_some(block)));
             let in_place_at =
                 record.extent.filter(|_| run.in_place).map(|extent| extent.page(run.range.start));
-            self.wal.add_data(bytes, in_place_at, &mut written.checksums);
+            self.log_data(&mut written, run, bytes, in_place_at);
         }
         self.contents.write(&written, pending);
         self.wal.add(&Item::Write(written));

@@ -1,9 +1,10 @@
 //! Describes this engine to the conformance suite, and runs the suite.
 
 use fastrand::Rng;
-use paddock_store::{Inspection, Settings, Store};
+use paddock_store::{Inspection, Keys, Settings, Store};
 use paddock_store_api::{Identity, MemoryDevice, OpenError};
 use paddock_store_conformance::bench::{FIRST, MIB};
+use paddock_store_conformance::model::DIGEST_KEY;
 use paddock_store_conformance::{Engine, Inspected, InspectedObject, conformance_tests};
 use paddock_types::{BlockRange, ObjectId, StoreId};
 
@@ -19,7 +20,7 @@ impl Engine for Extents {
     const COMMIT_MARKER_OFFSETS: &[u64] = &[8 * 4096];
 
     fn settings(identity: Identity, fresh_id: StoreId, capacity_bytes: u64) -> Settings {
-        Settings::new(identity, fresh_id, capacity_bytes)
+        Settings::new(identity, fresh_id, Keys { digests: DIGEST_KEY, ..Keys::PREDICTABLE }, capacity_bytes)
     }
 
     fn with_fresh_id(settings: Settings, fresh_id: StoreId) -> Settings {

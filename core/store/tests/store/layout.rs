@@ -61,12 +61,20 @@ fn a_table_page_that_the_device_failed_to_write_is_a_loss_until_the_next_boot() 
     assert_eq!(bench.store.lost(), Losses::None);
 }
 
+/// Why a store with this format number is refused, on a device that takes no write.
+fn refusal_of(format: u8) -> OpenError {
+    let mut device = MemoryDevice::new(1);
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&[format], u64::from_le_bytes(*b"PDCKlabl"));
+    device.damage(0, &[b"PDCK", &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), &[format]].concat());
+    Store::open(&mut Dying { device: &mut device, changes_left: 0 }, settings(64 * MIB)).unwrap_err()
+}
+
 #[test]
 fn a_newer_format_is_refused_untouched() {
-    let mut newer = MemoryDevice::new(1);
-    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&[4], u64::from_le_bytes(*b"PDCKlabl"));
-    newer.damage(0, &[b"PDCK", &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), &[4]].concat());
-    let refusal =
-        Store::open(&mut Dying { device: &mut newer, changes_left: 0 }, settings(64 * MIB)).unwrap_err();
-    assert!(matches!(refusal, OpenError::NewerFormat { found: 4, known: 1 }));
+    assert!(matches!(refusal_of(4), OpenError::NewerFormat { found: 4, known: 2 }));
+}
+
+#[test]
+fn an_older_format_is_refused_untouched() {
+    assert!(matches!(refusal_of(1), OpenError::OlderFormat { found: 1, known: 2 }));
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::{Events, Poll, Token};
 use paddock_device::{Backend, Driver};
-use paddock_store::{Settings, Store};
+use paddock_store::{Keys, Settings, Store};
 use paddock_store_api::{BlockStore, Done, Identity, Op};
 use paddock_types::{
     BlockRange, Blocks, Content, Generation, NodeId, ObjectId, ReserveAccess, Stamp, StoreId, Version,
@@ -21,7 +21,7 @@ pub(crate) struct Loop {
 }
 
 pub(crate) fn settings(capacity_bytes: u64) -> Settings {
-    Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(1), capacity_bytes)
+    Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(1), Keys::PREDICTABLE, capacity_bytes)
 }
 
 /// Zeroes the blocks if there is no data.

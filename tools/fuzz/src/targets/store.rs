@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
-use paddock_store::{Inspection, Settings, Store};
+use paddock_store::{Inspection, Keys, Settings, Store};
 use paddock_store_api::{BlockStore, Device, Done, FileSystemSpace, Identity, MemoryDevice, Op, OpError};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Blocks, Content, Epoch, Generation, LayerId, Losses, NodeId, OBJECT_BLOCKS,
@@ -96,7 +96,9 @@ pub fn run(bytes: &[u8]) -> Reached {
 
 /// Opens the store. `start` must differ each time, as the store id that a real node draws does.
 fn open(device: &mut MemoryDevice, start: u64) -> Option<Store> {
-    let settings = Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(start), 256 << 20).tiny();
+    let settings =
+        Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(start), Keys::PREDICTABLE, 256 << 20)
+            .tiny();
     Store::open(device, settings).ok()
 }
 

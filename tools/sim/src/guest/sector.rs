@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use paddock_store_api::crc_neutral_word;
 use paddock_types::BLOCK_BYTES;
 
 use crate::rng::Rng;
@@ -25,7 +26,7 @@ pub enum Value {
     Garbage,
 }
 
-const WORD: usize = 8;
+const WORD: usize = 16;
 
 impl Sectors {
     pub(crate) fn whole_blocks() -> Self {
@@ -36,8 +37,8 @@ impl Sectors {
         let starts = match rng.below(4) {
             0 => vec![0],
             1 => vec![0, 512, BLOCK_BYTES - 512],
-            2 => vec![0, 2 * WORD + rng.below(BLOCK_BYTES - 4 * WORD)],
-            _ => vec![0, 2 * WORD + rng.below(2000), 2100 + rng.below(1900)],
+            2 => vec![0, WORD + rng.below(BLOCK_BYTES - 2 * WORD)],
+            _ => vec![0, WORD + rng.below(2000), 2100 + rng.below(1900)],
         };
         Self { starts }
     }
@@ -62,17 +63,14 @@ impl Sectors {
     }
 
     /// The data of the write `tag`. It encodes both the tag and the sector, so misplaced data is recognised as
-    /// garbage.
+    /// garbage. Every block has the same CRC-32C, as a guest may arrange in order to pass a torn write off as
+    /// whole.
     pub(crate) fn encode(&self, sectors: Range<u64>, tag: u64) -> Vec<u8> {
         let mut data = Vec::with_capacity(self.bytes(&sectors));
         for sector in sectors {
             let end = data.len() + self.bytes(&(sector..sector + 1));
-            data.extend_from_slice(&tag.to_le_bytes());
-            let filler = data.len();
-            data.extend_from_slice(&filler_word(sector, tag));
-            while data.len() < end {
-                data.extend_from_within(filler..data.len().min(filler + end - data.len()));
-            }
+            data.extend_from_slice(&word(sector, tag).repeat((end - data.len()) / WORD));
+            data.resize(end, 0);
         }
         data
     }
@@ -86,16 +84,21 @@ impl Sectors {
 }
 
 fn value_of(sector: u64, bytes: &[u8]) -> Value {
-    let (tag, filler) = bytes.split_first_chunk().expect("a sector holds two words or more");
-    let tag = u64::from_le_bytes(*tag);
+    let tag = u64::from_le_bytes(*bytes.first_chunk().expect("a sector holds a word or more"));
     let (word, value) =
-        if tag == 0 { ([0; WORD], Value::Zero) } else { (filler_word(sector, tag), Value::Tagged(tag)) };
-    let repeats = filler[WORD..] == filler[..filler.len() - WORD];
-    if filler[..WORD] == word && repeats { value } else { Value::Garbage }
+        if tag == 0 { ([0; WORD], Value::Zero) } else { (word(sector, tag), Value::Tagged(tag)) };
+    let (words, rest) = bytes.split_at(bytes.len() / WORD * WORD);
+    let repeats = words[WORD..] == words[..words.len() - WORD];
+    if words[..WORD] == word && repeats && rest == &[0; WORD][..rest.len()] { value } else { Value::Garbage }
 }
 
-fn filler_word(sector: u64, tag: u64) -> [u8; WORD] {
-    (sector.rotate_left(32) ^ tag).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()
+/// A sector is this word over and over, and zeroes where no whole word fits.
+fn word(sector: u64, tag: u64) -> [u8; WORD] {
+    let place = (sector.rotate_left(32) ^ tag).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes();
+    let mut payload = [0; 12];
+    payload[..8].copy_from_slice(&tag.to_le_bytes());
+    payload[8..].copy_from_slice(&place[4..]);
+    crc_neutral_word(payload)
 }
 
 #[cfg(test)]

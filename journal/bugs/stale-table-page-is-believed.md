@@ -1,0 +1,22 @@
+# A table page whose write the drive dropped is believed
+
+## How it showed
+
+In the store alone: an acknowledged block read as unwritten, with no error and no listed loss.
+
+## Cause
+
+The old page has valid checksums. Only a read of the whole object compared the table with the object's digest, and writes and recovery never did.
+
+## Fix
+
+An object's record has 32 bits of the digest of each table page, and every page is compared with them as it comes from the device. Recovery compares the pages that it has read once the replay is over, since
+an interrupted checkpoint may leave a page ahead of its record. A page that differs is a listed loss. Reading the whole table instead would have cost seven pages and 1,024 hashes for each miss of the cache.
+
+## Cost
+
+A record grows from 40 to 64 bytes in memory, which is 60 MB for 2.5 million objects, and by up to 35 bytes in commits and the manifest. Loading a full page costs 168 SipHashes.
+
+## Test
+
+`core/store/tests/store/tables.rs` has one for a read, one for a write and one for recovery.
