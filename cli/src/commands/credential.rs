@@ -9,8 +9,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use humantime::{format_duration, format_rfc3339_seconds, parse_duration};
+use paddock_admin_client::{AdminConfig, Client};
 use paddock_admin_types::{Kind, NewToken, Problem, Revocation};
-use paddock_credentials::{Authority, Credential, Role, Token, secret};
+use paddock_credentials::{Authority, Credential, Role, Serial, Token, secret};
 use paddock_net::enrolment::{self, EnrolError};
 use serde_json::json;
 
@@ -76,12 +77,15 @@ pub(crate) enum Command {
         /// Only serials up to this one [default: all until now]
         #[arg(long, value_name = "SERIAL")]
         through: Option<u64>,
+        /// Even if the cluster does not know the subject
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         confirmation: Confirmation,
     },
     /// List the subjects whose credentials were revoked
     Revoked,
-    /// Make a credential from the authority's file, without asking the cluster
+    /// Make a credential from the authority's file. It needs no quorum
     Issue {
         /// node, gateway or admin
         #[arg(value_parser = parse_role)]
@@ -100,6 +104,31 @@ pub(crate) struct TokenSource {
     /// A file of mode 0600 that holds the token [default: standard input]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+}
+
+/// Lets a node join while the cluster has no quorum, and so admits no token.
+#[derive(clap::Args)]
+pub(crate) struct IssuedCredential {
+    /// Use this file from `paddock credential issue` instead of a token
+    #[arg(long, value_name = "FILE", requires = "contacts", conflicts_with = "token_file")]
+    credential: Option<PathBuf>,
+    /// A node to join through, with --credential. May be repeated
+    #[arg(long = "contact", value_name = "IP:PORT", requires = "credential")]
+    contacts: Vec<SocketAddr>,
+}
+
+impl IssuedCredential {
+    /// The node's credential and its contacts, if the operator gave them.
+    pub(super) fn load(&self, name: &str) -> Outcome<Option<(Credential, Vec<SocketAddr>)>> {
+        let Some(file) = &self.credential else { return Ok(None) };
+        let credential = load(file)?;
+        if credential.identity().subject() != Role::Node.subject(name) {
+            let message = format!("{} is for {}, not node {name}", file.display(), credential.identity());
+            return Err(Problem::new(Kind::Invalid, "credential", message)
+                .next(format!("paddock credential issue node {name} FILE")));
+        }
+        Ok(Some((credential, self.contacts.clone())))
+    }
 }
 
 impl TokenCommand {
@@ -147,13 +176,13 @@ impl Command {
                 let old = old.identity();
                 eprintln!("  next:  paddock credential revoke {old} --through {}", old.serial.0);
             }
-            Self::Revoke { role, name, through, confirmation } => {
+            Self::Revoke { role, name, through, force, confirmation } => {
                 let risk = format!(
                     "If {role} {name} uses such a credential, it is cut off at once. This cannot be undone."
                 );
                 confirmation.ask(risk, &name)?;
-                let revocation = Revocation { role: role.into(), name, through };
-                context.client()?.revoke(&revocation)?;
+                let revocation =
+                    context.client()?.revoke(&Revocation { role: role.into(), name, through }, force)?;
                 context.show(&revocation, format!("revoked {role} {}", revocation.name));
             }
             Self::Revoked => {
@@ -165,8 +194,8 @@ impl Command {
                 context.show(&revocations, if lines.is_empty() { "nobody has been revoked" } else { &lines });
             }
             Self::Issue { role, name, file, authority } => {
-                let credential =
-                    Authority::load(&authority).and_then(|authority| authority.issue(role, &name));
+                let authority = Authority::load(&authority).map_err(failed("credential"))?;
+                let credential = authority.issue_with(role, &name, next_serial(context, &authority));
                 save(context, &credential.map_err(failed("credential"))?, &file)?;
             }
         }
@@ -197,6 +226,17 @@ impl TokenSource {
             None => io::read_to_string(io::stdin()).map_err(failed("bad_token")),
         }
     }
+}
+
+/// A serial above all that the nodes know, if any answers, so that a wrong clock does not make the new credential
+/// look older than the subject's others, or than its revocation.
+fn next_serial(context: &Context, authority: &Authority) -> Serial {
+    let ask = || {
+        // The configured admin may be the one who is locked out.
+        let credential = authority.issue(Role::Admin, "authority").ok()?;
+        Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()?.highest_serial()
+    };
+    Serial::now().max(Serial(ask().unwrap_or_default().saturating_add(1)))
 }
 
 fn load(file: &Path) -> Outcome<Credential> {

@@ -1,6 +1,7 @@
 //! Tests of real clusters: real processes, sockets and files, under real NBD clients. `rig` starts the clusters.
 
 mod admin;
+mod api;
 mod attaching;
 mod bench;
 mod cleanup;

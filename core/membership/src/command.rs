@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, CopyId, Intent, Limits};
+use crate::{Access, CopyId, Enrolment, Intent, Limits};
 
 /// Who gave a command, and what they knew then (command rule).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +68,7 @@ pub enum Command {
         nodes: Vec<NodeId>,
         fingerprint: u64,
     },
-    /// Revokes the subject's credentials with serials up to this one. Serials follow the clock.
+    /// Revokes the subject's credentials with serials up to this one.
     Revoke {
         subject: String,
         through: u64,
@@ -126,15 +126,28 @@ pub enum Command {
         disk: DiskId,
         access: Access,
     },
-    /// The tokens with these serials admit no more hosts. Serials follow the clock.
+    /// Draws the serial of a new token, for one subject or for any. `clock` is the least that it may be.
+    MakeToken {
+        invited: Option<String>,
+        clock: u64,
+    },
+    /// The token with this serial admits no more hosts, or with `None`, no token that was made until now.
     WithdrawTokens {
-        from: u64,
-        through: u64,
+        serial: Option<u64>,
     },
-    /// Takes the name for a gateway that is being given its credential. Refused if any host has the name.
-    EnrolGateway {
-        name: String,
+    /// Admits a token's bearer. The caller is the admin who made the token.
+    Enrol(Enrolment),
+    /// Revokes all credentials that the subject has, and all that an existing token could get it. `clock` covers
+    /// those that the log does not know of.
+    RevokeAll {
+        subject: String,
+        clock: u64,
     },
+    /// Only makes the caller's credential known, so that a revocation is sure to cover it.
+    Introduce,
+    /// Stands in for a request that a node refused before it became a command, so that no other copy of the request
+    /// can take effect, and a repeat is refused alike. The text is the node's, and means nothing here.
+    Refuse(String),
     /// Takes every disk of the host from it, and bars the host from those disks.
     Evict {
         host: GatewayId,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::words::span;
-use crate::{Format, Unfinished};
+use crate::{Format, TokenRefusal, Unfinished};
 
 /// Why an event changed nothing. Every process that applies the event finds the same reason.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
@@ -27,6 +27,13 @@ pub enum Refusal {
     Forgotten,
     #[error("the credential of {subject} was revoked")]
     Revoked { subject: String },
+    #[error("no token has that serial\n  next:  paddock token withdraw --all")]
+    NoSuchToken,
+    /// See [`Command::Refuse`](crate::Command::Refuse).
+    #[error("{0}")]
+    ByNode(String),
+    #[error(transparent)]
+    Token(#[from] TokenRefusal),
     #[error("no such node\n  next:  paddock node list")]
     NoSuchNode,
     #[error("no such disk\n  next:  paddock disk list")]

@@ -35,7 +35,7 @@ mod seed_peers;
 mod workers;
 
 pub use control::{ControlEffect, ControlTask, NoContacts, Stop, ToControl};
-pub use enrolment::{TokenRefusal, TokenTerms, contacts_for_new_host};
+pub use enrolment::contacts_for_new_host;
 pub use gateway::{BackgroundJob, GatewayEffect};
 pub use liveness::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
 pub use machine::ControlMachine;

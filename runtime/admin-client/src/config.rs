@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use paddock_admin_types::{Kind, Problem};
-use paddock_credentials::{Authority, Role};
+use paddock_credentials::{Authority, Role, Serial};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,10 +50,11 @@ impl AdminConfig {
         Ok(config)
     }
 
-    /// Writes the configuration into `folder`, beside a new admin credential, and returns its path.
+    /// Writes the configuration into `folder`, beside the credential of a new cluster's first admin, and returns its path.
     pub fn issue(&self, authority: &Authority, folder: &Path) -> Result<PathBuf, Problem> {
         let failed = |error: &dyn Display| Problem::from_error(Kind::Failed, "cannot_write", error);
-        let credential = authority.issue(Role::Admin, "admin").map_err(|error| failed(&error))?;
+        let credential =
+            authority.issue_with(Role::Admin, "admin", Serial::FIRST).map_err(|error| failed(&error))?;
         credential.save(&folder.join(&self.credential)).map_err(|error| failed(&error))?;
         let path = Self::path_in(folder);
         self.save(&path)

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 pub use config::AdminConfig;
 use contacts::Contacts;
 use http::Method;
-use paddock_credentials::Credential;
+use paddock_credentials::{Credential, RevokedNodes};
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
@@ -30,9 +30,9 @@ use transport::{Request, Transport};
 
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
-    Disk, DiskSize, EpochRecord, ForceQuorum, Kind, Limits, Location, Loss, MaintenancePlan,
-    MaintenanceReservation, NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem, Revocation,
-    Scrub, Settings, SettingsChange, Status, Token, Wave,
+    Disk, DiskSize, EpochRecord, ForceQuorum, Kind, KnownCredentials, Limits, Location, Loss,
+    MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem,
+    Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for voters to find each other after a restart.
@@ -48,7 +48,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Client {
     runtime: Arc<Runtime>,
-    transport: Transport,
+    transport: Arc<Transport>,
     contacts: Arc<Contacts>,
     socket: PathBuf,
     credential: Arc<Credential>,
@@ -64,13 +64,20 @@ impl Client {
         let config = AdminConfig::load(config)?;
         let credential = Credential::load(&config.credential)
             .map_err(|error| Problem::from_error(Kind::Invalid, "bad_credential", &error))?;
+        Self::new(config, credential)
+    }
+
+    /// Like [`open`](Self::open), with another credential than the one that the configuration names.
+    pub fn new(config: AdminConfig, credential: Credential) -> Result<Self> {
+        let folder = config.remember.as_ref().unwrap_or(&config.credential).parent();
+        let revoked = RevokedNodes::load(folder.unwrap_or(Path::new("")), credential.authority());
         // The runtime has a thread of its own, so that the connections of abandoned requests are closed even
         // between calls. A node that still had one open would carry the request out when it regained its
         // quorum, after the caller had been told that it failed.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         Ok(Self {
             runtime: Arc::new(runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?),
-            transport: Transport::new(credential.client_config()),
+            transport: Arc::new(Transport::new(&credential, revoked)),
             contacts: Arc::new(Contacts::new(config.nodes, config.remember)),
             socket: config.socket,
             credential: Arc::new(credential),
@@ -241,8 +248,23 @@ impl Client {
         self.send(&Request::new(Method::DELETE, path))
     }
 
-    pub fn revoke(&self, revocation: &Revocation) -> Result<()> {
-        self.send(&Request::new(Method::POST, "/revocations").with(revocation))
+    /// Refused if the cluster does not know the subject, unless forced. Returns all that is revoked of it now.
+    pub fn revoke(&self, revocation: &Revocation, force: bool) -> Result<Revocation> {
+        let revoked =
+            self.send(&Request::new(Method::POST, format!("/revocations?force={force}")).with(revocation))?;
+        self.transport.distrust(std::slice::from_ref(&revoked));
+        Ok(revoked)
+    }
+
+    /// The highest serial that any node knows, if one answers. It needs no quorum.
+    pub fn highest_serial(&self) -> Option<u64> {
+        let request = Request::get("/self/credentials");
+        let answers = self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_TIMEOUT));
+        answers
+            .iter()
+            .flat_map(|answer| parse::<KnownCredentials>(answer))
+            .map(|known| known.highest_serial)
+            .max()
     }
 
     pub fn revocations(&self) -> Result<Vec<Revocation>> {

@@ -5,6 +5,8 @@
 //! request carry the same idempotency key.
 
 use std::error::Error;
+use std::future;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +19,8 @@ use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODES_HEADER, SEEN_HEADER};
-use paddock_admin_types::{Kind, Problem};
+use paddock_admin_types::{Kind, KnownCredentials, Problem, Revocation, Role};
+use paddock_credentials::{Credential, RevokedNodes};
 use serde::Serialize;
 use tokio::time::{self, Instant, sleep_until};
 
@@ -30,10 +33,21 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The most nodes that [`Transport::ask_all`] asks.
 const MAX_BROADCAST_NODES: usize = 24;
+/// How long a client goes by what it has heard of revocations, before it asks again.
+const REVOCATIONS_INTERVAL: Duration = Duration::from_secs(2);
+/// How long it waits for two nodes to say who is revoked, and before it asks one more.
+const REVOCATIONS_TIMEOUT: Duration = Duration::from_millis(500);
+const REVOCATIONS_HEDGE_DELAY: Duration = Duration::from_millis(25);
 
-#[derive(Clone)]
+type Http = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+
 pub(crate) struct Transport {
-    http: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    tls: rustls::ClientConfig,
+    /// Replaced when a node is found to be revoked, which drops the connections that it keeps open.
+    http: Mutex<Http>,
+    revoked: Arc<RevokedNodes>,
+    /// When nodes were last asked who is revoked.
+    revocations_checked: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone)]
@@ -76,12 +90,41 @@ impl Request {
 }
 
 impl Transport {
-    pub(crate) fn new(tls: rustls::ClientConfig) -> Self {
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        let builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
-        Self { http: builder.build(HttpsConnector::from((tcp, tls))) }
+    pub(crate) fn new(credential: &Credential, revoked: RevokedNodes) -> Self {
+        let revoked = Arc::new(revoked);
+        let tls = credential.client_config_without(Arc::clone(&revoked));
+        Self { http: Mutex::new(http_client(&tls)), tls, revoked, revocations_checked: Mutex::default() }
+    }
+
+    /// Stops believing the nodes among these subjects.
+    pub(crate) fn distrust(&self, revocations: &[Revocation]) {
+        let nodes = revocations.iter().filter(|revocation| revocation.role == Role::Node);
+        // The folder may be read-only. Then the next process has to hear of them again.
+        if self.revoked.learn(nodes.filter_map(|it| Some((it.name.as_str(), it.through?)))).unwrap_or(true) {
+            *locked(&self.http) = http_client(&self.tls);
+        }
+    }
+
+    /// Asks two nodes who is revoked. One is not enough, since a revoked node would keep quiet about itself.
+    async fn check_revocations(&self, contacts: &Contacts) {
+        if locked(&self.revocations_checked).is_some_and(|at| at.elapsed() < REVOCATIONS_INTERVAL) {
+            return;
+        }
+        let (began, request) = (Instant::now(), &Request::get("/self/credentials"));
+        let ask = |(turn, address): (u32, String)| async move {
+            if turn > 1 {
+                time::sleep(REVOCATIONS_HEDGE_DELAY * (turn - 1)).await;
+            }
+            serde_json::from_slice::<KnownCredentials>(self.exchange(&address, request).await.ok()?.body())
+                .ok()
+        };
+        let answers = FuturesUnordered::from_iter((0..).zip(contacts.in_order()).map(ask));
+        let learning = answers.filter_map(future::ready).take(2).for_each(|known| {
+            self.distrust(&known.revocations);
+            future::ready(())
+        });
+        _ = time::timeout(REVOCATIONS_TIMEOUT, learning).await;
+        *locked(&self.revocations_checked) = Some(began);
     }
 
     /// Asks the nodes in turn, hedging and retrying, until one answers for the cluster or the time is up.
@@ -92,6 +135,7 @@ impl Transport {
         timeout: Duration,
     ) -> Result<Bytes, Problem> {
         let deadline = Instant::now() + timeout;
+        self.check_revocations(contacts).await;
         let addresses = contacts.in_order();
         let count = addresses.len();
         let mut turns = (0..count).cycle();
@@ -132,6 +176,7 @@ impl Transport {
         request: &Request,
         timeout: Duration,
     ) -> Vec<Bytes> {
+        self.check_revocations(contacts).await;
         let addresses = contacts.in_order();
         let attempts = addresses
             .iter()
@@ -185,9 +230,22 @@ impl Transport {
             builder = builder.header(SEEN_HEADER, seen);
         }
         let request = builder.body(Full::new(request.body.clone()))?;
-        let (head, body) = self.http.request(request).await?.into_parts();
+        let response = locked(&self.http).request(request);
+        let (head, body) = response.await?.into_parts();
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
     }
+}
+
+fn http_client(tls: &rustls::ClientConfig) -> Http {
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    let builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
+    builder.build(HttpsConnector::from((tcp, tls.clone())))
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds the lock")
 }
 
 fn refusal(address: &str, status: StatusCode, body: &[u8]) -> Problem {

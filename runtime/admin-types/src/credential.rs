@@ -36,6 +36,13 @@ super::json! {
         /// until now are revoked.
         pub through: Option<u64>,
     }
+
+    /// What one node knows. It may be behind.
+    pub struct KnownCredentials {
+        /// No token, and no credential that the cluster has seen, has a higher serial.
+        pub highest_serial: u64,
+        pub revocations: Vec<Revocation>,
+    }
 }
 
 impl From<Role> for paddock_credentials::Role {

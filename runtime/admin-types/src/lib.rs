@@ -13,7 +13,7 @@ mod problem;
 mod status;
 
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
-pub use credential::{NewToken, Revocation, Role, Token};
+pub use credential::{KnownCredentials, NewToken, Revocation, Role, Token};
 pub use disk::{Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk, Snapshot, Unfinished};
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};

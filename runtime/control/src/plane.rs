@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use paddock_client::{Environment, Ordered};
-use paddock_credentials::Credential;
+use paddock_credentials::{Credential, RevokedNodes};
 use paddock_event_loop::{Clock, EventLoop, LoopHandle, Views};
 use paddock_learner::{Config, QuorumStatus};
 use paddock_membership::{Attachment, Event, Format, GatewayReport, Outcome, ProposalId, Session};
@@ -40,6 +40,7 @@ pub struct Parts<'a, M: ControlMachine> {
     pub format: Format,
     pub clock: Clock,
     pub credential: &'a Credential,
+    pub revoked_nodes: Arc<RevokedNodes>,
     /// The address from which links leave. Without one the kernel picks.
     pub source: Option<IpAddr>,
     pub task: ControlTask<M>,
@@ -69,8 +70,8 @@ pub struct Unavailable;
 impl<M: ControlMachine> ControlPlane<M> {
     /// The caller runs each of the two on a thread of its own.
     pub fn build(parts: Parts<'_, M>) -> io::Result<(Arc<Self>, ControlThread<M>, LivenessThread<M>)> {
-        let Parts { config, format, clock, credential, source, task, node } = parts;
-        let views = Arc::new(Views::default());
+        let Parts { config, format, clock, credential, revoked_nodes, source, task, node } = parts;
+        let views = Arc::new(Views::new(revoked_nodes));
         if let Some(view) = task.machine().view() {
             // A node's port must know who is revoked from its first connection on.
             views.install(Arc::clone(view));

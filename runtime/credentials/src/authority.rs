@@ -69,10 +69,15 @@ impl Authority {
         Fingerprint::of(&self.certificate)
     }
 
-    /// Makes a whole credential here, including its private key.
+    /// Makes a whole credential here, including its private key. Its serial is the time.
     pub fn issue(&self, role: Role, name: &str) -> Result<Credential, CredentialError> {
+        self.issue_with(role, name, Serial::now())
+    }
+
+    /// Like [`Self::issue`], with this serial.
+    pub fn issue_with(&self, role: Role, name: &str, serial: Serial) -> Result<Credential, CredentialError> {
         let request = CertificateRequest::new()?;
-        let grant = self.grant(role, name, Serial::now(), &request.public_key())?;
+        let grant = self.grant(role, name, serial, &request.public_key())?;
         request.complete(grant)
     }
 

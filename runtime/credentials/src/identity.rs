@@ -28,7 +28,8 @@ pub enum Role {
     Admin,
 }
 
-/// The time at which the subject's token or first credential was made, in microseconds since 1970.
+/// Orders credentials and tokens by age. The cluster's log gives it, and it is at least the time in microseconds
+/// since 1970.
 ///
 /// A renewed credential keeps its serial. So revoking a subject's serials up to the present also covers every
 /// renewal that a thief has made, and every join token that is still unused.
@@ -105,6 +106,9 @@ impl fmt::Display for Role {
 }
 
 impl Serial {
+    /// Of the credentials that a cluster is founded with. Every revocation covers it, whatever the clocks say.
+    pub const FIRST: Self = Self(1);
+
     pub fn now() -> Self {
         Self(since_1970(SystemTime::now()).as_micros().try_into().unwrap_or(u64::MAX))
     }

@@ -20,7 +20,7 @@ use rustls::{
     PeerIncompatible, RootCertStore, ServerConfig, SignatureScheme,
 };
 
-use crate::{Credential, Fingerprint, Identity};
+use crate::{Credential, Fingerprint, Identity, RevokedNodes};
 
 /// The host name in every node's certificate, and in no other. Checking it proves that the server is a node,
 /// without tying certificates to addresses, which may change.
@@ -36,8 +36,13 @@ pub enum Denied {
 impl Credential {
     /// Shows this credential, and accepts any node of the cluster, whatever host name was dialed.
     pub fn client_config(&self) -> ClientConfig {
+        self.client_config_without(Arc::default())
+    }
+
+    /// Like [`Self::client_config`], but refuses the nodes that are on the list when it connects.
+    pub fn client_config_without(&self, revoked: Arc<RevokedNodes>) -> ClientConfig {
         let resolver = Arc::new(SingleCertAndKey::from(Arc::clone(&self.chain)));
-        let mut config = client_builder(self.authority()).with_client_cert_resolver(resolver);
+        let mut config = client_builder(self.authority(), revoked).with_client_cert_resolver(resolver);
         config.resumption = Resumption::disabled();
         config
     }
@@ -71,7 +76,7 @@ impl Credential {
 
 /// Shows no credential, and accepts any node that the pinned authority has certified.
 pub fn pinned_client_config(authority: Fingerprint) -> ClientConfig {
-    client_builder(authority).with_no_client_auth()
+    client_builder(authority, Arc::default()).with_no_client_auth()
 }
 
 /// The ciphers of all of Paddock's TLS.
@@ -85,9 +90,13 @@ pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..rustls::crypto::ring::default_provider() })
 }
 
-fn client_builder(authority: Fingerprint) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+fn client_builder(
+    authority: Fingerprint,
+    revoked: Arc<RevokedNodes>,
+) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let provider = provider();
-    let verifier = NodeVerifier { authority, algorithms: provider.signature_verification_algorithms };
+    let verifier =
+        NodeVerifier { authority, revoked, algorithms: provider.signature_verification_algorithms };
     ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider speaks TLS 1.3")
@@ -100,6 +109,7 @@ fn client_builder(authority: Fingerprint) -> ConfigBuilder<ClientConfig, WantsCl
 #[derive(Debug)]
 struct NodeVerifier {
     authority: Fingerprint,
+    revoked: Arc<RevokedNodes>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -115,6 +125,9 @@ impl ServerCertVerifier for NodeVerifier {
         let root = chain.iter().find(|candidate| Fingerprint::of(candidate) == self.authority);
         let mut roots = RootCertStore::empty();
         roots.add(root.ok_or(CertificateError::UnknownIssuer)?.clone())?;
+        if Identity::of(certificate).is_ok_and(|node| self.revoked.contains(&node)) {
+            return Err(CertificateError::Revoked.into());
+        }
         let certificate = ParsedCertificate::try_from(certificate)?;
         verify_server_cert_signed_by_trust_anchor(&certificate, &roots, &[], now, self.algorithms.all)?;
         verify_server_name(&certificate, &NODE_HOST_NAME.try_into().expect("a valid host name"))?;

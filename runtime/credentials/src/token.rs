@@ -31,8 +31,10 @@ pub struct Invitation {
     /// The one name that may enrol, even if it is in use. With `None`, any number of hosts may enrol, each
     /// under an unused name.
     pub name: Option<String>,
-    /// When the token was made. Every credential that is obtained with it gets this serial.
+    /// Every credential that is obtained with the token gets this serial.
     pub serial: Serial,
+    /// The subject and the serial of the admin who made the token. It is void once that credential is revoked.
+    pub maker: (String, Serial),
     pub expires: SystemTime,
     /// A node that keeps the authority.
     pub issuer: SocketAddr,

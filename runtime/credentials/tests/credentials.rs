@@ -13,7 +13,8 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 fn invitation(role: Role) -> Invitation {
     let (serial, expires) = (Serial::now(), SystemTime::now() + HOUR);
-    Invitation { role, name: None, serial, expires, issuer: ([10, 0, 0, 1], 7400).into() }
+    let maker = (Role::Admin.subject("admin"), Serial::FIRST);
+    Invitation { role, name: None, serial, maker, expires, issuer: ([10, 0, 0, 1], 7400).into() }
 }
 
 #[test]

@@ -1,13 +1,19 @@
 //! Issues credentials to hosts that present a join token, and renews those of hosts that have one.
+//!
+//! Both go through the log. So a node that is behind cannot admit a token that has been withdrawn, or whose maker
+//! has been revoked.
 
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
-use paddock_credentials::{Authority, Invitation, Role, Token};
-use paddock_membership::{Command, Event, ProposalId, View};
+use paddock_credentials::{Identity, Invitation, Role};
+use paddock_membership::{
+    self as membership, Caller, Command, EnrolledAs, Enrolment, Event, Outcome, ProposalId, Provenance,
+    TokenRefusal, View,
+};
 use paddock_net::Directory;
 use paddock_net::enrolment::{Enrolled, Proof, Refusal, Request};
-use paddock_process::{TokenRefusal, TokenTerms, contacts_for_new_host};
+use paddock_process::contacts_for_new_host;
 use paddock_types::NodeId;
 use tokio::time::timeout;
 use tracing::info;
@@ -25,14 +31,15 @@ pub(crate) async fn issue(
     let view = shared.plane.views.latest().ok_or(Refusal::NotReady)?;
     let (role, name, serial) = match &proof {
         Proof::Token { token, name } => {
-            let invitation = check_token(authority, &view, token, name)?;
+            let invitation = authority.verify_token(token, SystemTime::now())?;
             (invitation.role, name, invitation.serial)
         }
         Proof::Credential(identity) => (identity.role, &identity.name, identity.serial),
     };
     let grant = authority.grant(role, name, serial, &public_key).map_err(|_| Refusal::Invalid)?;
-    if let (Proof::Token { token, .. }, Role::Gateway) = (&proof, role) {
-        record_gateway(shared, name, &token.invitation).await?;
+    match &proof {
+        Proof::Token { token, name } => admit(shared, &view, &token.invitation, name).await?,
+        Proof::Credential(identity) => check_unrevoked(shared, identity).await?,
     }
     info!(serial = serial.0, "issued a credential to {role} {name}");
     let contacts = contacts_for_new_host(NodeId::of(&shared.plane.name), &view);
@@ -41,37 +48,55 @@ pub(crate) async fn issue(
     Ok(Enrolled { grant, contacts })
 }
 
-/// Checks the token's signature and expiry, and then its terms against the cluster's state.
-fn check_token<'a>(
-    authority: &Authority,
-    view: &View,
-    token: &'a Token,
-    name: &str,
-) -> Result<&'a Invitation, Refusal> {
-    let invitation = authority.verify_token(token, SystemTime::now())?;
-    let terms = TokenTerms {
+/// Has the log decide whether the token admits this name.
+async fn admit(shared: &Shared, view: &View, invitation: &Invitation, name: &str) -> Result<(), Refusal> {
+    if let Some(invited) = invitation.name.as_ref().filter(|&invited| invited != name) {
+        return Err(Refusal::OtherName(invited.clone()));
+    }
+    let enrolment = Enrolment {
+        role: match invitation.role {
+            Role::Node => EnrolledAs::Node,
+            Role::Gateway => EnrolledAs::Gateway,
+            Role::Admin => EnrolledAs::Admin,
+        },
+        name: name.to_owned(),
+        subject: invitation.role.subject(name),
         serial: invitation.serial.0,
-        only_for: invitation.name.as_deref(),
-        is_for_gateway: invitation.role == Role::Gateway,
+        is_invited_by_name: invitation.name.is_some(),
     };
-    match terms.admit(name, &invitation.role.subject(name), view) {
-        Ok(()) => Ok(invitation),
-        Err(TokenRefusal::Withdrawn) => Err(Refusal::Withdrawn),
-        Err(TokenRefusal::OtherName(invited)) => Err(Refusal::OtherName(invited)),
-        Err(TokenRefusal::NameTaken) => Err(Refusal::NameTaken(name.to_owned())),
-        Err(TokenRefusal::NameOfNode) => Err(Refusal::NameOfNode(name.to_owned())),
-        Err(TokenRefusal::Revoked) => Err(Refusal::Revoked),
+    let (maker, serial) = &invitation.maker;
+    let caller = Some(Caller { subject: maker.clone(), serial: serial.0 });
+    // A token that is known to be dead must not let its bearer add to the log.
+    view.check_enrolment(&enrolment)
+        .map_err(membership::Refusal::Token)
+        .and_then(|()| view.check_caller(caller.as_ref()))
+        .map_err(|refusal| explain(&refusal, name))?;
+    let event = Event::Command(Command::Enrol(enrolment), Provenance { seen: view.position(), caller });
+    commit(shared, event).await?.map_err(|refusal| explain(&refusal, name))
+}
+
+async fn check_unrevoked(shared: &Shared, identity: &Identity) -> Result<(), Refusal> {
+    _ = commit(shared, Event::Barrier).await?;
+    if shared.plane.views.is_revoked(identity) { Err(Refusal::Revoked) } else { Ok(()) }
+}
+
+async fn commit(shared: &Shared, event: Event) -> Result<Outcome, Refusal> {
+    let committed = shared.plane.submit_while_awaited(ProposalId(rand::random()), event);
+    match timeout(COMMIT_TIMEOUT, committed).await {
+        Ok(Ok((_, outcome))) => Ok(outcome),
+        Ok(Err(_)) | Err(_) => Err(Refusal::NoQuorum),
     }
 }
 
-/// Records the gateway's name in the log, so that a token without a name cannot admit a second host under it.
-async fn record_gateway(shared: &Shared, name: &str, invitation: &Invitation) -> Result<(), Refusal> {
-    let seen = shared.plane.views.latest().ok_or(Refusal::NotReady)?.position();
-    let event = Event::command(Command::EnrolGateway { name: name.to_owned() }, seen);
-    match timeout(COMMIT_TIMEOUT, shared.plane.submit(ProposalId(rand::random()), event)).await {
-        // An admin who made a token for this very name has accepted that the name may be in use.
-        _ if invitation.name.is_some() => Ok(()),
-        Ok(Ok((_, outcome))) => outcome.map_err(|_| Refusal::NameTaken(name.to_owned())),
-        Ok(Err(_)) | Err(_) => Err(Refusal::NoQuorum(name.to_owned())),
+fn explain(refusal: &membership::Refusal, name: &str) -> Refusal {
+    match refusal {
+        membership::Refusal::Token(TokenRefusal::Withdrawn) => Refusal::Withdrawn,
+        membership::Refusal::Token(TokenRefusal::NameTaken) => Refusal::NameTaken(name.to_owned()),
+        membership::Refusal::Token(TokenRefusal::NameOfNode) => Refusal::NameOfNode(name.to_owned()),
+        membership::Refusal::Token(TokenRefusal::Revoked) => Refusal::Revoked,
+        membership::Refusal::Token(TokenRefusal::Used) => Refusal::Used(name.to_owned()),
+        membership::Refusal::Revoked { .. } => Refusal::MakerRevoked,
+        membership::Refusal::Forgotten => Refusal::NotReady,
+        _ => Refusal::Invalid,
     }
 }

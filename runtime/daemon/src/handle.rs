@@ -52,6 +52,11 @@ impl Handle {
         self.0.plane.views.is_revoked(identity)
     }
 
+    pub async fn until_revoked(&self, identity: &Identity) {
+        let subject = identity.subject();
+        self.0.plane.views.until(|view| view.is_revoked(&subject, identity.serial.0)).await;
+    }
+
     pub fn view(&self) -> Arc<View> {
         self.0.plane.views.latest().expect("a handle is made after the first view")
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::SystemTime;
 
-use paddock_credentials::Identity;
+use paddock_credentials::{Identity, RevokedNodes, Role};
 use paddock_membership::View;
 use paddock_net::Directory;
 use paddock_types::{Epoch, NodeId, Position};
@@ -18,6 +18,8 @@ const MAX_TIMED_EPOCHS: usize = 64;
 #[derive(Default)]
 pub struct Views {
     latest: watch::Sender<Option<Arc<View>>>,
+    /// Counts beside the latest view, which there may not be yet, and which a revoked node may have sent.
+    revoked_nodes: Arc<RevokedNodes>,
     subscribers: Mutex<Vec<Weak<Subscriber>>>,
     /// When this process saw each recent epoch begin. It is only shown to operators: events carry no time.
     epoch_starts: Mutex<BTreeMap<Epoch, SystemTime>>,
@@ -35,6 +37,10 @@ struct Subscriber {
 }
 
 impl Views {
+    pub fn new(revoked_nodes: Arc<RevokedNodes>) -> Self {
+        Self { revoked_nodes, ..Self::default() }
+    }
+
     /// Publishes the view, and wakes each subscriber that has seen the previous one.
     pub fn install(&self, view: Arc<View>) {
         self.latest.send_replace(Some(view));
@@ -93,7 +99,16 @@ impl Directory for Views {
     }
 
     fn is_revoked(&self, identity: &Identity) -> bool {
-        self.latest().is_some_and(|view| view.is_revoked(&identity.subject(), identity.serial.0))
+        self.revoked_nodes.contains(identity)
+            || self.latest().is_some_and(|view| view.is_revoked(&identity.subject(), identity.serial.0))
+    }
+
+    fn revoked_nodes(&self) -> Option<Vec<(String, u64)>> {
+        let node = |(subject, through)| match Role::of_subject(subject)? {
+            (Role::Node, name) => Some((name.to_owned(), through)),
+            _ => None,
+        };
+        Some(self.latest()?.revoked().filter_map(node).collect())
     }
 }
 

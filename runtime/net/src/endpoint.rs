@@ -9,7 +9,7 @@ use paddock_credentials::{Credential, Denied, Identity, Role};
 use paddock_types::NodeId;
 use rustls::{ClientConfig, ServerConfig};
 
-use crate::{Lane, enrolment};
+use crate::{Lane, enrolment, revocations};
 
 /// A process's identity, its own address, and its directory of the other processes.
 pub struct Endpoint {
@@ -25,6 +25,10 @@ pub struct Endpoint {
 pub trait Directory: Send + Sync {
     fn address(&self, node: NodeId) -> Option<SocketAddr>;
     fn is_revoked(&self, identity: &Identity) -> bool;
+    /// The names of the revoked nodes, each with its highest revoked serial. `None` if that is not known yet.
+    fn revoked_nodes(&self) -> Option<Vec<(String, u64)>> {
+        None
+    }
 }
 
 /// One credential's TLS configurations, for each kind of connection that it may dial or accept.
@@ -35,6 +39,7 @@ pub(crate) struct Tls {
     pub(crate) admin: Arc<ServerConfig>,
     pub(crate) enrolling: Arc<ServerConfig>,
     pub(crate) renewing: Arc<ServerConfig>,
+    pub(crate) revocations: Arc<ServerConfig>,
 }
 
 impl Endpoint {
@@ -100,6 +105,7 @@ impl Tls {
             accepting: Lane::ALL
                 .map(|lane| with_protocol(lane.protocol(), admitting(&[Role::Node, Role::Gateway]))),
             admin: with_protocol(b"http/1.1", admitting(&[Role::Admin])),
+            revocations: with_protocol(revocations::PROTOCOL, admitting(&[Role::Gateway])),
             enrolling: with_protocol(enrolment::ENROL, credential.open_server_config()),
             renewing: with_protocol(enrolment::RENEW, admitting(&[Role::Node, Role::Gateway, Role::Admin])),
         }

@@ -79,10 +79,17 @@ pub enum Refusal {
     #[error("{0} is the name of a node, which is a gateway already\n  next:  pick another")]
     NameOfNode(String),
     #[error(
-        "the cluster has no quorum, so it cannot record the name {0}\n  \
-         next:  paddock status; once it has one, use `paddock token create --role gateway --name {0}`"
+        "the cluster has no quorum, and admits nobody without one\n  \
+         next:  paddock status; to replace lost voters, follow NO_QUORUM in the operator's guide"
     )]
-    NoQuorum(String),
+    NoQuorum,
+    #[error(
+        "this token or a later one has admitted a node named {0} already\n  \
+         next:  paddock token create --name {0}"
+    )]
+    Used(String),
+    #[error("the admin who made the token has been revoked\n  next:  paddock token create")]
+    MakerRevoked,
 }
 
 #[derive(Debug, thiserror::Error)]

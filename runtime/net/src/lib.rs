@@ -14,6 +14,7 @@ mod lane;
 mod link;
 mod links;
 mod listener;
+pub mod revocations;
 mod session;
 mod socket;
 

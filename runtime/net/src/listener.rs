@@ -25,6 +25,7 @@ use tracing::{debug, warn};
 use crate::enrolment::{self, Enrolling, Request};
 use crate::frames::Inbox;
 use crate::link::Link;
+use crate::revocations;
 use crate::session::{MAX_UNFINISHED_BYTES, Session, identity_of};
 use crate::{Endpoint, Lane, LinkError, socket};
 
@@ -140,6 +141,9 @@ async fn authenticate(
     } else if offers(enrolment::ENROL) || offers(enrolment::RENEW) {
         let config = if offers(enrolment::RENEW) { &tls.renewing } else { &tls.enrolling };
         enrolment::answer(handshake_here(stream, hello, config.clone()).await?, dispatcher.as_ref()).await?;
+    } else if offers(revocations::PROTOCOL) {
+        let stream = handshake_here(stream, hello, tls.revocations.clone()).await?;
+        revocations::answer(stream, endpoint.directory()).await?;
     } else {
         // A peer that offers a lane of another version ends up here too. TLS then tells it that there is no
         // protocol in common.

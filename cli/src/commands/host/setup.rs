@@ -8,7 +8,7 @@ use std::time::Duration;
 use humantime::parse_duration;
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Kind, Problem};
-use paddock_credentials::{Authority, Role};
+use paddock_credentials::{Authority, Credential, Role, Serial};
 use paddock_daemon::{Config, GatewayConfig, NodeConfig};
 use paddock_membership::Settings;
 use serde_json::json;
@@ -16,7 +16,7 @@ use serde_json::json;
 use super::service::Service;
 use super::storage::{Storage, StorageArgs};
 use super::{DEFAULT_FOLDER, absolute};
-use crate::commands::credential::TokenSource;
+use crate::commands::credential::{IssuedCredential, TokenSource};
 use crate::context::{Context, Outcome, failed, spinner};
 use crate::format::{parse_lease, parse_name, size};
 
@@ -62,6 +62,8 @@ pub(crate) enum Join {
         node: NodeArgs,
         #[command(flatten)]
         token: TokenSource,
+        #[command(flatten)]
+        issued: IssuedCredential,
     },
     /// Serve disks to this host's VMs, and store nothing
     Gateway {
@@ -135,7 +137,8 @@ impl Init {
         host.home.unused_file("admin.toml")?;
         let (node, storage) = node.check(&host.home)?;
         let authority = Authority::generate().map_err(failed("credential"))?;
-        let credential = authority.issue(Role::Node, name).map_err(failed("credential"))?;
+        let credential =
+            authority.issue_with(Role::Node, name, Serial::FIRST).map_err(failed("credential"))?;
         let node = NodeConfig { authority: Some("authority.pem".into()), ..node };
         let settings = Settings { lease, grace, hold, ..Settings::default() };
         paddock_daemon::init(&credential, &node, settings).map_err(failed("cannot_found"))?;
@@ -166,11 +169,17 @@ impl Init {
 impl Join {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
-            Self::Node { host, node, token } => host.join(context, Some(node), &token),
-            Self::Gateway { host, token } => host.join(context, None, &token),
+            Self::Node { host, node, token, issued } => host.join(context, Some(node), |name| {
+                issued.load(name)?.map_or_else(|| token.enrol(Role::Node, name), Ok)
+            }),
+            Self::Gateway { host, token } => {
+                host.join(context, None, |name| token.enrol(Role::Gateway, name))
+            }
             Self::Admin { home, token } => {
                 let file = home.unused_file("admin.toml")?;
-                let nodes = home.enrol(Role::Admin, &token)?.iter().map(ToString::to_string).collect();
+                let (credential, contacts) = token.enrol(Role::Admin, &home.name)?;
+                home.save(&credential)?;
+                let nodes = contacts.iter().map(ToString::to_string).collect();
                 let config = AdminConfig::new(nodes, paddock_admin_types::DEFAULT_SOCKET.into());
                 config.save(&file).map_err(failed("cannot_write"))?;
                 let next = format!("paddock --config {} status", file.display());
@@ -207,20 +216,25 @@ impl NameAndFolder {
         paddock_daemon::notes::new_folder(if is_service { "/run" } else { "/dev/shm" }.as_ref(), &self.name)
     }
 
-    /// Saves a new credential, and returns the addresses of some nodes.
-    fn enrol(&self, role: Role, token: &TokenSource) -> Outcome<Vec<SocketAddr>> {
-        let (credential, contacts) = token.enrol(role, &self.name)?;
-        credential.save(&self.dir.join(format!("{role}.pem"))).map_err(failed("credential"))?;
-        Ok(contacts)
+    fn save(&self, credential: &Credential) -> Outcome {
+        let file = self.dir.join(format!("{}.pem", credential.identity().role));
+        credential.save(&file).map_err(failed("credential"))
     }
 }
 
 impl Host {
-    fn join(&self, context: &Context, node: Option<NodeArgs>, token: &TokenSource) -> Outcome {
+    /// `enrol` gets a credential for a name, and the addresses of some nodes.
+    fn join(
+        &self,
+        context: &Context,
+        node: Option<NodeArgs>,
+        enrol: impl FnOnce(&str) -> Outcome<(Credential, Vec<SocketAddr>)>,
+    ) -> Outcome {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
         let (node, storage) = node.map(|node| node.check(&self.home)).transpose()?.unzip();
-        let contacts = self.home.enrol(role, token)?;
+        let (credential, contacts) = enrol(name)?;
+        self.home.save(&credential)?;
         if let Some(storage) = storage {
             storage.erase_if_asked()?;
         }

@@ -1,6 +1,8 @@
 //! Clusters that are set up the way an operator does it: `init`, tokens and `join`, one host at a time.
 
 mod daemon;
+mod requests;
+mod revocation;
 mod rogue;
 mod security;
 mod setup;

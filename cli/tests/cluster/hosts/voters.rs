@@ -73,8 +73,9 @@ fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() 
     }
 
     for lost in ["n2", "n3"] {
-        let token = site.run(&format!("token create --name {lost}"));
-        site.run_with(&token, &format!("join node {}", node_arguments(lost, free_address())));
+        site.run(&format!("credential issue node {lost} {lost}.pem --authority n1/authority.pem"));
+        let (node, contact) = (node_arguments(lost, free_address()), site.founder);
+        site.run(&format!("join node --credential {lost}.pem --contact {contact} {node}"));
         site.start("node", lost);
     }
     site.until_voters_wait(2);

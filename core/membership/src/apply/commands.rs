@@ -21,6 +21,9 @@ impl Change<'_> {
         if !matches!(command, Command::Revoke { .. }) {
             self.state.check_remembers(from.seen)?;
         }
+        if let Some(caller) = &from.caller {
+            self.state.credentials.record(&caller.subject, caller.serial);
+        }
         let before = command.disk().and_then(|disk| self.state.disks.share(disk));
         let outcome = if self.state.has_overtaken(command, from.seen) {
             Err(Refusal::Overtaken)
@@ -57,6 +60,12 @@ impl State {
         })
     }
 
+    /// The serial of the token that a recent command made.
+    pub fn serial_of_command(&self, command: ProposalId) -> Option<u64> {
+        let Product::Serial(serial) = self.outcomes.get(command)?.product else { return None };
+        Some(serial)
+    }
+
     /// Refuses a command that is so old that it may have been applied, and forgotten since.
     pub fn check_remembers(&self, seen: Position) -> Outcome {
         if self.outcomes.is_complete_after(seen) { Ok(()) } else { Err(Refusal::Forgotten) }
@@ -70,6 +79,7 @@ impl State {
                 | Command::BeginImport { name, .. },
                 _,
             ) => self.disk_named(name).map_or(Product::None, |disk| Product::Disk(disk.id)),
+            (Command::MakeToken { .. }, _) => Product::Serial(self.highest_serial()),
             (_, Some(disk)) if self.disk(disk.id).is_some() => Product::Disk(disk.id),
             (_, Some(disk)) => Product::RemovedDisk(Box::new(disk.clone())),
             (_, None) => Product::None,

@@ -1,25 +1,18 @@
 //! Keeps the names of hosts unique. A node's own gateway has the node's name, so nodes and gateways share one
 //! name space.
 
-use paddock_types::{GatewayId, NodeId, Peer};
+use paddock_types::{GatewayId, Peer};
 
-use super::{Change, Outcome, check_name};
+use super::{Change, Outcome};
 use crate::{GatewayMember, Refusal, Session};
 
 impl Change<'_> {
     /// Records a gateway before it first runs. Otherwise whoever has a token could enrol under the name of a
     /// host that is yet to be set up, stay silent, and later read the disks that are attached to that host.
-    pub(super) fn enrol_gateway(&mut self, name: &str) -> Outcome {
-        check_name(name)?;
-        let id = GatewayId::of(name);
-        if self.state.gateway(id).is_some() || self.state.member(NodeId::of(name)).is_some() {
-            return Err(Refusal::NameTaken { name: name.into() });
-        }
-        let since = self.state.position;
-        self.state
-            .gateways
-            .insert(id, GatewayMember { name: name.into(), live: false, session: Session(0), since });
-        Ok(())
+    pub(super) fn reserve_gateway_name(&mut self, name: &str) {
+        let gateway =
+            GatewayMember { name: name.into(), live: false, session: Session(0), since: self.state.position };
+        self.state.gateways.entry(GatewayId::of(name)).or_insert(gateway);
     }
 
     /// Checks that a standalone gateway may go by this name.

@@ -37,6 +37,8 @@ pub(crate) enum Product {
     Disk(DiskId),
     /// The disk that it removed. Repeats of earlier commands are answered from this.
     RemovedDisk(Box<Disk>),
+    /// The serial of the token that it made.
+    Serial(u64),
 }
 
 impl Outcomes {

@@ -26,6 +26,8 @@ use super::ApiError;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a request for the last known state waits for this node to fetch the entries that the leader has.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds what a refusal adds to the state.
+const MAX_LOGGED_REASON_BYTES: usize = 1024;
 
 #[derive(Clone)]
 pub(crate) struct Cluster {
@@ -91,6 +93,11 @@ impl Cluster {
         self.commit(ProposalId(rand::random()), Event::Barrier).await.ok_or_else(no_quorum)??;
         let view = self.handle.view();
         view.check_caller(self.caller.as_ref())?;
+        if self.caller.as_ref().is_some_and(|caller| view.serial_of(&caller.subject) < Some(caller.serial)) {
+            let provenance = Provenance { seen: view.position(), caller: self.caller.clone() };
+            let introduction = Event::Command(Command::Introduce, provenance);
+            self.commit(ProposalId(rand::random()), introduction).await.ok_or_else(no_quorum)??;
+        }
         Ok(view)
     }
 
@@ -129,7 +136,18 @@ impl Cluster {
             return Ok(Committed { view, id: key.id });
         }
         view.check_remembers(key.seen_or(&view)?)?;
-        self.commit_command(key, &view, make_command(&view)?).await?;
+        let command = match make_command(&view) {
+            Ok(command) => command,
+            Err(ApiError(problem)) => {
+                let reason = serde_json::to_string(&problem).expect("the API's types are all JSON");
+                // Only a name that nothing can have makes it longer, and then every copy is refused anyway.
+                if reason.len() > MAX_LOGGED_REASON_BYTES {
+                    return Err(problem.into());
+                }
+                Command::Refuse(reason)
+            }
+        };
+        self.commit_command(key, &view, command).await?;
         Ok(Committed { view: self.handle.view(), id: key.id })
     }
 
@@ -165,8 +183,12 @@ impl Cluster {
 impl Committed {
     /// The disk that the command made or changed, even if it has been removed since.
     pub(super) fn disk(&self) -> Result<&Disk, Problem> {
-        let forgotten = || Problem::new(Kind::Failed, "forgotten", "the command took effect, long ago");
         self.view.disk_of_command(self.id).ok_or_else(forgotten)
+    }
+
+    /// The serial of the token that the command made.
+    pub(super) fn serial(&self) -> Result<u64, Problem> {
+        self.view.serial_of_command(self.id).ok_or_else(forgotten)
     }
 }
 
@@ -253,6 +275,10 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
         let key = Self { id, seen: seen.transpose()? };
         Ok(key.with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query())))
     }
+}
+
+fn forgotten() -> Problem {
+    Problem::new(Kind::Failed, "forgotten", "the command took effect, but its result is no longer known")
 }
 
 fn bad_position() -> Problem {

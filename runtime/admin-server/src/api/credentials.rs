@@ -2,20 +2,35 @@
 
 use std::time::{Duration, SystemTime};
 
-use axum::Json;
-use axum::extract::{Path, State};
-use paddock_admin_types::{Kind, NewToken, Problem, Revocation, Token};
-use paddock_credentials::{Invitation, Role, Serial, check_name};
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use paddock_admin_types::{Kind, KnownCredentials, NewToken, Problem, Revocation, Token};
+use paddock_credentials::{Identity, Invitation, Role, Serial, check_name};
 use paddock_membership::{Command, View};
-use paddock_types::NodeId;
+use paddock_types::{GatewayId, NodeId};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
 use super::{ApiError, JsonResult};
 
+/// Later tokens get serials above every revocation's, and those must still fit a JSON number.
+const MAX_SERIAL: u64 = 1 << 52;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Unknown {
+    /// Even if the cluster does not know the subject.
+    #[serde(default)]
+    force: bool,
+}
+
 /// Make a token with which hosts can join. Only a node that keeps the authority can; the others answer 503
-#[utoipa::path(post, path = "/tokens", request_body = NewToken, responses((status = OK, body = Token)))]
+#[utoipa::path(post, path = "/tokens", request_body = NewToken, params(IdempotencyKeyHeader), responses((status = OK, body = Token)))]
 pub(super) async fn create_token(
     State(cluster): State<Cluster>,
+    Extension(maker): Extension<Identity>,
+    key: IdempotencyKey,
     Json(request): Json<NewToken>,
 ) -> JsonResult<Token> {
     if let Some(name) = &request.name {
@@ -33,8 +48,12 @@ pub(super) async fn create_token(
         .into());
     };
     let expires = SystemTime::now() + Duration::from_secs(request.lasts_seconds.into());
-    let serial = Serial::now();
-    let invitation = Invitation { role: request.role.into(), name: request.name, serial, expires, issuer };
+    let role = Role::from(request.role);
+    let invited = request.name.as_ref().map(|name| role.subject(name));
+    let make = |_: &View| Ok(Command::MakeToken { invited, clock: Serial::now().0 });
+    let serial = Serial(cluster.command(key.with(&request), make).await?.serial()?);
+    let maker = (maker.subject(), maker.serial);
+    let invitation = Invitation { role, name: request.name, serial, maker, expires, issuer };
     let expires = expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     Ok(Json(Token { token: authority.invite(invitation).reveal(), serial: serial.0, expires }))
 }
@@ -49,7 +68,7 @@ pub(super) async fn withdraw_token(
     Path(serial): Path<u64>,
     key: IdempotencyKey,
 ) -> Result<(), ApiError> {
-    cluster.command(key, |_| Ok(Command::WithdrawTokens { from: serial, through: serial })).await.map(drop)
+    cluster.command(key, |_| Ok(Command::WithdrawTokens { serial: Some(serial) })).await.map(drop)
 }
 
 /// Withdraw every token made until now. Hosts that have joined stay
@@ -58,39 +77,79 @@ pub(super) async fn withdraw_tokens(
     State(cluster): State<Cluster>,
     key: IdempotencyKey,
 ) -> Result<(), ApiError> {
-    cluster
-        .command(key, |_| Ok(Command::WithdrawTokens { from: 0, through: Serial::now().0 }))
-        .await
-        .map(drop)
+    cluster.command(key, |_| Ok(Command::WithdrawTokens { serial: None })).await.map(drop)
 }
 
 /// List the subjects whose credentials were revoked
 #[utoipa::path(get, path = "/revocations", responses((status = OK, body = [Revocation])))]
 pub(super) async fn revocations(State(cluster): State<Cluster>) -> JsonResult<Vec<Revocation>> {
+    Ok(Json(revocations_in(&*cluster.view().await?)))
+}
+
+/// Show what this node knows of serials and revocations. It needs no quorum
+#[utoipa::path(get, path = "/self/credentials", responses((status = OK, body = KnownCredentials)))]
+pub(super) async fn known(State(cluster): State<Cluster>) -> Json<KnownCredentials> {
+    let view = cluster.handle.view();
+    Json(KnownCredentials { highest_serial: view.highest_serial(), revocations: revocations_in(&view) })
+}
+
+/// Revoke a subject's credentials and the tokens that it made, and cut its open connections
+#[utoipa::path(
+    post, path = "/revocations", request_body = Revocation,
+    params(Unknown, IdempotencyKeyHeader), responses((status = OK, body = Revocation))
+)]
+pub(super) async fn revoke(
+    State(cluster): State<Cluster>,
+    Query(Unknown { force }): Query<Unknown>,
+    key: IdempotencyKey,
+    Json(request): Json<Revocation>,
+) -> JsonResult<Revocation> {
+    valid_name(&request.name)?;
+    if request.through.is_some_and(|through| through > MAX_SERIAL) {
+        return Err(Problem::new(Kind::Invalid, "bad_serial", "no credential has so high a serial").into());
+    }
+    let (role, name) = (Role::from(request.role), &request.name);
+    let revoke = |view: &View| {
+        if !force && !is_known(view, role, name) {
+            return Err(nobody(view, role, name).into());
+        }
+        let subject = role.subject(name);
+        Ok(match request.through {
+            Some(through) => Command::Revoke { subject, through },
+            None => Command::RevokeAll { subject, clock: Serial::now().0 },
+        })
+    };
+    let committed = cluster.command(key.with(&request), revoke).await?;
+    let through = committed.revoked().find(|&(subject, _)| subject == role.subject(name));
+    Ok(Json(Revocation { through: through.map(|(_, through)| through), ..request }))
+}
+
+fn revocations_in(view: &View) -> Vec<Revocation> {
     let describe = |(subject, through)| {
         let (role, name) = Role::of_subject(subject)?;
         Some(Revocation { role: role.into(), name: name.to_owned(), through: Some(through) })
     };
-    Ok(Json(cluster.view().await?.revoked().filter_map(describe).collect()))
+    view.revoked().filter_map(describe).collect()
 }
 
-/// Revoke a subject's credentials, and cut its open connections
-#[utoipa::path(
-    post, path = "/revocations", request_body = Revocation,
-    params(IdempotencyKeyHeader), responses((status = OK))
-)]
-pub(super) async fn revoke(
-    State(cluster): State<Cluster>,
-    key: IdempotencyKey,
-    Json(request): Json<Revocation>,
-) -> Result<(), ApiError> {
-    valid_name(&request.name)?;
-    let revoke = |_: &View| {
-        // A serial in the future would bar the name until then, and a revocation cannot be undone.
-        let through = request.through.unwrap_or(u64::MAX).min(Serial::now().0);
-        Ok(Command::Revoke { subject: Role::from(request.role).subject(&request.name), through })
+/// Whether the subject has enrolled, run or used the API, or a token was made for it.
+fn is_known(view: &View, role: Role, name: &str) -> bool {
+    let is_node = view.member_named(name).is_some();
+    let is_host = match role {
+        Role::Node => is_node,
+        Role::Gateway => !is_node && view.gateway(GatewayId::of(name)).is_some(),
+        Role::Admin => false,
     };
-    cluster.command(key.with(&request), revoke).await.map(drop)
+    is_host || view.serial_of(&role.subject(name)).is_some()
+}
+
+fn nobody(view: &View, role: Role, name: &str) -> Problem {
+    let message = format!("the cluster knows no {role} named {name}, so nobody was shut out");
+    let problem = Problem::new(Kind::NotFound, "no_such_subject", message);
+    match [Role::Node, Role::Gateway, Role::Admin].into_iter().find(|&role| is_known(view, role, name)) {
+        Some(role) => problem.next(format!("paddock credential revoke {role} {name}")),
+        None => problem.next("check the name; for an unused credential from `credential issue`, add --force"),
+    }
 }
 
 fn valid_name(name: &str) -> Result<(), Problem> {

@@ -39,6 +39,12 @@ impl From<Refusal> for ApiError {
             Refusal::Overtaken => (Kind::Conflict, "overtaken"),
             Refusal::Forgotten => (Kind::TimedOut, "outcome_unknown"),
             Refusal::Revoked { .. } => (Kind::Failed, "revoked"),
+            Refusal::NoSuchToken => (Kind::NotFound, "no_such_token"),
+            Refusal::Token(_) => (Kind::Failed, "not_enrolled"),
+            Refusal::ByNode(ref problem) => match serde_json::from_str(problem) {
+                Ok(problem) => return Self(problem),
+                Err(_) => (Kind::Failed, "refused"),
+            },
             Refusal::NoSuchNode => (Kind::NotFound, "no_such_node"),
             Refusal::NoSuchDisk => (Kind::NotFound, "no_such_disk"),
             Refusal::BadName { .. } => (Kind::Invalid, "bad_name"),

@@ -42,6 +42,9 @@ pub(crate) use status::status_in;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// How long a connection outlives its credential, so that an admin who revokes itself gets the answer.
+const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
 type JsonResult<T> = Result<Json<T>, ApiError>;
 
 #[derive(OpenApi)]
@@ -60,10 +63,20 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
         let (stream, admin) = listener.accept().await;
         let caller = Caller { subject: admin.subject(), serial: admin.serial.0 };
         let router = router.clone().with_state(Cluster { handle: handle.clone(), caller: Some(caller) });
-        let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin), router));
+        let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin.clone()), router));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-        tokio::spawn(http.serve_connection(TokioIo::new(stream), service));
+        let (connection, handle) = (http.serve_connection(TokioIo::new(stream), service), handle.clone());
+        tokio::spawn(async move {
+            let revoked = async {
+                handle.until_revoked(&admin).await;
+                tokio::time::sleep(LAST_ANSWER_TIMEOUT).await;
+            };
+            tokio::select! {
+                _ = connection => {}
+                () = revoked => {}
+            }
+        });
     }
 }
 
@@ -120,6 +133,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(credentials::create_token, credentials::withdraw_tokens))
         .routes(routes!(credentials::withdraw_token))
         .routes(routes!(credentials::revocations, credentials::revoke))
+        .routes(routes!(credentials::known))
         .routes(routes!(local::epochs))
         .routes(routes!(local::page))
         .routes(routes!(local::scrub, local::start_scrub))
@@ -128,7 +142,7 @@ fn routes() -> OpenApiRouter<Cluster> {
 }
 
 /// The TLS handshake checks for revocation only once, and a connection may outlive its credential. So every
-/// request is checked again.
+/// request is checked again. That goes by what this node knows: what needs a quorum is also checked in the log's order.
 async fn refuse_revoked(
     State(handle): State<Handle>,
     Extension(admin): Extension<Identity>,

@@ -1,0 +1,64 @@
+//! Requests to the admin API as any program might send them: to one node, and in as many parts as it likes.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
+
+use paddock_credentials::{Credential, NODE_HOST_NAME};
+use rustls::{ClientConnection, StreamOwned};
+use serde_json::Value;
+
+use crate::rig::WAIT_TIMEOUT;
+
+/// One admin's way to one node.
+pub(crate) struct Api {
+    credential: Credential,
+    node: SocketAddr,
+}
+
+/// A request whose head has been sent, and whose body has not.
+pub(crate) struct Begun {
+    stream: StreamOwned<ClientConnection, TcpStream>,
+    body: String,
+}
+
+impl Api {
+    pub(crate) fn new(credential: &Path, node: SocketAddr) -> Self {
+        Self { credential: Credential::load(credential).unwrap(), node }
+    }
+
+    /// Sends a request such as `GET /disks`. Returns the status and the body, or 0 if the node hangs up.
+    pub(crate) fn call(&self, request: &str, headers: &[&str], body: &str) -> (u16, Value) {
+        self.begin(request, headers, body).finish()
+    }
+
+    pub(crate) fn begin(&self, request: &str, headers: &[&str], body: &str) -> Begun {
+        let socket = TcpStream::connect(self.node).unwrap();
+        socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+        let tls = ClientConnection::new(
+            Arc::new(self.credential.client_config()),
+            NODE_HOST_NAME.try_into().unwrap(),
+        );
+        let mut stream = StreamOwned::new(tls.unwrap(), socket);
+        let headers: String = headers.iter().map(|header| format!("{header}\r\n")).collect();
+        let head = format!(
+            "{} HTTP/1.1\r\nhost: node\r\nconnection: close\r\ncontent-type: application/json\r\n\
+             content-length: {}\r\n{headers}\r\n",
+            request.replacen(' ', " /v1", 1),
+            body.len()
+        );
+        _ = stream.write_all(head.as_bytes()).and_then(|()| stream.flush());
+        Begun { stream, body: body.to_owned() }
+    }
+}
+
+impl Begun {
+    pub(crate) fn finish(mut self) -> (u16, Value) {
+        let mut answer = Vec::new();
+        _ = self.stream.write_all(self.body.as_bytes()).and_then(|()| self.stream.read_to_end(&mut answer));
+        let answer = String::from_utf8(answer).unwrap();
+        let Some((head, body)) = answer.split_once("\r\n\r\n") else { return (0, Value::Null) };
+        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_default())
+    }
+}

@@ -1,0 +1,235 @@
+//! A credential that was revoked, or a token that was withdrawn, is dead: whatever was begun with it, and whichever
+//! node is asked.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use paddock_admin_client::AdminConfig;
+use paddock_credentials::{Authority, Credential, Role, Serial};
+use paddock_daemon::Config;
+use paddock_net::Lane;
+use rustix::process::{Signal, kill_process};
+use rustls::{ServerConnection, StreamOwned};
+
+use super::{Site, free_address, node_arguments};
+use crate::api::Api;
+use crate::rig::until;
+
+const ADMIN_TOKEN: &str = r#"{"role": "admin", "lasts_seconds": 3600}"#;
+
+impl Site {
+    /// Returns the admin's way to n1.
+    fn add_admin(&self, name: &str) -> Api {
+        self.run_with(&self.run("token create --role admin"), &join_admin(name));
+        Api::new(&self.path(&format!("{name}/admin.pem")), self.founder)
+    }
+
+    fn signal(&self, names: &[&str], signal: Signal) {
+        for name in names {
+            kill_process(self.pid(name), signal).unwrap();
+        }
+    }
+
+    fn address(&self, node: &str) -> SocketAddr {
+        Config::load(&self.path(&format!("{node}/node.toml"))).unwrap().node.unwrap().address
+    }
+
+    /// Makes the admin forget every node but these.
+    fn set_admins_nodes(&self, admin: &str, nodes: &[SocketAddr]) {
+        let file = self.path(&format!("{admin}/admin.toml"));
+        let nodes = nodes.iter().map(ToString::to_string).collect();
+        AdminConfig { nodes, remember: None, ..AdminConfig::load(&file).unwrap() }.save(&file).unwrap();
+    }
+
+    fn set_gateways_contacts(&self, gateway: &str, contacts: &[SocketAddr]) {
+        let file = self.path(&format!("{gateway}/gateway.toml"));
+        Config { contacts: contacts.to_vec(), ..Config::load(&file).unwrap() }.save(&file).unwrap();
+    }
+}
+
+/// Listens at a stopped node's address with its credential, and says that every request has succeeded.
+struct Impostor {
+    address: SocketAddr,
+    /// Whether a gateway has asked it for the cluster's state.
+    is_followed: Arc<AtomicBool>,
+    is_ending: Arc<AtomicBool>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Impostor {
+    fn of(site: &Site, node: &str) -> Self {
+        let mut tls = Credential::load(&site.path(&format!("{node}/node.pem"))).unwrap().open_server_config();
+        tls.alpn_protocols = vec![Lane::Control.protocol().to_vec()];
+        let (tls, address) = (Arc::new(tls), site.address(node));
+        let listener = TcpListener::bind(address).unwrap();
+        let [is_followed, is_ending] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+        let (followed, ending) = (is_followed.clone(), is_ending.clone());
+        let thread = thread::spawn(move || {
+            for socket in listener.incoming().flatten().take_while(|_| !ending.load(Ordering::SeqCst)) {
+                socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+                let mut stream = StreamOwned::new(ServerConnection::new(tls.clone()).unwrap(), socket);
+                if stream.read(&mut [0; 4096]).is_ok_and(|bytes| bytes > 0) {
+                    followed.fetch_or(stream.conn.alpn_protocol().is_some(), Ordering::SeqCst);
+                    _ = stream
+                        .write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\nconnection: close\r\n\r\n[]");
+                }
+            }
+        });
+        Self { address, is_followed, is_ending, thread: Some(thread) }
+    }
+}
+
+impl Drop for Impostor {
+    fn drop(&mut self) {
+        self.is_ending.store(true, Ordering::SeqCst);
+        _ = TcpStream::connect(self.address);
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn join_admin(name: &str) -> String {
+    format!("join admin --name {name} --dir {name}")
+}
+
+#[test]
+fn nothing_that_an_admin_began_before_its_revocation_gives_it_a_command_a_token_or_a_credential() {
+    let site = Site::with_nodes(3);
+    let thief = site.add_admin("thief");
+    let begun = [
+        thief.begin("POST /tokens", &[], ADMIN_TOKEN),
+        thief.begin("POST /disks", &[], r#"{"name": "loot", "size": 1048576}"#),
+    ];
+    let kept = site.run("--config thief/admin.toml token create --role admin");
+
+    site.run("credential revoke admin thief --yes");
+
+    for request in begun {
+        assert_ne!(request.finish().0, 200);
+    }
+    assert!(!site.run("disk list").contains("loot"));
+    assert!(site.refusal(&kept, &join_admin("again")).contains("who made the token has been revoked"));
+}
+
+#[test]
+fn a_node_that_is_behind_gives_nothing_to_a_revoked_admin_or_a_withdrawn_token() {
+    let mut site = Site::with_nodes(3);
+    let thief = site.add_admin("thief");
+    let leaked = site.run("token create --role admin");
+    site.stop("n1");
+    site.run("credential revoke admin thief --yes");
+    site.run("token withdraw --all");
+
+    site.signal(&["n2", "n3"], Signal::STOP);
+    site.start("node", "n1");
+    until("n1 answers", || {
+        TcpStream::connect(site.founder).is_ok() && thief.call("GET /self/epochs", &[], "").0 == 200
+    });
+
+    assert_ne!(thief.call("POST /tokens", &[], ADMIN_TOKEN).0, 200);
+    assert!(site.refusal(&leaked, &join_admin("again")).contains("no quorum"));
+    let renewal = format!("credential renew thief/admin.pem --issuer {}", site.founder);
+    assert!(site.refusal("", &renewal).contains("no quorum"));
+}
+
+#[test]
+fn a_revocation_that_matches_nobody_says_so_and_changes_nothing() {
+    let mut site = Site::with_nodes(1);
+    site.add_gateway("g1");
+
+    assert!(site.refusal("", "credential revoke node g1 --yes").contains("credential revoke gateway g1"));
+    for mistyped in ["gateway g2", "gateway n1", "admin alcie"] {
+        let said = site.refusal("", &format!("credential revoke {mistyped} --yes"));
+        assert!(said.contains("nobody was shut out") && !said.contains("revoked"), "{said}");
+    }
+    assert!(site.refusal("", "token withdraw 4000000000000000").contains("no token has that serial"));
+    assert!(site.run("credential revoked").contains("nobody"));
+
+    site.run("credential revoke admin unused --force --yes");
+}
+
+#[test]
+fn a_credential_from_a_fast_clock_is_revoked_and_a_right_clock_can_still_replace_it() {
+    let site = Site::with_nodes(1);
+    let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
+    let authority = Authority::load(&site.path("n1/authority.pem")).unwrap();
+    authority.issue_with(Role::Admin, "ada", tomorrow).unwrap().save(&site.path("ada.pem")).unwrap();
+    let ask = || Api::new(&site.path("ada.pem"), site.founder).call("GET /disks", &[], "").0;
+    assert_eq!(ask(), 200);
+
+    site.run("credential revoke admin ada --yes");
+    site.run("token withdraw --all");
+    assert_ne!(ask(), 200);
+
+    site.run("credential issue admin ada ada.pem --authority n1/authority.pem");
+    assert_eq!(ask(), 200);
+    site.run_with(&site.run("token create --role admin --name ada"), &join_admin("ada"));
+}
+
+#[test]
+fn one_token_admits_one_node_of_a_name() {
+    let site = Site::with_nodes(1);
+    let join = || format!("join node {}", node_arguments("n2", free_address()));
+    for options in ["", "--name n2"] {
+        let token = site.run(&format!("token create {options}"));
+        site.run_with(&token, &join());
+        fs::remove_dir_all(site.path("n2")).unwrap();
+
+        assert!(site.refusal(&token, &join()).contains("has admitted a node named n2 already"));
+    }
+}
+
+#[test]
+fn an_admin_does_not_believe_a_revoked_node_even_one_who_was_away_when_it_was_revoked() {
+    let mut site = Site::with_nodes(4);
+    site.run("disk create web-1 1G");
+    site.add_admin("away");
+    site.stop("n4");
+    site.run("credential revoke node n4 --yes");
+    let impostor = Impostor::of(&site, "n4");
+
+    site.set_admins_nodes("away", &[impostor.address, site.founder]);
+    until("the other admin is told the truth", || {
+        site.run("--config away/admin.toml disk list").contains("web-1")
+    });
+
+    site.set_admins_nodes("n1", &[impostor.address]);
+    assert!(site.refusal("", "disk list").contains("Revoked"));
+}
+
+#[test]
+fn a_gateway_that_starts_does_not_follow_a_revoked_node_even_if_it_was_down_when_that_was_revoked() {
+    let mut site = Site::with_nodes(4);
+    site.run("disk create web-1 1G");
+    site.add_gateway("g1");
+    site.client("g1", "web-1").write(0, b"monday").unwrap();
+    site.stop("g1");
+    site.stop("n4");
+    site.run("credential revoke node n4 --yes");
+    let impostor = Impostor::of(&site, "n4");
+    until("n1 knows", || site.path("n1").read_dir().unwrap().flatten().any(|it| is_list(&it)));
+
+    site.set_gateways_contacts("g1", &[impostor.address, site.founder]);
+    site.start("gateway", "g1");
+    until("g1 knows", || site.path("g1").read_dir().unwrap().flatten().any(|it| is_list(&it)));
+    assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
+    site.stop("g1");
+
+    // Now only what it remembers can protect it.
+    site.signal(&["n1", "n2", "n3"], Signal::STOP);
+    let logged = site.log("g1").len();
+    site.start("gateway", "g1");
+    until("g1 has dialled the impostor", || {
+        site.log("g1")[logged..].contains("is revoked") || impostor.is_followed.load(Ordering::SeqCst)
+    });
+
+    assert!(!impostor.is_followed.load(Ordering::SeqCst));
+}
+
+fn is_list(file: &fs::DirEntry) -> bool {
+    file.file_name().to_string_lossy().starts_with("revoked-")
+}

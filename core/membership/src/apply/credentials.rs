@@ -1,0 +1,44 @@
+//! Applies the commands that make and withdraw tokens, and that admit and revoke subjects. `credentials.rs` in the
+//! parent folder explains the serials.
+
+use super::{Change, Outcome, check_name};
+use crate::{EnrolledAs, Enrolment, Refusal};
+
+impl Change<'_> {
+    pub(super) fn make_token(&mut self, invited: Option<&str>, clock: u64) {
+        let credentials = &mut self.state.credentials;
+        credentials.highest_serial = clock.max(credentials.highest_serial.saturating_add(1));
+        if let Some(subject) = invited {
+            credentials.record(subject, 0);
+        }
+    }
+
+    pub(super) fn withdraw_tokens(&mut self, serial: Option<u64>) -> Outcome {
+        let credentials = &mut self.state.credentials;
+        let (from, through) = serial.map_or((0, credentials.highest_serial), |serial| (serial, serial));
+        if through > credentials.highest_serial {
+            return Err(Refusal::NoSuchToken);
+        }
+        let last = credentials.withdrawn.entry(from).or_default();
+        *last = through.max(*last);
+        Ok(())
+    }
+
+    pub(super) fn enrol(&mut self, enrolment: &Enrolment) -> Outcome {
+        check_name(&enrolment.name)?;
+        self.state.check_enrolment(enrolment)?;
+        if enrolment.role == EnrolledAs::Gateway {
+            self.reserve_gateway_name(&enrolment.name);
+        }
+        self.state.credentials.record(&enrolment.subject, enrolment.serial);
+        Ok(())
+    }
+
+    pub(super) fn revoke(&mut self, subject: &str, through: u64) {
+        let credentials = &mut self.state.credentials;
+        let highest = credentials.revoked.entry(subject.to_owned()).or_default();
+        *highest = through.max(*highest);
+        // A node that revokes its predecessors has the next serial itself.
+        credentials.highest_serial = credentials.highest_serial.max(through.saturating_add(1));
+    }
+}

@@ -1,0 +1,50 @@
+//! Serials come from the log, so that no clock can defeat a revocation or a withdrawal.
+
+mod cluster;
+
+use cluster::Cluster;
+use paddock_membership::{Command, EnrolledAs, Enrolment, Outcome, TokenRefusal};
+
+const NOW: u64 = 1_000;
+const NEXT_YEAR: u64 = 1_000_000;
+
+impl Cluster {
+    fn make_token(&mut self, clock: u64) -> u64 {
+        self.command(Command::MakeToken { invited: None, clock }).unwrap();
+        self.state.highest_serial()
+    }
+
+    fn enrol_ada(&mut self, serial: u64) -> Outcome {
+        let (name, subject) = ("ada".into(), "admin/ada".into());
+        let role = EnrolledAs::Admin;
+        self.command(Command::Enrol(Enrolment { role, name, subject, serial, is_invited_by_name: false }))
+    }
+
+    fn revoke_ada(&mut self, clock: u64) {
+        self.command(Command::RevokeAll { subject: "admin/ada".into(), clock }).unwrap();
+    }
+}
+
+#[test]
+fn a_token_that_was_made_under_a_fast_clock_is_revoked_and_withdrawn_under_a_right_one() {
+    let mut cluster = Cluster::new(3, 3);
+    let serial = cluster.make_token(NEXT_YEAR);
+    cluster.enrol_ada(serial).unwrap();
+
+    cluster.revoke_ada(NOW);
+    assert!(cluster.state.is_revoked("admin/ada", serial));
+
+    cluster.command(Command::WithdrawTokens { serial: None }).unwrap();
+    assert_eq!(cluster.enrol_ada(serial), Err(TokenRefusal::Withdrawn.into()));
+}
+
+#[test]
+fn a_revocation_or_withdrawal_under_a_fast_clock_covers_no_later_token() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.revoke_ada(NEXT_YEAR);
+    cluster.command(Command::WithdrawTokens { serial: None }).unwrap();
+
+    let serial = cluster.make_token(NOW);
+
+    cluster.enrol_ada(serial).unwrap();
+}
