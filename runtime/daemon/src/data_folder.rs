@@ -16,7 +16,6 @@ use crate::event_log::{self, EventLog};
 use crate::notes::Notes;
 use crate::{DaemonError, NodeConfig};
 
-const LOG: &str = "events";
 const STORE: &str = "store";
 
 pub(crate) struct DataFolder {
@@ -66,15 +65,16 @@ pub fn store_in(data: &Path) -> PathBuf {
 
 /// The last view that a stopped node recorded, if any.
 pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
-    let path = data.join(LOG);
+    let path = data.join(event_log::CURRENT);
     let log = DataFolder::lock(data)?.open_log()?;
     paddock_consensus::recorded_view(log.contents()).map_err(|source| DaemonError::Log { path, source })
 }
 
 /// The paths of all files that a node may keep in its data folder.
 pub fn data_files(node: &NodeConfig) -> impl Iterator<Item = PathBuf> {
-    let (log, store) = (node.data.join(LOG), store_in(&node.data));
-    [event_log::spare_path(&log), log, StoreFile::overflow_path(&store), store].into_iter()
+    let store = store_in(&node.data);
+    let [log, spare] = [event_log::CURRENT, event_log::SPARE].map(|name| node.data.join(name));
+    [spare, log, StoreFile::overflow_path(&store), store].into_iter()
 }
 
 /// Whether some process has the node's data folder locked.
@@ -97,7 +97,7 @@ impl DataFolder {
     }
 
     pub(crate) fn log_path(&self) -> PathBuf {
-        self.path.join(LOG)
+        self.path.join(event_log::CURRENT)
     }
 
     /// Fails if the log is of another cluster or format.
@@ -108,7 +108,7 @@ impl DataFolder {
 
     /// The log is empty if it has no file yet.
     pub(crate) fn open_log(&self) -> Result<EventLog, DaemonError> {
-        EventLog::open(self.log_path()).map_err(DaemonError::file(self.log_path()))
+        EventLog::open(&self.path).map_err(DaemonError::file(self.log_path()))
     }
 }
 

@@ -12,10 +12,11 @@ use bytes::Bytes;
 use paddock_durable::sync_name;
 use paddock_store_api::{Action, Device, OpenError, Outcome};
 use rustix::buffer::spare_capacity;
-use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags};
+use rustix::fs::{FallocateFlags, FsWord};
 use rustix::io::Errno;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
+use crate::direct::{self, AlignedBuffer};
 use crate::overflow::Overflow;
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
@@ -23,13 +24,13 @@ const TMPFS_MAGIC: FsWord = 0x0102_1994;
 const COPIED_PAGES: usize = 256;
 pub(crate) const PUNCH_HOLE: FallocateFlags = FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
 
-/// Performs device operations with ordinary, blocking system calls.
+/// Performs device operations with ordinary, blocking system calls, and [past the page cache](direct).
 #[derive(Debug)]
 pub struct StoreFile {
     file: File,
+    path: PathBuf,
     fixed_bytes: Option<u64>,
     in_memory: bool,
-    overflow_path: PathBuf,
     /// `None` on a block device, and until the overflow file could be created.
     overflow: Mutex<Option<Overflow<File>>>,
     /// Whether the overflow area is in use. In normal running, operations test this and take no lock.
@@ -49,15 +50,29 @@ pub enum FileError {
     InUse { path: PathBuf },
     #[error("cannot open the store {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
+    #[error(
+        "the node's device {} is missing, or is no block device\n  \
+         next:  bring the drive back, or give the node another with `paddock node replace-drive`",
+        path.display()
+    )]
+    NoDevice { path: PathBuf },
     #[error("cannot use the store {}: {cause}", path.display())]
     Refused { path: PathBuf, cause: OpenError },
 }
 
 impl StoreFile {
-    /// Opens the file for a node, and creates it if it is missing.
+    /// Opens a block device for a node. It creates nothing: a file in the device's place would be in memory.
+    pub fn open_device(path: &Path) -> Result<Self, FileError> {
+        if !is_block_device(path) {
+            return Err(FileError::NoDevice { path: path.into() });
+        }
+        Self::open_with(path, &crate::candidate::exclusively())
+    }
+
+    /// Opens a file or block device for a node, and creates a file if there is neither.
     pub fn open(path: &Path) -> Result<Self, FileError> {
-        if path.metadata().is_ok_and(|found| found.file_type().is_block_device()) {
-            return Self::open_with(path, &crate::candidate::exclusively());
+        if is_block_device(path) {
+            return Self::open_device(path);
         }
         let mut options = OpenOptions::new();
         let file = Self::open_with(path, options.read(true).write(true).create(true).mode(0o600))?;
@@ -92,16 +107,19 @@ impl StoreFile {
         let fixed_bytes = is_device.then(|| file.seek(SeekFrom::End(0))).transpose()?;
         // A device's node lives on a tmpfs too, which says nothing about the device.
         let in_memory = !is_device && rustix::fs::fstatfs(&file)?.f_type == TMPFS_MAGIC;
+        if !in_memory {
+            direct::bypass_page_cache(&file)?;
+        }
         let overflow_path = Self::overflow_path(path);
         let mut overflow = None;
         if !is_device && overflow_path.try_exists()? {
-            overflow = Some(Overflow::load(options.open(&overflow_path)?, &file)?);
+            overflow = Some(load_overflow(options.open(&overflow_path)?, &file, in_memory)?);
         }
         Ok(Self {
             file,
             fixed_bytes,
             in_memory,
-            overflow_path,
+            path: path.into(),
             is_overflowing: AtomicBool::new(overflow.as_ref().is_some_and(Overflow::is_in_use)),
             overflow: Mutex::new(overflow),
             has_overflowed: AtomicBool::new(false),
@@ -136,9 +154,10 @@ impl StoreFile {
         let mut overflow = self.overflow.lock().expect("no thread panics while it holds the lock");
         if overflow.is_none() && wanted_bytes > 0 {
             let mut options = OpenOptions::new();
-            let file = options.read(true).write(true).create(true).mode(0o600).open(&self.overflow_path)?;
-            sync_name(&self.overflow_path)?;
-            *overflow = Some(Overflow::load(file, &self.file)?);
+            let path = Self::overflow_path(&self.path);
+            let file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
+            sync_name(&path)?;
+            *overflow = Some(load_overflow(file, &self.file, self.in_memory)?);
         }
         overflow.as_mut().map_or(Ok(()), |overflow| overflow.resize(wanted_bytes))
     }
@@ -197,11 +216,8 @@ impl StoreFile {
         self.in_memory
     }
 
-    /// From here on buffers must be aligned. Where the file system refuses, the page cache stays in use.
-    pub(crate) fn bypass_page_cache(&self) {
-        if rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT).is_ok() {
-            let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
-        }
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
     }
 
     pub(crate) fn execute(&self, action: &Action) -> io::Result<Outcome> {
@@ -222,6 +238,10 @@ impl StoreFile {
     }
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Outcome> {
+        if !self.in_memory {
+            let pages = direct::read_pages(&self.file, offset, length)?;
+            return Ok(pages.map_or(Outcome::Unreadable, |pages| Outcome::Read(pages.into())));
+        }
         let mut bytes = Vec::with_capacity(length);
         while bytes.len() < length {
             let at = offset + bytes.len() as u64;
@@ -236,7 +256,11 @@ impl StoreFile {
     }
 
     fn write(&self, mut offset: u64, parts: &[Bytes]) -> io::Result<()> {
-        let mut slices: SmallVec<[_; 4]> = parts.iter().map(|part| IoSlice::new(part)).collect();
+        let aligned = (!self.in_memory).then(|| AlignedBuffer::concat(parts));
+        let mut slices: SmallVec<[_; 4]> = match &aligned {
+            Some(aligned) => smallvec![IoSlice::new(aligned)],
+            None => parts.iter().map(|part| IoSlice::new(part)).collect(),
+        };
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
             let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, rest, offset))?;
@@ -254,6 +278,17 @@ impl StoreFile {
 
         let _ = rustix::fs::fallocate(&self.file, PUNCH_HOLE, offset, length);
     }
+}
+
+fn is_block_device(path: &Path) -> bool {
+    path.metadata().is_ok_and(|found| found.file_type().is_block_device())
+}
+
+fn load_overflow(file: File, store: &File, in_memory: bool) -> io::Result<Overflow<File>> {
+    if !in_memory {
+        direct::bypass_page_cache(&file)?;
+    }
+    Overflow::load(file, store)
 }
 
 /// A bad medium costs the blocks on it. Any other error says nothing about the data, and stops the store.

@@ -7,6 +7,7 @@
 
 mod batch;
 mod candidate;
+pub mod direct;
 mod driver;
 mod file;
 mod overflow;
@@ -14,6 +15,7 @@ mod pool;
 mod progress;
 mod queue;
 mod ring;
+mod serial_syncs;
 mod space_monitor;
 mod timings;
 

@@ -13,6 +13,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("libvirtd", "libvirt-daemon"),
     ("mkfs.btrfs", "btrfs-progs"),
     ("mkfs.ext4", "e2fsprogs"),
+    ("mkfs.xfs", "xfsprogs"),
     ("ip", "iproute2"),
     ("nbdcopy", "libnbd-bin"),
     ("nbdinfo", "libnbd-bin"),

@@ -44,6 +44,21 @@ fn as_root_a_device_that_holds_a_file_system_is_formatted_only_when_the_operator
 }
 
 #[test]
+fn a_node_whose_device_is_missing_does_not_start_and_makes_no_file_in_its_place() {
+    let mut site = Site::founded();
+    let (file, device) = (site.path("n1/node.toml"), site.path("nvme0n1"));
+    let config = fs::read_to_string(&file).unwrap();
+    fs::write(file, config.replace("[node]\n", &format!("[node]\ndevice = {device:?}\n"))).unwrap();
+
+    site.start("node", "n1");
+    until("it has refused", || {
+        assert!(!device.exists(), "it stores in a file");
+        site.log("n1").contains("is missing, or is no block device")
+    });
+    assert!(!site.await_exit("n1").success());
+}
+
+#[test]
 fn the_first_node_gets_a_new_drive_and_is_rebuilt_by_as_much_as_the_preview_said() {
     let mut site = Site::with_nodes(3);
     site.run("disk create web-1 1G");

@@ -12,7 +12,7 @@ use crate::file::{PUNCH_HOLE, failed_read};
 pub(super) const PAGE_BYTES: usize = 4096;
 pub(super) const PAGE: u64 = PAGE_BYTES as u64;
 
-/// Aligned, because the store's file may be open for direct I/O.
+/// Aligned, because both files may be open for direct I/O.
 #[derive(Clone, PartialEq, Eq)]
 #[repr(align(4096))]
 pub(crate) struct Page(pub(super) [u8; PAGE_BYTES]);

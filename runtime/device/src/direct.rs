@@ -1,0 +1,92 @@
+//! Direct I/O, which goes past the page cache.
+//!
+//! The page cache misleads in two ways. Linux keeps a page that it has failed to write, marked as clean, so a
+//! later process would read what the drive never got. And it reads many pages at once, so one bad sector
+//! would fail its neighbours too.
+
+use std::fs::File;
+use std::io;
+use std::ops::{Deref, DerefMut};
+
+use bytes::Bytes;
+use rustix::fs::{Advice, OFlags};
+
+/// Direct I/O wants its memory, offsets and lengths aligned as the device's blocks are.
+pub const ALIGNMENT: usize = 4096;
+
+/// Makes the file durable, and has every later read show what the drive holds.
+///
+/// Where the file system refuses direct I/O, the cache is emptied and reads no further ahead instead.
+pub fn bypass_page_cache(file: &File) -> io::Result<()> {
+    // A process that was killed may have left writes in the page cache, or in the drive's.
+    file.sync_data()?;
+    let _ = rustix::fs::fcntl_setfl(file, OFlags::DIRECT);
+    for advice in [Advice::DontNeed, Advice::Random] {
+        let _ = rustix::fs::fadvise(file, 0, None, advice);
+    }
+    Ok(())
+}
+
+/// A buffer that direct I/O accepts.
+#[derive(Debug, Default)]
+pub struct AlignedBuffer {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl AlignedBuffer {
+    pub fn zeroed(length: usize) -> Self {
+        let mut buffer = Self::with_capacity(length);
+        buffer.bytes.resize(buffer.start + length, 0);
+        buffer
+    }
+
+    pub(crate) fn concat(parts: &[Bytes]) -> Self {
+        let mut buffer = Self::with_capacity(parts.iter().map(Bytes::len).sum());
+        for part in parts {
+            buffer.bytes.extend_from_slice(part);
+        }
+        buffer
+    }
+
+    fn with_capacity(length: usize) -> Self {
+        let mut bytes: Vec<u8> = Vec::with_capacity(length + ALIGNMENT);
+        let start = bytes.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+        bytes.resize(start, 0);
+        Self { bytes, start }
+    }
+}
+
+impl Deref for AlignedBuffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+}
+
+impl DerefMut for AlignedBuffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.start..]
+    }
+}
+
+impl From<AlignedBuffer> for Bytes {
+    fn from(buffer: AlignedBuffer) -> Self {
+        Self::from(buffer.bytes).slice(buffer.start..)
+    }
+}
+
+/// Reads whole pages. What lies beyond the end of the file reads as zeroes. `None` if the medium is bad there.
+pub fn read_pages(file: &File, offset: u64, length: usize) -> io::Result<Option<AlignedBuffer>> {
+    let (mut buffer, mut done) = (AlignedBuffer::zeroed(length), 0);
+    while done < length {
+        match rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut buffer[done..], offset + done as u64))
+        {
+            Ok(count) if count == 0 || count % ALIGNMENT != 0 => break,
+            Ok(count) => done += count,
+            Err(errno) => return crate::file::failed_read(errno).map(|_| None),
+        }
+    }
+    Ok(Some(buffer))
+}
