@@ -10,6 +10,7 @@ mod candidate;
 pub mod direct;
 mod driver;
 mod file;
+mod lone_retries;
 mod overflow;
 mod pool;
 mod progress;
