@@ -66,3 +66,29 @@ fn a_store_that_is_ahead_of_a_forced_log_is_not_trusted_until_it_is_rebuilt() {
 
     assert!(!cluster.state().trusts(cluster.id(ahead), cluster.slot_id(block)));
 }
+
+/// In the entries that were given up, the absent node may have rejoined and shared a write with this one.
+#[test]
+fn after_a_forced_quorum_an_unproven_drive_waits_even_for_a_replica_that_left_long_before() {
+    let (mut cluster, _, block) = monday(Sim::new().nodes(7));
+    let [unproven, absent, _] = cluster.replicas(block);
+    cluster.stop(absent, Ending::Goodbye);
+    cluster.run_for(cluster.lease() * 2);
+    let others = cluster.nodes_but(&[absent]);
+    cluster.stop_all(&others, Ending::PowerLoss);
+    let running = cluster.nodes_but(&[absent, unproven]);
+    let lost = Vec::from_iter(running.iter().copied().filter(|node| cluster.voters().contains(node)));
+    for &node in &lost[1..] {
+        cluster.lose_log(node);
+    }
+    for &node in &running {
+        cluster.launch(node);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum(lost[0]);
+    cluster.wait_until(|cluster| running.iter().all(|&node| cluster.takes_requests(node)));
+
+    cluster.start(unproven);
+    let mut verifiers = cluster.state().verifiers(cluster.id(unproven), cluster.slot_id(block));
+    assert!(verifiers.any(|verifier| verifier == cluster.id(absent)));
+}
