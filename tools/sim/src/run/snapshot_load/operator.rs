@@ -148,7 +148,7 @@ impl SnapshotLoad {
                 }
             }
             Event::Command(Command::AcceptLoss { .. }, _) => {
-                let slots = &self.log_reader.state().losses_accepted_since(earlier);
+                let slots = &world.costly_accepted_losses(earlier, self.log_reader.state());
                 let has_lost =
                     |state: &State| state.disks_using(slots).iter().any(|disk| disk.name.starts_with('a'));
                 if has_lost(earlier) || has_lost(self.log_reader.state()) {

@@ -33,7 +33,7 @@ impl Vms {
         {
             let later = self.log_reader.state().clone();
             match step {
-                LogStep::Entry { earlier, events } if !self.accepts_own_loss(&earlier, &later) => {
+                LogStep::Entry { earlier, events } if !self.accepts_own_loss(world, &earlier, &later) => {
                     for at in 0..self.disks.len() {
                         self.follow_readmissions(world, at, &earlier, &events);
                         if let Some(was) = earlier.disk_named(&self.disks[at].name) {
@@ -51,8 +51,8 @@ impl Vms {
         Ok(())
     }
 
-    fn accepts_own_loss(&self, earlier: &State, later: &State) -> bool {
-        let slots = later.losses_accepted_since(earlier);
+    fn accepts_own_loss(&self, world: &World, earlier: &State, later: &State) -> bool {
+        let slots = world.costly_accepted_losses(earlier, later);
         let mut disks = [earlier, later].into_iter().flat_map(|state| state.disks_using(&slots));
         disks.any(|disk| self.disks.iter().any(|own| own.name == disk.name))
     }
