@@ -105,7 +105,7 @@ pub struct GatewayReport {
     pub operations: u64,
     /// `None` while its guests are idle.
     pub traffic: Option<Traffic>,
-    /// A node whose drive the gateway has seen rolled back, while some of the gateway's reads need both other
-    /// replicas for that reason. It is only shown, because a gateway may lie.
+    /// A node whose watermark the gateway has seen fall within one process, and whose answers it no longer
+    /// counts. It is only shown, because a gateway may lie.
     pub rolled_back: Option<NodeId>,
 }

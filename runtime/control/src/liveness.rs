@@ -122,6 +122,11 @@ impl<M: ControlMachine> LivenessThread<M> {
                         node.set_lease(until);
                     }
                 }
+                LivenessEffect::Answered(sent) => {
+                    if let Some(node) = &self.plane.node {
+                        node.heartbeat_answered(sent);
+                    }
+                }
                 LivenessEffect::ToControl(input) => self.plane.tell_control(input),
             }
         }

@@ -59,6 +59,9 @@ pub trait NodeDriver<M: ControlMachine>: Send + Sync {
 
     fn set_lease(&self, until: Time);
 
+    /// A majority of the voters has answered a heartbeat that was sent then.
+    fn heartbeat_answered(&self, sent: Time);
+
     /// How long the drive, or a data thread, has had work and completed none.
     fn store_stalled_for(&self, now: Time) -> Duration;
 }

@@ -45,6 +45,10 @@ impl NodeDriver<Control> for Node {
         self.data.mailbox().post(DataInput::Task(ToReplica::Rejoined { epoch, forfeited }));
     }
 
+    fn heartbeat_answered(&self, sent: Time) {
+        self.data.mailbox().post(DataInput::Task(ToReplica::HeartbeatAnswered(sent)));
+    }
+
     fn set_lease(&self, until: Time) {
         self.data.set_lease(until, self.clock);
     }

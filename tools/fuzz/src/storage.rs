@@ -275,6 +275,7 @@ impl Cluster {
         let store = Store::open(&mut device, settings).expect("the store is sound");
         let mut replica = Replica::new(id, store, self.view.clone(), self.now, replica::Tuning::default());
         replica.set_lease(Time::NEVER);
+        replica.heartbeat_answered(self.now, Time::NEVER);
         self.nodes.insert(index, Node { id, device, replica, session });
         self.start_gateway(FIRST_NODE_GATEWAY + index, session);
     }
@@ -350,7 +351,10 @@ impl Cluster {
             }
             replica::Output::Propose(event) => self.events.push_back(event),
             replica::Output::Behind(_) => {}
-            replica::Output::Closed => unreachable!("no replica is closed"),
+            replica::Output::HeartbeatWanted => {}
+            replica::Output::Closed | replica::Output::Reverted => {
+                unreachable!("no replica is closed or reverted")
+            }
             replica::Output::Rejoin { found, lost, proof } => {
                 let session = self.nodes[index].session;
                 self.must_order(arrival(&self.view, NODES[index], session, found, lost, proof));

@@ -13,7 +13,7 @@ use crate::rig::{self, Rig, WAIT_TIMEOUT, succeed};
 fn a_drive_that_lost_its_last_write_in_a_blackout_waits_for_the_other_copy_although_the_gateway_restarted() {
     let (rig, mut probe, [old, partner, behind]) = cluster_with_a_probe();
     rig.stop(&[&behind]).unwrap();
-    lose_a_write(&rig, &mut probe, &old, || rig.kill(&rig.all_but(&[])).unwrap());
+    lose_a_write(&rig, &mut probe, &old, || rig.power_off(&rig.all_but(&[])).unwrap());
     drop(probe);
     rig.start(&rig.all_but(std::slice::from_ref(&partner))).unwrap();
     await_report(&rig, "DRIVES_UNVERIFIED");
@@ -22,15 +22,15 @@ fn a_drive_that_lost_its_last_write_in_a_blackout_waits_for_the_other_copy_altho
 }
 
 #[test]
-fn a_gateway_that_saw_the_lost_write_acknowledged_waits_for_the_other_copy() {
+fn a_drive_that_lost_its_last_write_waits_for_the_other_copy_although_no_replica_was_known_to_be_behind() {
     let (rig, mut probe, [old, partner, behind]) = cluster_with_a_probe();
     // The blackout comes before anyone reports this node gone, so the cluster does not know that it missed a write.
     rig.kill(&[&behind]).unwrap();
     let mut nodes = rig.nodes();
-    lose_a_write(&rig, &mut probe, &old, || rig.kill(&nodes).unwrap());
+    lose_a_write(&rig, &mut probe, &old, || rig.power_off(&nodes).unwrap());
     nodes.retain(|node| *node != partner);
     rig.start(&nodes).unwrap();
-    await_report(&rig, "ROLLBACK_SEEN");
+    await_report(&rig, "DRIVES_UNVERIFIED");
 
     waits_for(&rig, &mut probe, &partner);
 }
@@ -51,10 +51,20 @@ fn an_operator_can_give_up_on_the_replica_that_an_unverified_drive_waits_for() {
 }
 
 #[test]
-fn an_ordinary_blackout_needs_no_operator_although_one_replica_never_returns() {
+fn killing_every_node_needs_no_operator_although_one_replica_never_returns() {
     let (rig, mut probe, [dead, ..]) = cluster_with_a_probe();
     probe.write(0, &NEW).unwrap();
     rig.kill(&rig.nodes()).unwrap();
+    rig.start(&rig.all_but(&[dead, "g1".into()])).unwrap();
+    assert_eq!(probe.read(0, 4096).unwrap(), NEW);
+}
+
+#[test]
+fn shutting_down_every_host_needs_no_operator_although_one_replica_never_returns() {
+    let (rig, mut probe, [dead, ..]) = cluster_with_a_probe();
+    probe.write(0, &NEW).unwrap();
+    rig.stop(&rig.nodes()).unwrap();
+    rig.power_off(&rig.nodes()).unwrap();
     rig.start(&rig.all_but(&[dead, "g1".into()])).unwrap();
     assert_eq!(probe.read(0, 4096).unwrap(), NEW);
 }

@@ -56,7 +56,7 @@ codes! {
     DataLost = "DATA_LOST", Stalled, "start the nodes that are out; if they are gone for good, paddock accept-loss";
     DisksStalled = "DISKS_STALLED", Stalled, "start the absent nodes; the disks resume by themselves";
     DrivesUnverified = "DRIVES_UNVERIFIED", Degraded, "start the nodes that they wait for; if one is gone for good, paddock accept-loss --node NODE";
-    RollbackSeen = "ROLLBACK_SEEN", Degraded, "start the absent nodes; if they are gone for good, stop the guests that wait and restart their gateway";
+    RollbackSeen = "ROLLBACK_SEEN", Degraded, "unless that node stops by itself, stop it, and start it again with an empty data folder";
     NodesOut = "NODES_OUT", Degraded, "start them if you can; otherwise paddock wait, while their copies are made anew";
     NodesAway = "NODES_AWAY", Degraded, "start them before their grace ends, and nothing is copied";
     NodesFlapping = "NODES_FLAPPING", Degraded, "look at their logs and drives; their copies are made anew until they catch up";
@@ -197,7 +197,8 @@ impl ExceptionList<'_> {
                 Peer::Gateway(gateway) => state.host_name(gateway),
             });
         }
-        let prefix = format!("reads on {} need both other replicas, after a rollback of", list(&gateways));
+        let prefix =
+            format!("reads and writes on {} need both other replicas, after a revert of", list(&gateways));
         self.nodes(Code::RollbackSeen, &prefix, |node, _| rolled_back.contains(&node));
     }
 

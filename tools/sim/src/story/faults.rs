@@ -17,6 +17,13 @@ pub struct Interception(u64);
 pub struct Backup(Media);
 
 impl Backup {
+    /// This folder without any write that was not synced, such as the marker of the last commit.
+    #[must_use]
+    pub fn without_unsynced_writes(mut self) -> Self {
+        self.0.device.lose_unsynced();
+        self
+    }
+
     /// This folder with the store of `other`. The consensus log stays as it is.
     #[must_use]
     pub fn with_store_of(self, other: Self) -> Self {

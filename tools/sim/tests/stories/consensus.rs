@@ -55,6 +55,8 @@ fn a_new_node_whose_contacts_have_all_gone_is_found_by_a_leader_that_lists_it() 
 fn a_cut_off_node_stops_answering_before_it_is_reported_gone() {
     let (mut cluster, _, block) = monday(Sim::new());
     let ([lonely, ..], epoch) = (cluster.replicas(block), cluster.state().epoch());
+    // A node that is cut off serves only the links that it has already.
+    assert_eq!(cluster.read_at(lonely, block, epoch), Ok("monday"));
     cluster.intercept(Traffic::Everything, &[lonely], &cluster.everyone());
     cluster.intercept(Traffic::Everything, &cluster.everyone(), &[lonely]);
     assert_eq!(cluster.read_at(lonely, block, epoch), Ok("monday"));

@@ -70,6 +70,9 @@ impl Process {
                     self.record_lease(until);
                     Effect::Enqueue(Input::Data(ToData::Lease(until)))
                 }
+                LivenessEffect::Answered(sent) => {
+                    Effect::Enqueue(Input::replica(ToReplica::HeartbeatAnswered(sent)))
+                }
                 LivenessEffect::ToControl(input) => Effect::Enqueue(Input::Control(input)),
             });
         }

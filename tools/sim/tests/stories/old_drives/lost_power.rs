@@ -1,8 +1,8 @@
-//! Waits and wrong answers that a rejoin after a loss of power must not cause.
+//! Waits and wrong answers that a rejoin after a loss of power must not cause, and the waits that are accepted.
 
 use paddock_gateway::IoError;
 use paddock_membership::{Intent, MemberState};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, Thread, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Pending, Thread, Traffic};
 
 use super::{Scene, is_trusted, start_all_but, start_small};
 use crate::{minutes, monday, orphan_tuesday, set_intent, seven_nodes};
@@ -12,6 +12,14 @@ fn is_served(cluster: &mut Cluster, guest: Guest, block: Block, word: &'static s
     let read = cluster.begin_read(guest, block);
     assert!(cluster.comes_within(minutes(1), |it| it.has_ended(read)), "{:?}", cluster.wait_reason(read));
     assert_eq!(cluster.finish(read), Ok(word));
+}
+
+/// Begins a read that waits for a minute, and returns it.
+#[track_caller]
+fn waiting_read(cluster: &mut Cluster, guest: Guest, block: Block) -> Pending {
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)), "the read has not waited");
+    read
 }
 
 /// The node's drive died long before, so it shares no write that the other node's drive could have lost.
@@ -56,24 +64,24 @@ fn no_wait_when_a_node_leaves_beside_a_full_file_system() {
     is_served(&mut cluster, guest, block, "monday");
 }
 
-/// The gateway reaches all three replicas, and each replica reaches another.
+/// An accepted wait. The gateway reaches all three replicas, and each replica reaches another.
 #[test]
-#[ignore = "the rule has this wait"]
-fn no_wait_after_a_blackout_when_two_replicas_cannot_reach_each_other() {
+fn waits_after_a_blackout_while_two_replicas_cannot_reach_each_other() {
     let (mut cluster, _, block) = monday(seven_nodes());
     let [first, second, _] = cluster.replicas(block);
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
-    cluster.intercept(Traffic::Resyncs, &[first, second], &[first, second]);
+    let cut = cluster.intercept(Traffic::Resyncs, &[first, second], &[first, second]);
     cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
     cluster.wait_until(|cluster| cluster.nodes().iter().all(|&node| cluster.takes_requests(node)));
     let guest = cluster.open(cluster.gateway(1), block);
-    is_served(&mut cluster, guest, block, "monday");
+    let read = waiting_read(&mut cluster, guest, block);
+    cluster.lose(cut);
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }
 
-/// The node cannot end its catch-up, so it stays unverified for as long as it is full.
+/// An accepted wait. The node cannot end its catch-up, so it stays unverified for as long as it is full.
 #[test]
-#[ignore = "the rule has this wait"]
-fn no_wait_when_a_node_goes_long_after_a_full_one_lost_power() {
+fn waits_for_a_node_that_leaves_long_after_a_full_one_lost_power() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [full, leaving, _] = cluster.replicas(block);
     cluster.stop(full, Ending::PowerLoss);
@@ -84,12 +92,13 @@ fn no_wait_when_a_node_goes_long_after_a_full_one_lost_power() {
     cluster.run_for(minutes(5));
     assert_eq!(cluster.member(full).state, MemberState::CatchingUp);
     cluster.stop(leaving, Ending::Goodbye);
-    is_served(&mut cluster, guest, block, "monday");
+    let read = waiting_read(&mut cluster, guest, block);
+    cluster.start(leaving);
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }
 
-/// The record of the departure cannot be committed, and every barrier waits behind it.
+/// The record of the departure cannot be committed, and no barrier may wait behind it.
 #[test]
-#[ignore = "the node leaves before the store has learnt that its file system is full"]
 fn no_wait_when_the_source_has_a_full_file_system() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [full, first, second] = cluster.replicas(block);
@@ -124,7 +133,7 @@ fn right_although_the_last_copy_is_on_a_replica_that_is_being_rebuilt() {
     is_served(&mut cluster, guest, block, "tuesday");
 }
 
-/// As above, but the store has learnt that its file system is full before any node leaves.
+/// The store has learnt that its file system is full before any node leaves.
 #[test]
 fn no_wait_when_the_source_has_long_had_a_full_file_system() {
     let (mut cluster, guest, block) = monday(seven_nodes());
@@ -142,10 +151,9 @@ fn no_wait_when_the_source_has_long_had_a_full_file_system() {
     is_served(&mut cluster, guest, block, "monday");
 }
 
-/// No blackout. A zone is without power for a while, and meanwhile one drive elsewhere dies and is replaced.
+/// An accepted wait. A zone is without power for a while, and meanwhile one drive elsewhere dies and is replaced.
 #[test]
-#[ignore = "a lost verifier needs the operator"]
-fn no_operator_when_a_drive_dies_while_another_replica_is_without_power() {
+fn waits_for_an_operator_when_a_drive_dies_while_another_replica_is_without_power() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [unpowered, replaced, _] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 4);
@@ -154,19 +162,23 @@ fn no_operator_when_a_drive_dies_while_another_replica_is_without_power() {
     cluster.wipe(replaced);
     cluster.start(unpowered);
     cluster.start(replaced);
-    is_served(&mut cluster, guest, block, "monday");
+    let read = waiting_read(&mut cluster, guest, block);
+    cluster.accept_loss();
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }
 
+/// An accepted wait.
 #[test]
-#[ignore = "a lost verifier needs the operator"]
-fn no_operator_after_a_blackout_that_empties_one_drive() {
+fn waits_for_an_operator_after_a_blackout_that_empties_one_drive() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [first, replaced, _] = cluster.replicas(block);
     cluster.write_to(&[first, replaced], guest, block, "tuesday");
     cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
     cluster.wipe(replaced);
     cluster.nodes().into_iter().for_each(|host| cluster.launch(host));
-    is_served(&mut cluster, guest, block, "tuesday");
+    let read = waiting_read(&mut cluster, guest, block);
+    cluster.accept_loss();
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
 /// The operator gives up the dead node, which must not end the wait for a verifier that still exists.
@@ -186,9 +198,9 @@ fn right_although_a_dead_verifier_is_given_up_beside_an_old_drive() {
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
-/// The brief's own cases, with a write missed in each. Only a loss of power leaves a copy unverified, and none moves.
+/// Each zone in turn stops or pauses, and misses a write. Only a loss of power leaves a copy unverified, and none moves.
 #[test]
-fn no_wait_and_no_move_in_the_cases_of_the_brief() {
+fn no_wait_and_no_move_when_one_zone_after_another_goes_and_returns() {
     for ending in [Some(Ending::Goodbye), Some(Ending::Kill), Some(Ending::PowerLoss), None] {
         let (mut cluster, guest, block) = monday(seven_nodes().nodes(20).zones(4));
         let before = cluster.replicas(block);

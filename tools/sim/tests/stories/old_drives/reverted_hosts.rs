@@ -1,0 +1,100 @@
+//! Hosts that are reverted together with their memory, so that a running process forgets what it has done.
+
+use paddock_known_issue::expect_failure;
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Thread, Traffic};
+
+use super::is_trusted;
+use super::proofs::awaits;
+use crate::{MOMENT, monday, seven_nodes};
+
+/// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
+fn revert_a_replica(meanwhile: impl FnOnce(&mut Cluster, HostId)) -> (Cluster, Guest, Block, [HostId; 2]) {
+    let [(mut cluster, guest, block), (earlier, ..)] = [(); 2].map(|()| {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        cluster.run_for(cluster.lease() * 2);
+        (cluster, guest, block)
+    });
+    let [reverted, partner, behind] = cluster.replicas(block);
+    cluster.intercept(Traffic::Resyncs, &[behind], &cluster.everyone());
+    cluster.write_to(&[reverted, partner], guest, block, "tuesday");
+    meanwhile(&mut cluster, reverted);
+    cluster.pause(partner, &[Thread::Data]);
+    cluster.revert(reverted, earlier);
+    (cluster, guest, block, [reverted, partner])
+}
+
+#[test]
+fn a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_starts_again() {
+    let (mut cluster, guest, block, [reverted, _]) =
+        revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 2));
+    // These carry its store past the watermark that it had before the revert.
+    cluster.pause(reverted, &[Thread::Liveness]);
+    for _ in 0..3 {
+        cluster.write(guest, block.plus(1), "later");
+    }
+    cluster.resume(reverted);
+    assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
+    // Nothing but the drive can tell of the revert now.
+    cluster.stop(reverted, Ending::PowerLoss);
+    cluster.start(reverted);
+    assert!(!is_trusted(&cluster, reverted, block));
+}
+
+#[test]
+fn a_gateway_takes_no_answer_from_a_reverted_node_that_has_not_found_out_yet() {
+    let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(|_, _| {});
+    cluster.pause(reverted, &[Thread::Liveness]);
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.comes_within(MOMENT, |cluster| cluster.has_ended(read)));
+    cluster.resume(partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_voter_that_is_reverted_to_before_a_restart_stops_rather_than_vote_with_what_it_has_forgotten() {
+    let (mut cluster, _, _, [reverted, _]) = revert_a_replica(|cluster, node| {
+        cluster.run_for(cluster.lease() / 2);
+        cluster.stop(node, Ending::Kill);
+        cluster.start(node);
+    });
+    assert!(cluster.voters().contains(&reverted));
+    assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
+}
+
+/// The host has sent heartbeats since the write, but its first one after the revert is lost.
+#[test]
+fn right_although_a_host_is_reverted_with_its_memory() {
+    let (mut cluster, _, block, [reverted, partner]) =
+        revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 8));
+    cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
+    awaits(&mut cluster, block, |cluster| cluster.resume(partner));
+}
+
+#[test]
+fn the_first_request_of_a_link_waits_for_a_round_trip_to_the_voters_and_not_for_the_next_heartbeat() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    cluster.close(guest);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.comes_within(cluster.lease() / 200, |cluster| cluster.has_ended(read)));
+}
+
+/// The voters have logged the watermark that the node has forgotten, and it sends no heartbeat.
+#[test]
+fn a_reverted_node_stops_when_the_log_shows_what_it_has_forgotten() {
+    let (mut cluster, _, _, [reverted, _]) = revert_a_replica(|cluster, node| {
+        let logged = cluster.member(node).watermark;
+        cluster.wait_until(|cluster| cluster.member(node).watermark > logged);
+    });
+    cluster.pause(reverted, &[Thread::Liveness]);
+    cluster.create_disk("web-2");
+    assert!(cluster.comes_within(cluster.lease() / 2, |cluster| cluster.control(reverted).is_none()));
+}
+
+/// Whoever is left sees exactly a run with no write, one silent node, and a gateway that has died.
+#[test]
+fn right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write() {
+    let (mut cluster, guest, block, [_, partner]) = revert_a_replica(|_, _| {});
+    cluster.stop(guest.gateway, Ending::Kill);
+    expect_failure("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
+}
