@@ -2,6 +2,8 @@
 
 *4 January 2027. It changes R10. The stories are in `tools/sim/tests/stories/old_drives`.*
 
+**This rule has been replaced:** it waited only on evidence, which [can always be missing](bugs/one-old-drive-gives-a-stale-read.md).
+
 ## The problem
 
 Replica C is rebooting. A and B acknowledge a write. The power fails everywhere, A's drive comes back a moment old, and B stays down.

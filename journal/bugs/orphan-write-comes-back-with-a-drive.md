@@ -1,0 +1,21 @@
+# An orphan write came back with a drive, after reads had settled that it never happened
+
+## How it showed
+
+A had an orphan write. Its drive went back to before that, and reads returned the older data. A lost power before any heartbeat, and got the later drive back. The orphan write then spread.
+
+## Cause
+
+A node answered reads before the log knew that its drive had recorded the rejoin. So the drive from before that rejoin was not noticed, and not emptied.
+
+## Fix
+
+A node proposes its watermark as soon as it has rejoined, and answers no read until that is logged.
+
+## Cost
+
+After a rejoin, that node's answers to reads wait for one more log entry.
+
+## Test
+
+`right_although_a_drive_comes_back_with_an_orphan_write_that_an_earlier_rollback_had_hidden`, `right_although_a_blackout_brings_back_a_drive_with_an_orphan_write`

@@ -1,0 +1,21 @@
+# The record of an epoch stalled a node whose file system was full
+
+## How it showed
+
+With its overflow area used up too, the node was no source for resyncs, so reads waited while another replica was away. Only the first form of [the rejoin rule](../../docs/design.md#the-rejoin-rule) had this.
+
+## Cause
+
+The record could not be committed, and every barrier waited for that commit.
+
+## Fix
+
+No barrier or read waits for a commit that holds only such a record. A record that finds the write-ahead log full as well is dropped, and made again once there is space.
+
+## Cost
+
+None
+
+## Test
+
+`no_wait_when_the_source_has_a_full_file_system`

@@ -1,0 +1,21 @@
+# A process that found that it was reverted said so in one unconfirmed heartbeat
+
+## How it showed
+
+If that heartbeat was lost or overtaken, and later writes had carried the store past its old watermark, the drive was trusted at the next start.
+
+## Cause
+
+Nothing durable recorded the revert.
+
+## Fix
+
+Before it ends, the process removes its notes, and commits to its store that every slot is lost. It waits up to a second for that commit. If the drive does not make it, the drive is at least not proven.
+
+## Cost
+
+None
+
+## Test
+
+`a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_starts_again`
