@@ -54,6 +54,12 @@ pub enum Exit {
          next:  start it again; a node then rebuilds its data from the other replicas"
     )]
     Reverted,
+    #[error(
+        "another host or process has taken this node's name, so this one stops\n  \
+         cause: the node was replaced, or its host was copied\n  \
+         next:  keep one of the two switched off; a host that was replaced must join again to return"
+    )]
+    Replaced,
 }
 
 /// The outputs that the driver has not yet taken, oldest first.

@@ -22,6 +22,8 @@ pub struct Member {
     pub watermark: Watermark,
     /// The process that made that join or rejoin.
     pub session: Session,
+    /// Credentials of its name with a lower serial belong to hosts that it has replaced.
+    pub first_serial: u64,
     pub intent: Intent,
     /// Lasts from when the node leaves until it rejoins. Each absence has a grace period of its own.
     pub absence: Option<Absence>,

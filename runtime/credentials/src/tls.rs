@@ -16,8 +16,8 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::SingleCertAndKey;
 use rustls::{
-    CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, DistinguishedName, Error,
-    PeerIncompatible, RootCertStore, ServerConfig, SignatureScheme,
+    AlertDescription, CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct,
+    DistinguishedName, Error, PeerIncompatible, RootCertStore, ServerConfig, SignatureScheme,
 };
 
 use crate::{Credential, Fingerprint, Identity, RevokedNodes};
@@ -30,7 +30,14 @@ pub const NODE_HOST_NAME: &str = "node.paddock";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Denied {
     Revoked,
+    /// Revoked, because another host has taken the node's name.
+    Replaced,
     WrongRole,
+}
+
+impl Denied {
+    /// The alert that the peer gets for [`Denied::Replaced`].
+    pub const REPLACED_ALERT: AlertDescription = AlertDescription::UnsupportedCertificate;
 }
 
 impl Credential {
@@ -181,6 +188,7 @@ impl ClientCertVerifier for ClientVerifier {
         match (self.admit)(&identity) {
             Ok(()) => Ok(verified),
             Err(Denied::Revoked) => Err(CertificateError::Revoked.into()),
+            Err(Denied::Replaced) => Err(CertificateError::InvalidPurpose.into()),
             Err(Denied::WrongRole) => Err(CertificateError::ApplicationVerificationFailure.into()),
         }
     }

@@ -1,4 +1,5 @@
-//! Watches the credential's file, and switches to a renewed credential without a restart.
+//! Watches the credential's file, and switches to a renewed credential without a restart. It also stops a node
+//! whose credential the others refuse, because another host has taken its name.
 
 use std::mem;
 use std::os::unix::fs::MetadataExt;
@@ -6,12 +7,28 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use paddock_consensus::Exit;
 use paddock_credentials::Credential;
 use paddock_net::Endpoint;
+use paddock_process::Stop;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+use crate::DaemonError;
+use crate::shutdown::Spawner;
+
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A replaced host hears nothing of the log any more, so only the refusals can tell it. One interval of those is
+/// not enough, since this very host may be about to take up the new credential.
+pub(crate) async fn stop_if_replaced(endpoint: Arc<Endpoint>, spawner: Spawner) {
+    let mut refused_intervals = 0;
+    while refused_intervals < 3 {
+        sleep(CHECK_INTERVAL).await;
+        refused_intervals = if endpoint.take_called_replaced() { refused_intervals + 1 } else { 0 };
+    }
+    spawner.fail(DaemonError::Stopped(Stop::Exit(Exit::Replaced)));
+}
 
 pub(crate) async fn watch(path: PathBuf, mut current: Arc<Credential>, endpoint: Arc<Endpoint>) {
     let mut seen = None;

@@ -98,6 +98,11 @@ impl Directory for Views {
         self.latest()?.member(node)?.address.parse().ok()
     }
 
+    fn is_replaced(&self, identity: &Identity) -> bool {
+        let first_serial = || Some(self.latest()?.member_named(&identity.name)?.1.first_serial);
+        identity.role == Role::Node && first_serial().is_some_and(|first| identity.serial.0 < first)
+    }
+
     fn is_revoked(&self, identity: &Identity) -> bool {
         self.revoked_nodes.contains(identity)
             || self.latest().is_some_and(|view| view.is_revoked(&identity.subject(), identity.serial.0))

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use paddock_credentials::{Credential, Denied, Identity, Role};
@@ -18,6 +18,7 @@ pub struct Endpoint {
     directory: Arc<dyn Directory>,
     /// Counts the changes to the list of revoked credentials, so that each thread can cheaply notice one.
     revocation_changes: AtomicU64,
+    was_called_replaced: AtomicBool,
 }
 
 /// What links need from the cluster's state. It is consulted when a connection is made and when the revocations
@@ -25,6 +26,11 @@ pub struct Endpoint {
 pub trait Directory: Send + Sync {
     fn address(&self, node: NodeId) -> Option<SocketAddr>;
     fn is_revoked(&self, identity: &Identity) -> bool;
+    /// Whether the credential was revoked because another host has taken the node's name.
+    fn is_replaced(&self, _identity: &Identity) -> bool {
+        false
+    }
+
     /// The names of the revoked nodes, each with its highest revoked serial. `None` if that is not known yet.
     fn revoked_nodes(&self) -> Option<Vec<(String, u64)>> {
         None
@@ -46,7 +52,13 @@ impl Endpoint {
     /// Connections leave from `source`, if one is given, so that a packet filter can tell processes apart.
     pub fn new(credential: &Credential, source: Option<IpAddr>, directory: Arc<dyn Directory>) -> Arc<Self> {
         let tls = ArcSwap::from_pointee(Tls::new(credential, &directory));
-        Arc::new(Self { tls, source, directory, revocation_changes: AtomicU64::new(0) })
+        Arc::new(Self {
+            tls,
+            source,
+            directory,
+            revocation_changes: AtomicU64::new(0),
+            was_called_replaced: AtomicBool::new(false),
+        })
     }
 
     pub fn identity(&self) -> Identity {
@@ -61,6 +73,15 @@ impl Endpoint {
     /// Makes every thread check its links for revoked peers, before it reads from any of them again.
     pub fn revocations_changed(&self) {
         self.revocation_changes.fetch_add(1, Ordering::Release);
+    }
+
+    /// Whether a node has refused this process's credential as that of a replaced host, since the last call.
+    pub fn take_called_replaced(&self) -> bool {
+        self.was_called_replaced.swap(false, Ordering::Relaxed)
+    }
+
+    pub(crate) fn called_replaced(&self) {
+        self.was_called_replaced.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn revocation_changes(&self) -> u64 {
@@ -94,6 +115,7 @@ impl Tls {
         let admitting = |roles: &'static [Role]| {
             let directory = Arc::clone(directory);
             credential.server_config(move |identity| match identity {
+                _ if directory.is_replaced(identity) => Err(Denied::Replaced),
                 _ if directory.is_revoked(identity) => Err(Denied::Revoked),
                 _ if !roles.contains(&identity.role) => Err(Denied::WrongRole),
                 _ => Ok(()),

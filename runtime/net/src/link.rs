@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use bytes::Bytes;
 use mio::net::TcpStream;
-use paddock_credentials::Identity;
+use paddock_credentials::{Denied, Identity};
 
 use crate::frames::{Inbox, MAX_FRAME_BYTES, Outbox};
 use crate::session::{MAX_UNFINISHED_BYTES, Session, max_ciphertext_bytes};
@@ -72,6 +72,10 @@ impl LinkError {
             Self::Closed => Loss::HungUp,
             _ => Loss::Unexplained,
         }
+    }
+
+    pub(crate) fn calls_us_replaced(&self) -> bool {
+        matches!(self, Self::Tls(rustls::Error::AlertReceived(Denied::REPLACED_ALERT)))
     }
 
     /// Whether this is more than a process or a network going down, so that trying again will not help.

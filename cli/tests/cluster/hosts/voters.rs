@@ -3,7 +3,10 @@
 use std::fs;
 use std::process::Command;
 
+use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Status, VoterState};
+use paddock_daemon::Config;
+use rustix::process::{Signal, kill_process};
 
 use super::{Site, free_address, node_arguments};
 use crate::rig::{succeed, until};
@@ -105,4 +108,44 @@ fn forcing_a_quorum_is_called_safe_only_if_the_whole_logs_meet_every_majority() 
     assert!(site.refusal("", "force-quorum").contains("This is safe only if"));
     site.run("force-quorum --yes");
     assert!(site.status().quorum);
+}
+
+#[test]
+fn a_cluster_comes_back_although_every_node_has_a_new_address() {
+    let mut site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    site.client("n1", "vm").write(0, b"monday").unwrap();
+    let (nodes, addresses) = (["n1", "n2", "n3"], [(); 3].map(|()| free_address()));
+    for node in nodes {
+        site.stop(node);
+    }
+
+    for (node, address) in nodes.into_iter().zip(addresses) {
+        let file = site.path(&format!("{node}/node.toml"));
+        let mut config = Config { contacts: addresses.into(), ..Config::load(&file).unwrap() };
+        config.node.as_mut().unwrap().address = address;
+        config.save(&file).unwrap();
+        site.start("node", node);
+    }
+    let admin = AdminConfig::new(addresses.map(|it| it.to_string()).into(), site.path("n1/nbd.sock"));
+    admin.save(&site.path("n1/admin.toml")).unwrap();
+    site.run("wait --timeout 120s");
+    assert_eq!(site.client("n2", "vm").read(0, 6).unwrap(), b"monday");
+}
+
+#[test]
+fn a_host_that_was_replaced_while_it_hung_stops_and_says_why() {
+    let mut site = Site::with_nodes(3);
+    kill_process(site.pid("n3"), Signal::STOP).unwrap();
+    until("n3 is away", || site.status().nodes.away == 1);
+    let token = site.run("token create --name n3");
+    let arguments = node_arguments("successor", free_address()).replace("--name successor", "--name n3");
+    site.run_with(&token, &format!("join node {arguments}"));
+    site.start("node", "successor");
+    site.run("wait --timeout 120s");
+
+    kill_process(site.pid("n3"), Signal::CONT).unwrap();
+    assert!(!site.await_exit("n3").success());
+    assert!(site.log("n3").contains("has taken this node's name"));
+    assert_eq!(site.status().nodes.up, 3);
 }

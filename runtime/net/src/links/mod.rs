@@ -340,6 +340,12 @@ impl Links {
             // Try to send the TLS alert that says why. The link is closed whether or not the alert gets through.
             let _ = link.write_unsent();
         }
+        // Only an open link's peer is known to be a node of the cluster.
+        if matches!((entry.side, &entry.phase), (Side::Dialed(_), Phase::Open { .. }))
+            && error.calls_us_replaced()
+        {
+            self.endpoint.called_replaced();
+        }
         match (entry.side, &entry.phase) {
             (Side::Dialed(target), _) => self.back_off(target, error),
             (Side::Accepted, Phase::Open { identity, .. }) if error.needs_an_operator() => {

@@ -1,0 +1,76 @@
+//! Two hosts of one name: a replacement and its predecessor, or a host and its copy.
+
+use std::mem;
+
+use paddock_consensus::Exit;
+use paddock_known_issue::expect_failure;
+
+use crate::cluster::{Cluster, creation};
+use crate::{LEASE, millis, seconds};
+
+#[test]
+fn a_process_stops_once_a_copy_of_its_host_has_rejoined() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    let (original, file) = (cluster.hosts[2].process.take(), cluster.hosts[2].file.clone());
+    cluster.power_off([2]);
+    cluster.start([2]);
+    cluster.settle(seconds(3));
+    cluster.create_disk(0, "committed");
+
+    // The original wakes beside voter 1, while voter 0 could go on with the copy.
+    cluster.run_for(seconds(1));
+    cluster.power_off([2]);
+    cluster.cut_off(&[0]);
+    (cluster.hosts[2].process, cluster.hosts[2].file) = (original, file);
+    let position = cluster.newest.position();
+    cluster.tell(1, |process, now| process.control.propose(now, creation("in-a-second-history")));
+    cluster.wait(LEASE, "it stops", |cluster| cluster.hosts[2].exit == Some(Exit::Replaced));
+    cluster.run_for(LEASE);
+    assert_eq!(cluster.newest.position(), position);
+}
+
+#[test]
+fn a_host_does_not_vote_beside_a_replacement_that_was_forced() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    cluster.kill([2]);
+    let first_host = (mem::take(&mut cluster.hosts[2].file), cluster.hosts[2].note.take(), 1);
+    cluster.power_off([0, 1]);
+    cluster.hosts[2].serial = 2;
+    cluster.start(cluster.all());
+    cluster.run_for(seconds(3));
+
+    cluster.force_quorum(0);
+    cluster.run_for(millis(1));
+    cluster.cut_off(&[1]);
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0, 2]);
+    cluster.run_for(seconds(1));
+
+    let host = &mut cluster.hosts[2];
+    (host.file, host.note, host.serial) = first_host;
+    cluster.cuts.clear();
+    cluster.start([2]);
+    cluster.run_for(LEASE * 2);
+    assert_eq!(cluster.quorum_status(1).leader, None);
+}
+
+/// No voter can tell this from a pause of the host.
+#[test]
+fn a_voter_that_is_reverted_with_its_memory_begins_no_second_history() {
+    expect_failure("two entries were installed at one position", || {
+        let mut cluster = Cluster::of(3, 3);
+        cluster.run_for(seconds(1));
+        cluster.cut_off(&[2]);
+        let snapshot = (cluster.hosts[1].file.clone(), cluster.hosts[1].note);
+        cluster.create_disk(0, "committed");
+        cluster.power_off([0, 1]);
+        cluster.run_for(seconds(1));
+
+        (cluster.hosts[1].file, cluster.hosts[1].note) = snapshot;
+        cluster.cuts.clear();
+        cluster.start([1]);
+        cluster.run_for(LEASE * 2);
+    });
+}
