@@ -67,8 +67,13 @@ impl State {
     /// Whether the gateway may read the disk's layers. A node's own gateway always may: nodes have the blocks
     /// anyway, run the background jobs, and are where a backup of any disk can be taken.
     pub fn may_read(&self, gateway: GatewayId, disk: &Disk) -> bool {
-        disk.is_open_to(gateway)
-            || self.gateway(gateway).is_some_and(|gateway| self.member_named(&gateway.name).is_some())
+        disk.is_open_to(gateway) || self.is_of_node(gateway)
+    }
+
+    /// Whether this is a node's own gateway, which is trusted like the node. Any other is not, whether or not
+    /// it has said hello.
+    pub(crate) fn is_of_node(&self, gateway: GatewayId) -> bool {
+        self.gateway(gateway).is_some_and(|gateway| self.member_named(&gateway.name).is_some())
     }
 
     /// Whether the layer is of a disk that the gateway may not read.

@@ -212,3 +212,15 @@ fn claims_holds_and_bars_survive_the_state_s_encoding() {
     let bytes = postcard::to_stdvec(&cluster.state).unwrap();
     assert_eq!(postcard::from_bytes::<State>(&bytes).unwrap(), cluster.state);
 }
+
+#[test]
+fn a_gateway_that_never_said_hello_is_fenced_when_the_disk_is_attached_to_another() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (disk, rightful) = (cluster.disk("d1").id, cluster.hello("g1", 1));
+    let stranger = Attachment { gateway: GatewayId::of("stranger"), session: Session(1) };
+    cluster.open(stranger).unwrap();
+    cluster.list_clients(stranger, &[]).unwrap();
+
+    cluster.command(Command::SetAccess { disk, access: Access::Only(rightful.gateway) }).unwrap();
+    assert_eq!(cluster.disk("d1").attachment, None, "the stranger can still write");
+}

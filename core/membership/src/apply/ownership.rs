@@ -265,8 +265,7 @@ impl Change<'_> {
         let (name, ends_ownership) = (disk.name.clone(), owner.is_some());
         // A standalone gateway can be attached without having a claim, and must not keep the right to write
         // either.
-        let is_excluded =
-            |&host: &GatewayId| !access.allows(host) && self.state.standalone_gateway(host).is_some();
+        let is_excluded = |&host: &GatewayId| !access.allows(host) && !self.state.is_of_node(host);
         if let Some(host) = disk.attachment.map(|attachment| attachment.gateway).filter(is_excluded) {
             self.fence_host(id, host);
         }

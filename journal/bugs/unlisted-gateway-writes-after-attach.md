@@ -1,0 +1,22 @@
+# A gateway that never said hello could write a disk that was attached to another
+
+## How it showed
+
+A credential whose gateway had never run attached an open disk, and released its claim. After `disk attach --to` another host it still wrote
+the disk, until that host opened it.
+
+## Cause
+
+Changing a disk's access fenced only the gateways that had a record in the state, which a hello makes.
+
+## Fix
+
+It fences every gateway that is not a node's own.
+
+## Cost
+
+None.
+
+## Test
+
+*membership* `a_gateway_that_never_said_hello_is_fenced_when_the_disk_is_attached_to_another`
