@@ -4,7 +4,7 @@ The writes of a cell follow one another, so a read must return one that is no ol
 was acknowledged or read before it began. A write that failed may have happened or not, but the first
 read after it settles which. A write is over when it is answered, when its connection is lost, or when
 its guest has been replaced: after that it may no longer take effect. Reads at a migration's destination are held to all of
-this, but settle nothing.
+this too.
 
 A guest is replaced when a later guest opens the disk on another gateway, when a migration's destination has
 written it, or when an operator rolls it back or removes it. The guest stays replaced however often it reconnects.
@@ -149,8 +149,6 @@ class History:
                 kind = self._name(value, writes[:ceiling], floor, reads)
                 text = f"{place}: read {read.number} returned {value}; acknowledged: {writes[floor].value}"
                 self.violations.append((kind, text))
-                continue
-            if read.connection in self.destination_opens:
                 continue
             skipped = [i for i in range(index + 1, passed) if writes[i].value != value]
             heapq.heappush(finished, (read.ended, index, skipped))

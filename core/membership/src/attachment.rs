@@ -1,7 +1,8 @@
 //! Which process may attach a disk, and so become the only one that assigns its stamps.
 //!
-//! There are three cases: the owner's gateway; a migration's destination, at its first write; and a node's
-//! own gateway, which makes a *background attachment* to run jobs on a disk that has no guest.
+//! There are three cases: the owner's gateway; a migration's destination, at its first write or in order
+//! to settle what it reads; and a node's own gateway, which makes a *background attachment* to run jobs on a
+//! disk that has no guest.
 //! [`Ownership`](crate::Ownership) decides which host has the right, and this module which process exercises
 //! it.
 
@@ -45,6 +46,7 @@ impl State {
         disk.attachment == Some(to)
             || (disk.ownership.is_owned_by(to) && !self.is_switching_over(disk))
             || self.may_switch_over(disk, to)
+            || self.may_attach_to_read(disk, to)
     }
 
     /// Whether the disk has background work, and no running gateway that would do it.

@@ -7,7 +7,7 @@ use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, History, LazyBox, OwnerChange, Ownership, StaticDefault, Unfinished};
+use crate::{Access, History, LazyBox, OwnerChange, Ownership, StaticDefault, Unfinished, WriteDrain};
 
 /// A VM's virtual disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub struct Disk {
     pub opened: Position,
     /// When a claim on the disk last ended, or last ceased to protect it (command rule).
     pub closed: Position,
+    /// Set only during a migration.
+    pub drain: Option<Box<WriteDrain>>,
     pub last_owner_change: OwnerChange,
     pub history: LazyBox<History>,
     pub limits: LazyBox<Limits>,

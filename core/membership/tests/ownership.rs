@@ -153,9 +153,12 @@ fn a_destination_that_only_opens_never_gets_the_disk_even_while_the_source_is_ab
     cluster.report_gone(source);
     cluster.run_for(seconds(122));
     cluster.list_clients(destination, &[1]).unwrap();
-    assert!(cluster.attach(destination).is_err());
+    // It attaches the disk only in order to settle what it reads.
+    cluster.attach(destination).unwrap();
+    assert_eq!(owner(&cluster), Some(source.gateway));
 
     cluster.command(Command::Migrate { disk, to: None }).unwrap();
+    assert_eq!(cluster.disk("d1").attachment, None, "the destination can still write");
     assert_eq!(owner(&cluster), Some(source.gateway));
     assert!(matches!(cluster.state.bar("d1", destination.gateway), Some(Bar::Clients { .. })));
     let restarted = cluster.hello("g1", 2);

@@ -5,6 +5,7 @@
 //! only when the view shows it. So [`DiskAttachment::observe`] first follows the view, and
 //! [`DiskAttachment::act`] then proposes whatever should come next. [`stage`] has the states.
 
+mod drain;
 pub(crate) mod proposals;
 mod stage;
 
@@ -14,6 +15,7 @@ use paddock_membership::{Attachment, Disk, Event};
 use paddock_types::{DiskId, Time};
 use paddock_wire::FencingToken;
 
+use self::drain::Drain;
 use self::stage::{Role, Stage};
 use crate::WaitReason;
 use crate::attachment::proposals::Proposals;
@@ -24,8 +26,8 @@ use crate::operation::piece::Piece;
 use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
 
-/// For this many leases, a node does not attach a disk in the background again after its owner has taken it
-/// back.
+/// For this many leases, a node or a migration's destination does not attach a disk again after its owner
+/// has taken it back.
 const BACKOFF_LEASES: u32 = 4;
 
 /// An owner may be reported gone and yet serve its guest, as the gateway of a node whose drive hangs does. If
@@ -56,6 +58,7 @@ pub(crate) struct DiskAttachment {
     /// Requests up to this number came from clients that have been fenced, and must never start again.
     fenced_through: u64,
     pub background_jobs: BackgroundJobs,
+    pub drain: Drain,
     proposals: Proposals,
     /// The disk's count of probes that this owner has yet to confirm, and when it will.
     probed: Option<(u64, Time)>,
@@ -63,7 +66,7 @@ pub(crate) struct DiskAttachment {
 
 impl DiskAttachment {
     pub(crate) fn new(name: String) -> Self {
-        let (demand, deferred, background_jobs, proposals) = Default::default();
+        let (demand, deferred, background_jobs, drain, proposals) = Default::default();
         let stage = Stage::Detached(Role::Outsider);
         Self {
             name,
@@ -76,6 +79,7 @@ impl DiskAttachment {
             deferred,
             fenced_through: 0,
             background_jobs,
+            drain,
             proposals,
             probed: None,
         }
@@ -144,7 +148,7 @@ impl DiskAttachment {
     }
 
     /// Whether a piece of guest I/O may start now, if none is deferred before it.
-    pub(crate) fn admits(&self, cx: &Context, disk: &Disk, piece: &Piece) -> bool {
+    pub(crate) fn admits(&self, cx: &Context, disk: &Disk, piece: &Piece, requester: Requester) -> bool {
         if self.awaits_bar && piece.purpose.writes() {
             return false;
         }
@@ -155,13 +159,17 @@ impl DiskAttachment {
         }
         // A migration's target reads under whatever generation the disk has, and writes nothing before the
         // switch-over.
-        !piece.purpose.writes() && (is_writable || matches!(self.stage.role(), Some(Role::Destination(_))))
+        let awaits_drain = requester.guest_request().is_some_and(|request| !self.drain.allows(disk, request));
+        let may_read = is_writable || matches!(self.stage.role(), Some(Role::Destination(_)));
+        !piece.purpose.writes() && may_read && !awaits_drain
     }
 
     /// Why [`Self::admits`] holds back the first of the deferred pieces, and with it the others.
     pub(crate) fn wait_reason(&self, cx: &Context, disk: &Disk) -> WaitReason {
         if self.awaits_bar {
             WaitReason::Bar
+        } else if disk.ownership.is_destination(cx.me.gateway) && !self.has_deferred_write() {
+            WaitReason::Source
         } else if cx.view.is_switching_over(disk) || matches!(self.stage.role(), Some(Role::Destination(_))) {
             WaitReason::SwitchOver
         } else if matches!(self.stage, Stage::Quiescing(_) | Stage::Sealing(_) | Stage::Detaching(_)) {
@@ -191,7 +199,9 @@ impl DiskAttachment {
             self.backoff = None;
         }
         if matches!(self.stage, Stage::Detached(_)) {
-            if self.is_background
+            let was_reading = matches!(earlier, Some(IoTarget::Disk(_)))
+                && matches!(self.stage.role(), Some(Role::Destination(_)));
+            if (self.is_background || was_reading)
                 && let Some(replaced_by) = attached_to
                 && disk.is_some_and(|disk| disk.ownership.is_owned_by(replaced_by))
             {
@@ -227,9 +237,14 @@ impl DiskAttachment {
             _ => event,
         };
         let switch_over = self.switch_over(cx, disk);
-        self.proposals.want(cx, event.into_iter().chain(switch_over));
+        let drain = self.request_drain(cx, disk).or_else(|| self.drain.confirmation(disk));
+        self.proposals.want(cx, event.into_iter().chain(switch_over).chain(drain));
         let answer_at = self.probed.map(|(_, at)| at).filter(|&at| at > cx.now);
-        self.proposals.deadline().into_iter().chain(answer_at).chain(self.backoff.map(|it| it.until)).min()
+        let backoff_ends = self.backoff.map(|it| it.until);
+        [self.proposals.deadline(), answer_at, backoff_ends, self.drain.deadline(cx.now)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn acquire(&mut self, cx: &Context, disk: &Disk, role: Role) -> Option<Event> {
@@ -238,6 +253,7 @@ impl DiskAttachment {
             // The host's claim has just been proposed. The attachment follows it without waiting, which saves
             // a round trip to the voters.
             Role::Outsider => self.demand == Demand::Opening && !disk.ownership.is_destination(to.gateway),
+            Role::Destination(_) if self.backoff.is_some() && !cx.view.is_switching_over(disk) => false,
             Role::Owner(_) | Role::Destination(_) => self.has_guests() && cx.view.may_attach(disk, to),
         };
         let event = if is_for_clients {
@@ -256,9 +272,20 @@ impl DiskAttachment {
     /// is cancelled before the guest runs here leaves the disk with its source.
     fn switch_over(&self, cx: &Context, disk: &Disk) -> Option<Event> {
         let claim = disk.ownership.destination().filter(|claim| claim.by == cx.me)?;
-        let has_write = self.deferred.iter().any(|(piece, _)| piece.purpose.writes());
-        let is_wanted = has_write && !cx.view.is_switching_over(disk);
+        let is_wanted = self.has_deferred_write() && !cx.view.is_switching_over(disk);
         is_wanted.then_some(Event::SwitchOver { disk: disk.id, by: cx.me, since: claim.since })
+    }
+
+    /// The event by which a migration's target asks whether it may start the reads that wait.
+    fn request_drain(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {
+        disk.ownership.destination().filter(|claim| claim.by == cx.me)?;
+        let reads = self.deferred.iter().take_while(|(piece, _)| !piece.purpose.writes());
+        let latest = reads.filter_map(|(_, requester)| requester.guest_request()).max()?;
+        self.drain.request(cx.now, cx.me, disk, latest)
+    }
+
+    fn has_deferred_write(&self) -> bool {
+        self.deferred.iter().any(|(piece, _)| piece.purpose.writes())
     }
 
     fn serve(
@@ -268,7 +295,9 @@ impl DiskAttachment {
         token: FencingToken,
         is_quiesced: bool,
     ) -> Option<Event> {
-        let is_for_clients = self.has_guests() && !disk.ownership.is_destination(cx.me.gateway);
+        // A migration's target keeps the disk only while its reads may have to settle orphan writes.
+        let is_for_clients =
+            self.has_guests() && (disk.unclean || !disk.ownership.is_destination(cx.me.gateway));
         let is_needed = is_for_clients || (self.is_background && cx.view.has_background_work(disk));
         let must_go = !is_needed || cx.view.is_switching_over(disk);
         self.stage = match (must_go, may_seal(disk), is_quiesced) {

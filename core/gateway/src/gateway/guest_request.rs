@@ -25,6 +25,7 @@ pub(crate) struct GuestRequest {
     pub client: ClientId,
     pub tag: u64,
     pub flow: FlowId,
+    pub writes: bool,
     pub submitted_at: Time,
     parts: SmallVec<[Part; 1]>,
     remaining: usize,
@@ -48,7 +49,8 @@ impl GuestRequest {
             Io::Write { .. } | Io::Zero { .. } => Outcome::Done,
             Io::Status { .. } | Io::Changes { .. } => Outcome::Extents(Vec::new()),
         };
-        Self { client, tag, flow, submitted_at: now, parts: SmallVec::new(), remaining: 0, outcome }
+        let (writes, parts) = (io.writes(), SmallVec::new());
+        Self { client, tag, flow, writes, submitted_at: now, parts, remaining: 0, outcome }
     }
 
     /// Cuts the request into pieces, none of which carries the data of more than `max_blocks`.

@@ -1,11 +1,11 @@
 //! Applies the events of a live migration. Opening or reading at the destination never moves the disk. Only a
 //! write there does, or an operator who says that the guest has moved. See [`Migration`].
 
-use paddock_types::{DiskId, GatewayId, Position};
+use paddock_types::{DiskId, GatewayId, Generation, Position};
 
 use super::ownership::BarScope;
 use super::{Change, Outcome, require};
-use crate::{Attachment, Bar, Migration, OwnerChange, Ownership, Refusal};
+use crate::{Attachment, Bar, Migration, OwnerChange, Ownership, Refusal, WriteDrain};
 
 impl Change<'_> {
     /// Lets `to` open the disk beside its owner. This replaces any migration to another host.
@@ -89,6 +89,23 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// A request that is logged late or twice replaces no later one.
+    pub(super) fn request_drain(&mut self, id: DiskId, by: Attachment, through: u64) -> Outcome {
+        let disk = self.disk(id)?;
+        require(disk.ownership.destination().is_some_and(|claim| claim.by == by))?;
+        require(disk.drain.as_ref().is_none_or(|drain| drain.by != by || drain.through < through))?;
+        let drain = WriteDrain { by, through, since: self.state.position, is_confirmed: false };
+        self.disk_mut(id).drain = Some(Box::new(drain));
+        Ok(())
+    }
+
+    pub(super) fn drained(&mut self, id: DiskId, generation: Generation, since: Position) -> Outcome {
+        self.check_attached(id, generation)?;
+        let drain = self.disk_mut(id).drain.as_mut().filter(|drain| drain.since == since);
+        drain.ok_or(Refusal::Stale)?.is_confirmed = true;
+        Ok(())
+    }
+
     /// Gives the disk to the destination, and bars any clients that the source still has.
     pub(super) fn complete_migration(&mut self, id: DiskId) {
         let disk = self.disk_mut(id);
@@ -100,11 +117,18 @@ impl Change<'_> {
         }
         self.change_ownership(id, |ownership| *ownership = ownership.destination().cloned().into());
         self.change_access(id, access);
-        self.disk_mut(id).last_owner_change = OwnerChange::Migrated;
+        let disk = self.disk_mut(id);
+        (disk.last_owner_change, disk.drain) = (OwnerChange::Migrated, None);
     }
 
     /// Leaves the disk with the source, and bars any clients that the destination has.
     pub(super) fn end_migration(&mut self, id: DiskId) {
+        // The destination may have attached the disk in order to read it, and must not keep the right to write.
+        let destination = self.disk_mut(id).ownership.migration().map(|migration| migration.to);
+        if let Some(host) = destination.filter(|&host| !self.state.is_of_node(host)) {
+            self.fence_host(id, host);
+        }
+        self.disk_mut(id).drain = None;
         self.end_destination_claim(id, BarScope::ClientsIfConnected);
         self.change_ownership(id, |ownership| *ownership = ownership.owner().cloned().into());
     }

@@ -108,12 +108,6 @@ impl Continuity {
         Ok(())
     }
 
-    /// Judges a read at a migration's destination before its first write. The source may still be writing, so
-    /// promise 6 does not make such a read stable.
-    pub(crate) fn read_unstably(&mut self, read: Attempt, value: Value) -> Result<(), Discontinuity> {
-        self.judge(read, value, |history| history.allows(read.floor, value))
-    }
-
     /// Judges a read by a client that is no guest. It may see any guest's write, but nothing stale.
     pub(crate) fn inspect(&mut self, read: Attempt, value: Value) -> Result<(), Discontinuity> {
         if self.resets.last().is_some_and(|&reset| reset > read.guest) {

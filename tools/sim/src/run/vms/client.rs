@@ -405,10 +405,6 @@ impl Vms {
             }
             (Ok(value), _) if value.is_some() == writes => return Err(Violation::WrongAnswer { tag }),
             (Ok(Some(value)), Role::Inspector) => continuity.inspect(attempt, value),
-            (
-                Ok(Some(value)),
-                Role::Destination { .. } | Role::Guest { migration: Migrating::Arrived, .. },
-            ) => continuity.read_unstably(attempt, value),
             (Ok(Some(value)), _) => continuity.read(attempt, value),
             (Ok(None), _) => continuity.acknowledge(attempt),
         };

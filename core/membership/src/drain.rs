@@ -1,0 +1,57 @@
+//! What makes the reads of a migration's destination agree with each other, before it has the disk.
+//!
+//! The destination cannot see the source's writes in flight, and cannot tell when the source has died with
+//! one on its way. If a read passed over such a write, a later read could find it. So for as long as the
+//! source has a claim, the destination first has the source *drain* the writes that it has begun. A source
+//! that is gone cannot answer, and is fenced instead: the destination attaches the disk, without owning it.
+
+use paddock_types::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::{Attachment, Disk, State};
+
+/// The destination's latest request that the source drain its writes. The source goes on taking new ones,
+/// which overlap the waiting reads in time and so may come before or after them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteDrain {
+    pub by: Attachment,
+    /// The destination's requests up to this number came before it asked.
+    pub through: u64,
+    /// When it was requested.
+    pub since: Position,
+    pub is_confirmed: bool,
+}
+
+impl Disk {
+    /// The drain that the source has yet to confirm. A source that is not attached has no writes in flight.
+    pub fn pending_drain(&self) -> Option<&WriteDrain> {
+        self.drain.as_deref().filter(|drain| !drain.is_confirmed && self.attachment_of_owner().is_some())
+    }
+
+    /// The number of this process's last request that need not wait for the source any more.
+    pub fn drained_through(&self, process: Attachment) -> Option<u64> {
+        let drain = self.drain.as_deref().filter(|drain| drain.by == process)?;
+        self.pending_drain().is_none().then_some(drain.through)
+    }
+
+    /// The attachment, if it is that of any process of the owner's host.
+    fn attachment_of_owner(&self) -> Option<Attachment> {
+        let host = self.ownership.owner()?.host();
+        self.attachment.filter(|attachment| attachment.gateway == host)
+    }
+}
+
+impl State {
+    /// Whether a migration's destination may attach the disk without taking it, because the disk may have
+    /// orphan writes and no source is there to settle them (unclean-disk rule). The source's claim stays, and
+    /// the source attaches the disk again when it is back.
+    pub(crate) fn may_attach_to_read(&self, disk: &Disk, to: Attachment) -> bool {
+        let needs_settling = match disk.attachment_of_owner() {
+            Some(source) => self.live_process(source).is_none(),
+            None => disk.unclean,
+        };
+        disk.ownership.destination().is_some_and(|destination| destination.by == to)
+            && self.connected_owner(disk).is_none()
+            && needs_settling
+    }
+}

@@ -1,0 +1,96 @@
+//! Reads at a migration's destination agree with each other before it has the disk, whatever the source does.
+
+use paddock_gateway::WaitReason;
+use paddock_membership::Command;
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+
+use crate::{monday, orphan_tuesday};
+
+/// Names the second gateway as the destination, and opens the disk there.
+fn open_at_destination(cluster: &mut Cluster, block: Block) -> Guest {
+    let gateway = cluster.gateway(2);
+    cluster.command(Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(gateway)) });
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
+    cluster.open(gateway, block)
+}
+
+fn is_with_source(cluster: &Cluster, block: Block) -> bool {
+    let source = cluster.gateway_id(cluster.gateway(1));
+    cluster.disk(block).ownership.migration().is_some_and(|migration| migration.from == Some(source))
+}
+
+#[test]
+fn a_write_that_a_dead_source_left_on_one_replica_does_not_appear_between_two_reads_at_the_destination() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let [reached, second, third] = cluster.replicas(block);
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.intercept_all(Traffic::Resyncs);
+    orphan_tuesday(&mut cluster, source, block, &[reached]);
+    cluster.stop(source.gateway, Ending::PowerLoss);
+
+    // Nobody has noticed yet that the source is dead.
+    assert_eq!(cluster.read_from(&[second, third], destination, block), "monday");
+    assert_eq!(cluster.read_from(&[reached, second], destination, block), "monday");
+    assert!(is_with_source(&cluster, block));
+}
+
+#[test]
+fn a_guest_that_has_moved_with_an_unclean_disk_settles_what_it_reads() {
+    let (mut cluster, crashed, block) = monday(Sim::new());
+    let [reached, second, third] = cluster.replicas(block);
+    let unreached = cluster.intercept(Traffic::Io, &[crashed.gateway], &[second, third]);
+    cluster.begin_write(crashed, block, "tuesday");
+    cluster.wait_for_copy(reached, block, "tuesday");
+    cluster.stop(crashed.gateway, Ending::PowerLoss);
+    cluster.lose(unreached);
+    cluster.stop(reached, Ending::Goodbye);
+    cluster.launch(crashed.gateway);
+    let source = cluster.open(crashed.gateway, block);
+    let moved = open_at_destination(&mut cluster, block);
+
+    // Only the source can settle the block, for as long as it has the disk open.
+    let read = cluster.begin_read(moved, block);
+    assert!(cluster.stalls(read));
+    cluster.close(source);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+    cluster.start(reached);
+    assert_eq!(cluster.read_from(&[reached, second], moved, block), "monday");
+    assert!(is_with_source(&cluster, block));
+}
+
+#[test]
+fn a_destination_does_not_return_a_write_that_is_on_one_replica_so_far() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let [reached, second, third] = cluster.replicas(block);
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept(Traffic::Io, &[destination.gateway], &[third]);
+    let slow_read = cluster.intercept(Traffic::Io, &[destination.gateway], &[reached, second]);
+    let read = cluster.begin_read(destination, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(slow_read));
+    let slow_write = cluster.intercept(Traffic::Io, &[source.gateway], &[second, third]);
+    cluster.begin_write(source, block, "tuesday");
+    cluster.wait_for_copy(reached, block, "tuesday");
+
+    cluster.release(slow_read);
+    cluster.wait_until(|cluster| {
+        cluster.has_ended(read) || cluster.wait_reason(read) == Some(WaitReason::Source)
+    });
+    assert!(!cluster.has_ended(read), "a read of the other two replicas would go back to monday");
+    cluster.release(slow_write);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_destination_reads_beside_a_source_that_goes_on_writing_while_a_replica_is_away() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.stop(cluster.replicas(block)[0], Ending::Goodbye);
+    let generation = cluster.disk(block).generation;
+
+    for word in ["tuesday", "wednesday"] {
+        cluster.write(source, block, word);
+        assert_eq!(cluster.read(destination, block), word);
+    }
+    assert_eq!(cluster.disk(block).generation, generation, "the source was interrupted");
+}
