@@ -1,7 +1,7 @@
 //! The `disk` commands that concern snapshots, clones and migration.
 
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use paddock_admin_client::Client;
@@ -12,6 +12,8 @@ use crate::context::{Confirmation, Context, Outcome, spinner};
 use crate::format::{size, table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A wait that is shorter than this needs no explanation.
+const QUIET_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -142,6 +144,21 @@ pub(super) fn await_snapshot(client: &Client, disk: Disk, name: &SnapshotName) -
         ));
     }
     Ok(())
+}
+
+/// Returns once the snapshot's contents no longer rest on a gateway's word, or there is no such snapshot.
+pub(super) fn await_reconciliation(client: &Client, name: &SnapshotName) -> Outcome {
+    let is_unreconciled =
+        |disk: &Disk| disk.snapshots.iter().any(|each| each.name == name.snapshot && !each.reconciled);
+    let (disk, began) = (client.disk(&name.disk)?, Instant::now());
+    let disk = poll_while(client, disk, |disk| is_unreconciled(disk) && began.elapsed() < QUIET_WAIT)?;
+    if is_unreconciled(&disk) {
+        eprintln!(
+            "waiting to export {name}: its replicas are being compared, and all must be up for that\n  \
+             to take its host's word instead: run this there, with --unreconciled"
+        );
+    }
+    poll_while(client, disk, is_unreconciled).map(drop)
 }
 
 pub(super) fn remove_snapshot(

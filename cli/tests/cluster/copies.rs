@@ -1,6 +1,7 @@
 //! `disk import`, `export` and `apply` beside other clients and commands, and when they are cut short.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -187,6 +188,23 @@ fn an_export_keeps_a_guest_on_its_own_host_out_until_it_ends() {
     assert!(export.wait().unwrap().success());
     rig.client("vm").write(0, &[2]).unwrap();
     assert!(fs::read(exported).unwrap() == fs::read(original).unwrap());
+}
+
+#[test]
+fn the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_told_not_to() {
+    let rig = small_cluster(1);
+    rig.run(&format!("disk import {} vm", image(&rig, 1).display()));
+    rig.stop(&["n3"]).unwrap();
+    rig.run("disk snapshot vm monday");
+    let export = |file: &str| format!("disk export vm@monday {}", rig.dir().join(file).display());
+
+    let mut careful =
+        rig.command(&export("careful")).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(careful.stderr.take().unwrap()).lines();
+    assert!(said.next().is_some_and(|line| line.unwrap().contains("waiting")), "the export did not wait");
+    rig.run(&format!("{} --unreconciled", export("hasty")));
+    rig.start(&["n3"]).unwrap();
+    assert!(careful.wait().unwrap().success());
 }
 
 #[test]

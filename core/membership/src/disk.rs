@@ -95,11 +95,33 @@ pub struct Layer {
     /// Blocks of this generation and later were sealed because a gateway said that the replicas agree on
     /// them. A gateway may lie, and no node has compared the replicas yet (reconciliation rule).
     pub unreconciled_since: Option<Generation>,
+    /// Who can have made the replicas disagree since they were last compared.
+    pub writers: Writers,
+}
+
+/// The standalone gateways that have had the right to write a layer. Nodes are trusted, and do not count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Writers {
+    #[default]
+    None,
+    One(GatewayId),
+    Several,
+}
+
+impl Writers {
+    #[must_use]
+    pub(crate) fn union(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::None, writers) | (writers, Self::None) => writers,
+            _ if self == other => self,
+            _ => Self::Several,
+        }
+    }
 }
 
 impl Layer {
     pub(crate) fn new(lineage: Lineage, parent: Option<LayerId>, writable_since: Generation) -> Self {
-        Self { lineage, parent, writable_since, unreconciled_since: None }
+        Self { lineage, parent, writable_since, unreconciled_since: None, writers: Writers::None }
     }
 }
 

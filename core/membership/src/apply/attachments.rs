@@ -35,6 +35,7 @@ impl Change<'_> {
         let disk = self.disk_mut(id);
         disk.unclean |= disk.attachment.is_some();
         (disk.generation, disk.attachment) = (generation, Some(to));
+        self.note_writer(id);
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Nodes coalesce and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
 
+use paddock_gateway::WaitReason;
 use paddock_membership::{Command, Event, Transfer};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Interception, Sim, Thread, Traffic};
 use paddock_types::{
@@ -190,7 +191,7 @@ fn a_replica_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
 }
 
 #[test]
-fn a_snapshot_is_usable_while_a_replica_is_away_and_is_reconciled_once_it_returns() {
+fn a_snapshot_is_usable_on_its_own_host_while_a_replica_is_away_and_is_reconciled_once_it_returns() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let away = cluster.replicas(block)[0];
     cluster.stop(away, Ending::Goodbye);
@@ -198,7 +199,7 @@ fn a_snapshot_is_usable_while_a_replica_is_away_and_is_reconciled_once_it_return
     cluster.write(guest, block, "tuesday");
     take_snapshot(&mut cluster, block, "second");
     let clone = cluster.clone_disk(block, "second", "web-2");
-    let other = cluster.open(cluster.gateway(2), clone);
+    let other = cluster.open(guest.gateway, clone);
     assert_eq!(cluster.read(other, clone), "tuesday");
     remove_snapshot(&mut cluster, block, "first");
     cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_coalescing());
@@ -207,6 +208,37 @@ fn a_snapshot_is_usable_while_a_replica_is_away_and_is_reconciled_once_it_return
     assert!(!cluster.comes_within(cluster.lease(), |cluster| cluster.state().is_reconciled(layer)));
     cluster.start(away);
     cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+}
+
+#[test]
+fn a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_another_host_s_clone() {
+    for is_flattened in [false, true] {
+        let mut cluster = Sim::new().start();
+        let block = cluster.create_disk("web-1");
+        let guest = cluster.open(cluster.gateway(1), block);
+        cluster.write(guest, block.plus(OBJECT - 1), "monday");
+        cluster.settle();
+        let hider = cluster.replicas(block)[0];
+        assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());
+        cluster.stop(hider, Ending::Goodbye);
+        take_snapshot(&mut cluster, block, "checked");
+        let clone =
+            Block { disk: cluster.clone_disk(block.plus(OBJECT - 1), "checked", "web-2").disk, ..block };
+        cluster.allow_forgeries(clone);
+        if is_flattened {
+            cluster.command(Command::Flatten { disk: clone.disk });
+            cluster.run_for(cluster.lease());
+        }
+
+        let reader = cluster.open(cluster.gateway(2), clone);
+        let first = cluster.begin_read(reader, clone);
+        assert!(cluster.stalls(first), "the clone was read before the snapshot had one content");
+        cluster.wait_until(|cluster| cluster.wait_reason(first) == Some(WaitReason::Reconciliation));
+        cluster.start(hider);
+        assert_eq!(cluster.finish(first), Ok("forged"));
+        finish_transfers(&mut cluster);
+        assert_eq!(cluster.read(reader, clone), "forged");
+    }
 }
 
 #[test]
@@ -337,7 +369,7 @@ fn flattening_and_coalescing_read_only_the_objects_that_exist() {
 }
 
 /// The gateway forges writes to an unwritten block, and then says that it has quiesced the disk. No resync ever
-/// runs. The snapshot must read the same before its reconciliation, and afterwards from any two replicas.
+/// runs. A read that begins before the reconciliation must agree with later ones from any two replicas.
 fn snapshot_of_forgeries_reads_the_same_for_ever(forge: impl FnOnce(&mut Cluster, Guest, Block)) {
     let mut cluster = Sim::new().start();
     let block = cluster.create_disk("web-1");
@@ -353,8 +385,10 @@ fn snapshot_of_forgeries_reads_the_same_for_ever(forge: impl FnOnce(&mut Cluster
     cluster.allow_forgeries(clone);
     let reader = cluster.open(cluster.gateway(2), clone);
 
-    let first = cluster.read(reader, clone);
+    let first = cluster.begin_read(reader, clone);
+    cluster.run_for(MOMENT);
     cluster.release(reconciliation);
+    let first = cluster.finish(first).unwrap();
     finish_transfers(&mut cluster);
 
     for silent in cluster.replicas(block) {

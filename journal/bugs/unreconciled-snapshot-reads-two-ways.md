@@ -1,0 +1,29 @@
+# A snapshot that was not yet reconciled could read two ways
+
+## How it showed
+
+A broken-into host gave one replica other data than the other two, and that replica's node rebooted. An export and another host's clone of the next
+snapshot gave the good data. After the reconciliation both gave the attacker's.
+
+## Cause
+
+Reads of an unreconciled layer waited 40 ms for the third replica, and then went on without it, although its copy could win the reconciliation.
+
+## Fix
+
+Each layer records which standalone gateways had the right to write it. Until it is reconciled, every other gateway waits to read it as a snapshot or as a
+clone's base, and no flattening begins from it. `disk export` waits on the writer's host too, unless it is given `--unreconciled`.
+
+Hearing all three replicas would not have been enough, since a coalesce or a move can drop the odd copy later. So the 40 ms comparison is gone.
+
+A disk itself, also one that was rolled back to such a snapshot, is still read without waiting. It holds whatever its hosts wrote.
+
+## Cost
+
+A snapshot that is taken while one of its replicas is away cannot be read on other hosts, nor can its clones boot there, until that replica is back or replaced
+and the new data has been compared, at 96 MiB a second. Snapshots that only nodes' own gateways wrote are not affected. One more field in each layer's record.
+
+## Test
+
+*sim* `a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_another_host_s_clone`;
+*cluster* `the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_told_not_to`
