@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{DiskId, GatewayId, NodeId, Peer, Utilization, Watermark};
+use paddock_types::{DiskId, GatewayId, NodeId, Peer, Position, Utilization, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Format, State, Traffic};
@@ -23,6 +23,15 @@ pub struct ReceivedReport {
 
 pub(crate) fn store_of(reports: &Reports, node: NodeId) -> Option<StoreReport> {
     reports.get(&Peer::Node(node))?.report.store
+}
+
+impl State {
+    /// Whether a quorum of some slot may still serve requests that the entry at `position` has fenced. One node
+    /// is no quorum, and a node that has been reported gone has lost its lease (lease rule).
+    pub fn may_ignore_fence(&self, position: Position, reports: &Reports) -> bool {
+        let has_installed = |node| store_of(reports, node).is_some_and(|store| store.installed >= position);
+        self.members().filter(|&(node, member)| member.state.is_present() && !has_installed(node)).count() > 1
+    }
 }
 
 /// What a process says about itself in each heartbeat.
@@ -82,6 +91,8 @@ impl Rates {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreReport {
     pub watermark: Watermark,
+    /// How far the node has installed the log for the purpose of refusing requests (fencing rule).
+    pub installed: Position,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     /// Slots in which the node knows that it lacks writes, moves aside.

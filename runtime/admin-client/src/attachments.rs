@@ -1,9 +1,7 @@
 //! Requests that decide which host may use a disk.
 
-use std::thread;
-
 use http::Method;
-use paddock_admin_types::{Attachment, Connection, Disk, Gateway, NodeState, Settings};
+use paddock_admin_types::{Attachment, Connection, Disk, Gateway};
 
 use crate::transport::Request;
 use crate::{Client, Result, escaped};
@@ -32,37 +30,17 @@ impl Client {
 
     /// Takes the disk from its host, so that another can have it, and bars that host from it.
     pub fn take_over_disk(&self, name: &str) -> Result<Disk> {
-        let disk =
-            self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))?;
-        self.bring_nodes_up_to_date()?;
-        Ok(disk)
+        self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))
     }
 
     /// Takes over every disk of the host.
     pub fn evict_gateway(&self, name: &str) -> Result<Gateway> {
-        let gateway = self.send(&Request::new(Method::POST, format!("/gateways/{}/evict", escaped(name))))?;
-        self.bring_nodes_up_to_date()?;
-        Ok(gateway)
+        self.send(&Request::new(Method::POST, format!("/gateways/{}/evict", escaped(name))))
     }
 
     /// Lifts the host's bar on one disk, or all its bars.
     pub fn readmit_gateway(&self, name: &str, disk: Option<&str>) -> Result<Gateway> {
         let query = disk.map(|disk| format!("?disk={}", escaped(disk))).unwrap_or_default();
         self.send(&Request::new(Method::POST, format!("/gateways/{}/readmit{query}", escaped(name))))
-    }
-
-    /// A replica accepts the old owner's writes until it learns of the disk's new generation, from the log or
-    /// from the next gateway. To close that window, this sends each node a linearizable read, which makes it
-    /// apply the log up to the present. A node that does not answer in time is skipped.
-    fn bring_nodes_up_to_date(&self) -> Result<()> {
-        let (nodes, request) = (self.nodes()?, &Request::get("/settings"));
-        thread::scope(|scope| {
-            for node in
-                nodes.iter().filter(|node| matches!(node.state, NodeState::Up | NodeState::CatchingUp))
-            {
-                scope.spawn(move || self.ask_node::<Settings>(node, request));
-            }
-        });
-        Ok(())
     }
 }

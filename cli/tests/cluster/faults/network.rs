@@ -1,6 +1,8 @@
 //! Network partitions, made with a packet filter. These tests need root and nftables.
 
-use paddock_admin_types::Kind;
+use std::time::Duration;
+
+use paddock_admin_types::{Kind, VoterState};
 use paddock_dev::Partition;
 use paddock_load::{Client, Uri, nbd};
 
@@ -145,4 +147,28 @@ fn a_cut_off_node_gives_an_operator_no_stale_answer_and_keeps_no_command_for_lat
     assert_eq!(n1.disks().unwrap().len(), DISKS + 1);
     keeps_writing(&load);
     load.stop().assert_clean();
+}
+
+#[test]
+fn a_host_that_is_cut_off_with_two_replicas_is_served_nothing_once_its_disk_has_been_taken() {
+    for take in ["disk take-over vm --yes", "gateway evict g1 --yes", "disk remove vm --force --yes"] {
+        // The lease must outlast the command and the guest's next requests, if the command does not wait.
+        let rig = Rig::with(&paddock_dev::Options { lease: Duration::from_secs(6), ..rig::options() });
+        rig.run("disk create vm 4M");
+        let (mut writer, mut reader) = (rig.client("vm"), rig.client("vm"));
+        writer.write(0, &OLD).unwrap();
+        rig.settle();
+        let leader = rig.status().voters.into_iter().find(|it| it.state == VoterState::Leading).unwrap().node;
+        let mut two = rig.replicas("vm", 0);
+        two.retain(|node| *node != leader);
+        two.truncate(2);
+        let with_host = [&two[..], &["g1".to_owned()]].concat();
+
+        let _partition = rig.cut_off(&with_host);
+        rig.run(take);
+
+        (writer.timeout, reader.timeout) = (Duration::from_secs(1), Duration::from_secs(1));
+        assert!(reader.read(0, 4096).is_err(), "a read was answered after `{take}`");
+        assert!(writer.write(0, &NEW).is_err(), "a write was acknowledged after `{take}`");
+    }
 }

@@ -61,7 +61,8 @@ pub(super) async fn detach(
 
 /// Take a disk from its host, even under a running VM, and bar that host from it
 ///
-/// A disk that was attached by request is left detached.
+/// A disk that was attached by request is left detached. The answer waits until no quorum of replicas can
+/// serve that host any more, which takes about a lease if some are cut off.
 #[utoipa::path(
     delete, path = "/disks/{name}/attachment",
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
@@ -71,9 +72,10 @@ pub(super) async fn take_over(
     Path(name): Path<String>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
-    changed_disk(
-        &cluster.command(key, |view| Ok(Command::TakeOver { disk: find_disk(view, &name)?.id })).await?,
-    )
+    let committed =
+        cluster.command(key, |view| Ok(Command::TakeOver { disk: find_disk(view, &name)?.id })).await?;
+    cluster.await_fence(&committed).await?;
+    changed_disk(&committed)
 }
 
 async fn set_access(cluster: &Cluster, key: IdempotencyKey, name: &str, access: Access) -> JsonResult<Disk> {

@@ -15,7 +15,7 @@ use paddock_membership::{
 };
 use paddock_types::{NodeId, Position};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -26,6 +26,9 @@ use super::ApiError;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a request for the last known state waits for this node to fetch the entries that the leader has.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that is cut off is reported gone after about one lease, and a new leader may be needed first.
+const FENCE_TIMEOUT_LEASES: u32 = 4;
+const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds what a refusal adds to the state.
 const MAX_LOGGED_REASON_BYTES: usize = 1024;
 
@@ -149,6 +152,27 @@ impl Cluster {
         };
         self.commit_command(key, &view, command).await?;
         Ok(Committed { view: self.handle.view(), id: key.id })
+    }
+
+    /// Waits until no quorum of replicas can serve a host that the command has fenced. Replicas that are cut off
+    /// together with that host would otherwise go on doing so until their leases end.
+    pub(super) async fn await_fence(&self, committed: &Committed) -> Result<(), ApiError> {
+        let wait = async {
+            loop {
+                let ClusterReport { view, reports, .. } = self.report(Freshness { last_known: true }).await?;
+                if !view.may_ignore_fence(committed.position(), &reports) {
+                    return Ok(());
+                }
+                sleep(FENCE_POLL_INTERVAL).await;
+            }
+        };
+        timeout(committed.settings().lease * FENCE_TIMEOUT_LEASES, wait).await.map_err(|_| {
+            Problem::new(Kind::Unreachable, "unconfirmed", "the former host may still be served")
+                .because(
+                    "the command has taken effect, but some nodes have not confirmed that they know of it",
+                )
+                .next("paddock status, and then run the command again")
+        })?
     }
 
     /// `view` must be from [`Self::view`], during this request.

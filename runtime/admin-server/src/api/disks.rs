@@ -126,10 +126,10 @@ pub(super) async fn remove(
     Query(Force { force }): Query<Force>,
     key: IdempotencyKey,
 ) -> Result<(), ApiError> {
-    cluster
+    let committed = cluster
         .command(key, |view| Ok(Command::RemoveDisk { disk: find_disk(view, &name)?.id, force }))
-        .await
-        .map(drop)
+        .await?;
+    if force { cluster.await_fence(&committed).await } else { Ok(()) }
 }
 
 /// Show which nodes hold one byte of a disk

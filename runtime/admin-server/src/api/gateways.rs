@@ -49,6 +49,7 @@ pub(super) async fn evict(
     key: IdempotencyKey,
 ) -> JsonResult<Gateway> {
     let view = cluster.command(key, |view| Ok(Command::Evict { host: find_gateway(view, &name)? })).await?;
+    cluster.await_fence(&view).await?;
     run_blocking(move || gateway_response(&view, &name)).await
 }
 
