@@ -75,6 +75,8 @@ pub(crate) enum Command {
     Generate(generate::Command),
     #[command(hide = true)]
     Prepare(host::Prepare),
+    #[command(hide = true)]
+    UnitSettings(host::UnitSettings),
 }
 
 impl Command {
@@ -100,6 +102,7 @@ impl Command {
             Self::ForceQuorum(command) => command.run(context),
             Self::AcceptLoss(command) => command.run(context),
             Self::Prepare(command) => command.run(),
+            Self::UnitSettings(command) => command.run(),
             Self::Generate(command) => command.run(context),
         }
     }

@@ -1,6 +1,8 @@
 //! The commands that act on the host where they are typed: setting it up, and running its process.
 
+mod prepare;
 mod replace_drive;
+mod rooted;
 mod run;
 mod service;
 mod setup;
@@ -8,8 +10,9 @@ mod storage;
 
 use std::path::{Path, PathBuf};
 
+pub(super) use prepare::{Prepare, UnitSettings};
 pub(super) use replace_drive::ReplaceDrive;
-pub(super) use run::{Prepare, RunGateway, RunNode};
+pub(super) use run::{RunGateway, RunNode};
 pub(super) use setup::{Init, Join};
 
 use crate::context::{Outcome, failed};

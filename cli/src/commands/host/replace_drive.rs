@@ -94,6 +94,9 @@ impl ReplaceDrive {
         self.confirmation.ask(format!("{name} will start empty, and fetch {amount}. {risk}"), &name)?;
 
         let service = Service::of(Role::Node, &file);
+        if let Some(service) = &service {
+            service.create_data_folder(&data)?;
+        }
         match checked {
             Some(_) => Cluster::ask(context, &name)?.while_reserved(|| stop(service.as_ref(), old))?,
             None => stop(service.as_ref(), old)?,

@@ -1,12 +1,10 @@
-//! The commands that a service manager runs: `node run`, `gateway run` and the hidden `prepare`.
+//! The commands that a service manager runs: `node run` and `gateway run`.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use paddock_daemon::{Config, DaemonError, LogFormat};
 
-use super::{DEFAULT_NODE_CONFIG, service};
+use super::DEFAULT_NODE_CONFIG;
 use crate::context::{Context, Outcome, failed};
 
 #[derive(clap::Args)]
@@ -33,14 +31,6 @@ pub(crate) struct RunGateway {
     file: PathBuf,
 }
 
-/// Gives the service's user the files that a configuration names. The systemd units run this as root before
-/// each start, so that a new drive or credential needs no further step.
-#[derive(clap::Args)]
-pub(crate) struct Prepare {
-    user: String,
-    file: PathBuf,
-}
-
 impl RunNode {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         serve(context, &self.file, |config| paddock_daemon::run_node(config, paddock_admin_server::serve))
@@ -60,37 +50,11 @@ fn serve(context: &Context, file: &Path, run: impl FnOnce(&Config) -> Result<(),
     run(&load(file)?).map_err(failed("stopped"))
 }
 
-fn load(file: &Path) -> Outcome<Config> {
+pub(super) fn load(file: &Path) -> Outcome<Config> {
     Config::load(file).map_err(failed("bad_config")).map_err(|problem| match file.try_exists() {
         Ok(false) => {
             problem.next("set this host up with `paddock init` or `paddock join`, or name another file")
         }
         _ => problem,
     })
-}
-
-impl Prepare {
-    pub(crate) fn run(self) -> Outcome {
-        let config = load(&self.file)?;
-        let give = |option, path: &PathBuf| {
-            service::succeed(Command::new("chown").args([option, "--", &format!("{}:", self.user)]).arg(path))
-        };
-        give("--dereference", &config.credential)?;
-        let Some(node) = &config.node else { return Ok(()) };
-        std::fs::create_dir_all(&node.data).map_err(failed("cannot_write"))?;
-        let named = [Some(&node.data), node.device.as_ref(), node.authority.as_ref()];
-        for path in named.into_iter().flatten() {
-            give("--dereference", path)?;
-        }
-        if let Some(notes) = &node.notes {
-            let user = node.data.metadata().map_err(failed("system"))?.uid();
-            paddock_daemon::notes::give_to(notes, user).map_err(failed("cannot_write"))?;
-        }
-        // The service's user can put symbolic links into its own folder. If root followed those, that user
-        // could take over any file.
-        for path in paddock_daemon::data_files(node).filter(|path| path.exists()) {
-            give("--no-dereference", &path)?;
-        }
-        Ok(())
-    }
 }

@@ -292,6 +292,9 @@ impl NodeArgs {
         let node = NodeConfig::new(self.address, data, storage.capacity_bytes);
         paddock_daemon::check_unused(&node)
             .map_err(|refusal| Problem::from_error(Kind::Conflict, "folder_not_empty", &refusal))?;
+        if let Some(service) = Service::of(Role::Node, &home.dir.join("node.toml")) {
+            service.create_data_folder(&node.data)?;
+        }
         Ok((
             NodeConfig {
                 zone: self.zone,

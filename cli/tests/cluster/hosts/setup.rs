@@ -66,3 +66,26 @@ fn another_cluster_s_event_log_is_refused_by_join_and_stops_only_the_node_that_h
     assert!(fs::read(&log).unwrap() == stranger && !site.path("n2/data/store").exists());
     assert!(site.status().quorum);
 }
+
+#[test]
+fn as_root_prepare_follows_no_link_that_the_service_s_user_can_make() {
+    let site = Site::founded();
+    let prepare = "prepare nobody n1/node.toml";
+    let shell = |line: &str| succeed(Command::new("sh").args(["-c", line]).current_dir(site.path("")));
+    let owner = |path: &str| shell(&format!("stat --format %U {path}")).trim().to_owned();
+    shell("mkdir -p system/data && touch system/passwd && mv n1/data drive && ln -s ../drive n1/data");
+    site.run(prepare);
+    assert_eq!([owner("drive"), owner("drive/events")], ["nobody", "nobody"]);
+
+    for attack in [
+        "ln -s ../system/passwd drive/store && chown --no-dereference nobody drive/store",
+        "rm drive/store && ln system/passwd drive/store",
+        "ln -sfn ../system/data n1/data && chown --no-dereference nobody n1/data",
+        "ln -s system way && chown --no-dereference nobody way && ln -sfn ../way/data n1/data",
+    ] {
+        shell(attack);
+        let said = String::from_utf8(site.feed("", prepare).stderr).unwrap();
+        assert_eq!([owner("system/data"), owner("system/passwd")], ["root", "root"], "after {attack}");
+        assert!(said.contains("link"), "after {attack}: {said}");
+    }
+}

@@ -56,11 +56,46 @@ fn as_root_three_fresh_hosts_follow_the_quick_start_and_outlive_a_crash_new_driv
 }
 
 #[test]
+fn as_root_a_node_waits_for_its_drive_s_mount_even_under_home() {
+    let hosts = with_the_package(1);
+    let host = &hosts.all[0];
+    // The drive appears once there is a file of that name.
+    let drive =
+        "[Service]\nType=oneshot\nExecStart=sh -c 'until test -e /srv/appeared; do sleep 0.1; done'\n";
+    fs::write(host.path("/etc/systemd/system/drive.service"), drive).unwrap();
+    let fstab = "/srv/drive /home/paddock none bind,nofail,x-systemd.requires=drive.service 0 0\n";
+    fs::write(host.path("/etc/fstab"), fstab).unwrap();
+    host.run(
+        "mkdir drive && touch appeared && systemctl daemon-reload && systemctl start home-paddock.mount",
+    );
+    host.run("paddock init --address 10.0.0.1 --capacity 1G --data /home/paddock");
+
+    host.run("systemctl stop paddock-node home-paddock.mount && rm appeared");
+    host.run("systemctl start --no-block home-paddock.mount paddock-node");
+    let jobs = host.run("systemctl list-jobs paddock-node.service");
+    assert!(jobs.contains("waiting"), "the node does not wait: {jobs}");
+
+    host.run("touch appeared && systemctl start paddock-node && paddock status");
+    host.run("systemctl stop paddock-node home-paddock.mount && rmdir /home/paddock");
+}
+
+#[test]
 fn the_quick_start_reaches_a_vm_in_six_distinct_commands() {
     let (to_the_vm, _) = QUICK_START.split_once("## Look around").unwrap();
     let lines = blocks(to_the_vm, "sh").flat_map(str::lines).filter(|line| !line.starts_with('#'));
     let commands: BTreeSet<_> = lines.map(|line| line.split(" -").next().unwrap()).collect();
     assert!(commands.len() <= 6, "{commands:?}");
+}
+
+fn with_the_package(count: usize) -> Hosts {
+    let folder = tempfile::tempdir().unwrap();
+    cleanup::watch(folder.path());
+    let (package, hosts) = (build(folder.path()), Hosts::boot(count));
+    for host in &hosts.all {
+        fs::copy(&package, host.path("/srv/paddock.deb")).unwrap();
+        host.run("dpkg --install paddock.deb");
+    }
+    hosts
 }
 
 fn build(folder: &Path) -> PathBuf {

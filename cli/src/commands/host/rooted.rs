@@ -1,0 +1,73 @@
+//! Opens paths for root in folders that the service's user may be able to change.
+//!
+//! That user can replace any name in its own folders by a link. If root followed one, and handed its target over,
+//! a node that is broken into could take any file of the host. So a path is walked one name at a time, by
+//! descriptors, and only root's own links are followed.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use rustix::fs::{AtFlags, CWD, FileType, Gid, Mode, OFlags, Uid};
+use rustix::io::Errno;
+
+/// As in the kernel.
+const MAX_LINKS: usize = 40;
+
+/// Makes the user the owner of the file, folder or device.
+pub(super) fn give(path: &Path, user: Uid, group: Gid) -> io::Result<()> {
+    let target = Walk { creates: false, links: 0 }.open(path)?;
+    Ok(rustix::fs::chownat(target, "", Some(user), Some(group), AtFlags::EMPTY_PATH)?)
+}
+
+/// Creates the folder durably, with any that are missing above it.
+pub(super) fn create_folder(path: &Path) -> io::Result<()> {
+    Walk { creates: true, links: 0 }.open(path).map(drop)
+}
+
+struct Walk {
+    creates: bool,
+    links: usize,
+}
+
+impl Walk {
+    fn open(mut self, path: &Path) -> io::Result<OwnedFd> {
+        self.open_from(rustix::fs::openat(CWD, ".", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?, path)
+    }
+
+    fn open_from(&mut self, start: OwnedFd, path: &Path) -> io::Result<OwnedFd> {
+        path.iter().try_fold(start, |folder, name| self.step(folder, name))
+    }
+
+    fn step(&mut self, folder: OwnedFd, name: &OsStr) -> io::Result<OwnedFd> {
+        let open = |name, flags| rustix::fs::openat(&folder, name, flags | OFlags::CLOEXEC, Mode::empty());
+        let entry = match open(name, OFlags::PATH | OFlags::NOFOLLOW) {
+            Err(Errno::NOENT) if self.creates => {
+                rustix::fs::mkdirat(&folder, name, Mode::from(0o755))?;
+                rustix::fs::fsync(open(".".as_ref(), OFlags::RDONLY)?)?;
+                open(name, OFlags::PATH | OFlags::NOFOLLOW)?
+            }
+            entry => entry?,
+        };
+        let found = rustix::fs::fstat(&entry)?;
+        let refusal = |what| Err(io::Error::other(format!("{} {what}", name.display())));
+        match FileType::from_raw_mode(found.st_mode) {
+            FileType::Directory => Ok(entry),
+            _ if found.st_nlink > 1 => refusal("has further hard links"),
+            FileType::Symlink if found.st_uid != 0 => refusal("is a symbolic link that root has not made"),
+            FileType::Symlink if self.links == MAX_LINKS => Err(Errno::LOOP.into()),
+            FileType::Symlink => {
+                self.links += 1;
+                let target = rustix::fs::readlinkat(&entry, "", Vec::new())?;
+                // A link's target is never created: it may lie on a drive that is not mounted.
+                let creates = std::mem::replace(&mut self.creates, false);
+                let target = self.open_from(folder, OsStr::from_bytes(target.as_bytes()).as_ref());
+                self.creates = creates;
+                target
+            }
+            _ => Ok(entry),
+        }
+    }
+}

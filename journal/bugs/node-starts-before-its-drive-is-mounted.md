@@ -1,0 +1,23 @@
+# A node started before its drive was mounted, and rejoined as empty
+
+## How it showed
+
+At boot a drive with `nofail` in `/etc/fstab` came ten seconds late. Its node made a new store on the root file system, and a clean shutdown of the
+cluster ended in `DATA_LOST`. Once the mount arrived, the node wrote into the real drive's event log, at the offsets of its own.
+
+## Cause
+
+The unit was not ordered after the mount, `prepare` created a missing folder, and the log was opened by its path for each write.
+
+## Fix
+
+A systemd generator adds `RequiresMountsFor=` for the folder that the configuration names. A fixed line in the unit would not do: it cannot be
+taken back when a node leaves a dead drive. `prepare` creates no folder. The log's files are opened through the folder's descriptor.
+
+## Cost
+
+On a new file system, the operator or `replace-drive` has to make a data folder that is not its root.
+
+## Test
+
+`as_root_a_node_waits_for_its_drive_s_mount_even_under_home` and `a_folder_that_takes_the_place_of_the_log_s_is_never_written_to`

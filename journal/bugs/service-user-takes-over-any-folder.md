@@ -1,0 +1,23 @@
+# The service's user could take over any folder, and so the host
+
+## How it showed
+
+With `--data /var/lib/paddock/data`, a node that was broken into swapped that folder for a link to `/etc/systemd/system`, and exited. At the
+restart root gave it the link's target.
+
+## Cause
+
+`paddock prepare` runs as root, and followed links in the paths that the configuration names.
+
+## Fix
+
+Root walks each path name by name, by descriptors, and changes the owner of the descriptor. It follows only links that root owns, and refuses a
+file with further hard links. `init`, `join` and `replace-drive` create a service's data folder in the same way, and the event log is never opened through a link.
+
+## Cost
+
+A link on the way to the data folder must belong to root.
+
+## Test
+
+`as_root_prepare_follows_no_link_that_the_service_s_user_can_make`
