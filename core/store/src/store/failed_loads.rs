@@ -11,7 +11,7 @@ use paddock_store_api::Outcome;
 use paddock_types::{ObjectId, Time};
 
 use super::Store;
-use crate::layout::SUPERBLOCKS;
+use crate::layout::{PAGE, SUPERBLOCKS};
 use crate::pages;
 use crate::table_cache::PageState;
 
@@ -63,6 +63,12 @@ impl Store {
     pub(super) fn load_finished(&mut self, load: Load, outcome: Outcome) {
         let Load { object, part, page, failures } = load;
         if matches!(outcome, Outcome::Unreadable) && failures + 1 < MAX_FAILURES {
+            if failures == 0 {
+                tracing::warn!(
+                    offset = page * PAGE,
+                    "the drive failed to read a page of stamps, and is asked again"
+                );
+            }
             self.failed_loads.waiting.insert(page, Load { failures: failures + 1, ..load });
         } else {
             self.contents.loaded(object, part, page, &pages::from_outcome(outcome, 1));

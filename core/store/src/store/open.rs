@@ -100,6 +100,9 @@ fn find(device: &mut dyn Device, settings: &Settings) -> Result<(Superblock, Rec
     superblock.check(settings, device.fixed_bytes())?;
     match Recovered::read(device, &superblock) {
         Err(OpenError::Unrecoverable) => {
+            tracing::warn!(
+                "the store's metadata is corrupt beyond repair, so it is formatted and will be rebuilt"
+            );
             // Every checksum depends on the id, so a new one voids all that the old store wrote.
             if fresh.store == superblock.store {
                 fresh.store = StoreId(superblock.store.0.wrapping_add(1));
