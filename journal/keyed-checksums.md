@@ -38,4 +38,16 @@ A node that is wiped, replaced or enrolled years later gets the same one, with n
 
 ## What it costs
 
-A node spends more processor time on each block that it writes or reads than it did with a CRC.
+Processor time for each operation of the store alone, on tmpfs and an idle AMD EPYC: the median of three runs of
+`cargo run --release -p paddock-device --example measure -- /dev/shm io 256`, and of `cold 128`.
+
+| | before | after |
+| --- | --- | --- |
+| 4 KiB write, depth 32 | 4.9 µs | 5.5 µs |
+| 4 KiB read, depth 32 | 2.4 µs | 2.6 µs |
+| 1 MiB overwrite | 279 µs | 317 µs |
+| 1 MiB read | 724 µs | 745 µs |
+| 4 KiB write, no table page cached | 7.3 µs | 13.7 µs |
+| 4 KiB read, no table page cached | 3.5 µs | 8.7 µs |
+
+So the keyed functions cost about 0.15 µs a block, and small operations a tenth more. The last two rows also pay for [checking each table page](bugs/stale-table-page-is-believed.md) as it is loaded.

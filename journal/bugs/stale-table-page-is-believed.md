@@ -15,7 +15,7 @@ an interrupted checkpoint may leave a page ahead of its record. A page that diff
 
 ## Cost
 
-A record grows from 40 to 64 bytes in memory, which is 60 MB for 2.5 million objects, and by up to 35 bytes in commits and the manifest. Loading a full page costs 168 SipHashes.
+A record grows from 40 to 64 bytes in memory, which is 60 MB for 2.5 million objects, and by up to 35 bytes in commits and the manifest. Loading a full page costs 336 SipHashes, and [about 6 µs](../keyed-checksums.md#what-it-costs).
 
 ## Test
 

@@ -234,15 +234,31 @@ impl Cluster {
 
     #[track_caller]
     pub fn corrupt_block_unnoticed(&mut self, node: HostId, block: Block) {
+        let (mut device, page) = (self.world.host(node).media.device.clone(), self.page_of(node, block));
+        device.damage(page, &[0xff; BLOCK_BYTES]);
+        self.world.put_corrupt(node, device, page);
+    }
+
+    /// Makes the node's drive fail the reads of the block's newest data, until [`Self::restore_reads`].
+    #[track_caller]
+    pub fn fail_reads_of(&mut self, node: HostId, block: Block) {
+        let page = self.page_of(node, block);
+        self.world.hosts[node.0].media.device.fail_reads_of(page);
+    }
+
+    pub fn restore_reads(&mut self, node: HostId) {
+        self.world.hosts[node.0].media.device.restore_reads();
+    }
+
+    /// Where the node's drive has the block's newest data.
+    #[track_caller]
+    fn page_of(&self, node: HostId, block: Block) -> u64 {
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
-        let mut device = self.world.host(node).media.device.clone();
         let mut copies = self.world.host(node).media.blocks().expect("the stamps can be read");
         copies
             .retain(|&(of, it)| ObjectId { layer: object.layer, ..of } == object && it.block == range.start);
         let newest = copies.into_iter().map(|(_, copy)| copy).max_by_key(|copy| copy.version);
-        let page = newest.and_then(|copy| copy.offset).expect("the node has data for the block");
-        device.damage(page, &[0xff; BLOCK_BYTES]);
-        self.world.put_corrupt(node, device, page);
+        newest.and_then(|copy| copy.offset).expect("the node has data for the block")
     }
 
     /// Corrupts the page that holds the block's stamp, while the node runs.

@@ -1,6 +1,7 @@
 //! A block with no good copy reads as an error until it is overwritten, and holds up nothing else (promise 7).
 
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::GatewayId;
@@ -182,6 +183,59 @@ fn clone_of_a_lost_block() -> (Cluster, Guest, Block) {
     let block = Block { disk: cluster.state().disk_named("web-2").unwrap().id, ..block };
     let guest = cluster.open(cluster.gateway(2), block);
     (cluster, guest, block)
+}
+
+#[test]
+fn a_block_that_no_drive_could_read_for_a_while_comes_back_by_itself() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let replicas = lose_to_read_errors(&mut cluster, block);
+
+    for node in replicas {
+        cluster.restore_reads(node);
+    }
+
+    cluster.wait_until(|cluster| lost_blocks(cluster).is_empty());
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.settle();
+}
+
+#[test]
+fn a_block_that_no_drive_could_read_during_a_coalesce_comes_back_too() {
+    expect_failure("the coalesce has given the block up", || {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        take_snapshot(&mut cluster, block);
+        cluster.write(guest, block, "tuesday");
+        let replicas = lose_to_read_errors(&mut cluster, block);
+        remove_snapshot(&mut cluster, block);
+        cluster.run_for(minutes(1));
+
+        for node in replicas {
+            cluster.restore_reads(node);
+        }
+
+        let is_back = cluster.comes_within(minutes(1), |cluster| lost_blocks(cluster).is_empty());
+        assert!(is_back, "the coalesce has given the block up");
+        assert_eq!(cluster.read(guest, block), "tuesday");
+    });
+}
+
+/// Makes every replica's drive fail to read the block, and waits until it is listed as lost.
+fn lose_to_read_errors(cluster: &mut Cluster, block: Block) -> [HostId; 3] {
+    let replicas = cluster.replicas(block);
+    for node in replicas {
+        // A start moves the data out of memory and the write-ahead log.
+        cluster.stop(node, Ending::Kill);
+        cluster.start(node);
+        cluster.settle();
+    }
+    for node in replicas {
+        cluster.fail_reads_of(node, block);
+    }
+    for node in replicas {
+        cluster.scrub(node);
+    }
+    cluster.wait_until(|cluster| lost_blocks(cluster) == [("web-1", 0)]);
+    replicas
 }
 
 fn corrupt_everywhere(cluster: &mut Cluster, block: Block) {
