@@ -19,6 +19,16 @@ pub enum Ending {
     Lost,
 }
 
+/// Whether a client means to write a disk beside others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    /// A guest, or any program that is not known to be otherwise.
+    Exclusive,
+    /// One of several jobs of a program such as fio. They may overwrite each other's data, and never repeat a
+    /// write on another connection.
+    Shared,
+}
+
 /// A disk or snapshot, as a client sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Export {

@@ -260,13 +260,14 @@ impl Handshake {
         self.reply(rep::ACK, &[]);
     }
 
-    /// Every write is durable when it is answered, so a flush covers all connections (`CAN_MULTI_CONN`).
+    /// Several connections (`CAN_MULTI_CONN`) are offered only for reading. A writer could repeat a write on
+    /// another of its connections, and nothing would tell the two copies from two writes.
     fn flags_of(&self, export: Export) -> u16 {
         use export_flag::*;
         let writing = SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
-        let access = if export.read_only { READ_ONLY } else { writing };
+        let access = if export.read_only { READ_ONLY | CAN_MULTI_CONN } else { writing };
         let whole_reads = if self.structured_replies { SEND_DF } else { 0 };
-        HAS_FLAGS | SEND_FLUSH | CAN_MULTI_CONN | access | whole_reads
+        HAS_FLAGS | SEND_FLUSH | access | whole_reads
     }
 
     fn reject_or_hang_up(&mut self, error: u32, message: &str) -> Result<(), Violation> {

@@ -14,7 +14,7 @@ pub enum GatewayEffect {
     ToControl(ControlRequest),
     Opened { client: ClientId, result: Result<Export, OpenError> },
     Done { client: ClientId, tag: u64, result: Result<Outcome, IoError> },
-    Doubt { client: ClientId, raised_by: ClientId },
+    Superseded { client: ClientId, tag: u64 },
 }
 
 impl From<Output> for GatewayEffect {
@@ -29,7 +29,7 @@ impl From<Output> for GatewayEffect {
             }
             Output::Opened { client, result } => Self::Opened { client, result },
             Output::Done { client, tag, result } => Self::Done { client, tag, result },
-            Output::Doubt { client, raised_by } => Self::Doubt { client, raised_by },
+            Output::Superseded { client, tag } => Self::Superseded { client, tag },
         }
     }
 }

@@ -1,11 +1,6 @@
 //! A worker's clients, from their arrival to their removal: whose turn is next, and what becomes of a client
 //! that has stalled or gone.
-//!
-//! This module also carries out the gateway core's rule that a dead connection's writes must not land. When
-//! a new connection may have replaced an older one, the core withholds the older one's writes and asks for
-//! proof that it is still alive. The front end supplies the proof by probing, or the client is disconnected.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,9 +28,6 @@ const MAX_CLIENTS_PER_DISK: usize = 64;
 /// a paused VM looks just the same.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a new client waits while another client of its disk is being probed.
-const PROBE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-const MIN_PROBE_RECHECK: Duration = Duration::from_millis(1);
 
 pub(crate) struct Clients {
     /// A client's key is also its primary token.
@@ -46,8 +38,6 @@ pub(crate) struct Clients {
     resources: WorkerResources,
     to_receive: RunQueue,
     to_send: RunQueue,
-    /// The clients that wait for a probe, and when each next gets a turn. No event announces a probe's end.
-    recheck_at: BTreeMap<usize, Time>,
     /// False if every client in `to_receive` was deferred and no capacity has come back since, so that the
     /// worker sleeps instead of spinning on them.
     may_receive: bool,
@@ -58,21 +48,10 @@ pub(crate) struct Clients {
 struct Client {
     stage: Stage,
     usage: ClientUsage,
-    /// No request has been received from the client yet.
-    is_new: bool,
     /// The disk's size, as the client was last told it.
     size: u64,
     /// No further request is received, and the worker hangs up once those in flight have been answered.
     is_dismissed: bool,
-    probe: Option<PendingProbe>,
-}
-
-/// The core's request for proof that a client on another host is still connected.
-struct PendingProbe {
-    /// The newer client that may have replaced this one.
-    raised_by: ClientId,
-    /// When the core first withheld one of this client's writes.
-    withholding_since: Option<Time>,
 }
 
 enum Stage {
@@ -91,7 +70,6 @@ impl Clients {
             resources: WorkerResources::new(registry, stats),
             to_receive: RunQueue::default(),
             to_send: RunQueue::default(),
-            recheck_at: BTreeMap::new(),
             may_receive: false,
             stopping: false,
             reconnect_on_growth,
@@ -107,9 +85,7 @@ impl Clients {
         if !self.to_send.is_empty() || (self.may_receive && !self.to_receive.is_empty()) {
             return now;
         }
-        let stall_check =
-            if self.resources.budget.is_exhausted() { now + STALL_CHECK_INTERVAL } else { Time::NEVER };
-        self.recheck_at.values().copied().fold(stall_check, Time::min)
+        if self.resources.budget.is_exhausted() { now + STALL_CHECK_INTERVAL } else { Time::NEVER }
     }
 
     /// Tells the clients of every disk that has grown.
@@ -151,15 +127,13 @@ impl Clients {
         }
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
-        core.open(now, id, &name, pending.identity());
+        core.open(now, id, &name, pending.identity(), pending.sharing());
         let usage = ClientUsage::new(id, self.disks.add_client(name, key));
         self.clients.insert(Client {
             stage: Stage::Opening(pending),
             usage,
-            is_new: true,
             size: u64::MAX,
             is_dismissed: false,
-            probe: None,
         });
     }
 
@@ -171,68 +145,6 @@ impl Clients {
                 self.disconnect(now, core, key, &Disconnect::Left);
             }
         }
-    }
-
-    /// Whether a new client's requests can be received yet.
-    ///
-    /// A new client's first request makes the core ask for fresh proof from the disk's other clients, which
-    /// voids any probe that is under way. Probes are scarce, so such a probe first gets a moment to finish.
-    fn try_start_new_client(&mut self, now: Time, key: usize) -> bool {
-        let siblings = self.disks.clients_of(&self.disks.by_key[self.clients[key].usage.disk].name);
-        let latest_probe = siblings.iter().filter_map(|&other| self.clients[other].withholding_since()).max();
-        if let Some(since) = latest_probe
-            && now - since < PROBE_WAIT_TIMEOUT
-        {
-            self.schedule_recheck(now, key, since);
-            return false;
-        }
-        self.clients[key].is_new = false;
-        true
-    }
-
-    /// The core withholds the writes of client `id` from now until the client is shown to be still connected.
-    pub(crate) fn start_probing(&mut self, now: Time, core: &mut Gateway, id: ClientId, raised_by: ClientId) {
-        let key = key_of(id);
-        let Some(client) = self.clients.get_mut(key).filter(|client| client.usage.id == id) else { return };
-        let Stage::Open(frontend) = &mut client.stage else { return };
-        if frontend.has_hung_up() {
-            self.disconnect(now, core, key, &Disconnect::Left);
-        } else if frontend.start_probing() {
-            client.probe = Some(PendingProbe { raised_by, withholding_since: client.withholding_since() });
-            self.to_send.push(key);
-        } else {
-            core.confirm_alive(now, id, raised_by);
-        }
-    }
-
-    /// Probes a client only once one of its writes is withheld. A front end may have only a few probes between
-    /// two replies (NBD has three), and a withheld write ensures that a reply follows each answered probe.
-    fn advance_probe(&mut self, now: Time, core: &mut Gateway, key: usize) {
-        let Client { stage: Stage::Open(frontend), probe: Some(probe), usage, .. } = &mut self.clients[key]
-        else {
-            return;
-        };
-        let (withheld, raised_by) = (core.withheld(usage.id), probe.raised_by);
-        if withheld == 0 {
-            return;
-        }
-        let since = *probe.withholding_since.get_or_insert(now);
-        let expects_reply = usage.in_flight() > withheld;
-        let is_alive =
-            if frontend.has_hung_up() { Err(Disconnect::Left) } else { frontend.probe(expects_reply) };
-        match is_alive {
-            Ok(true) => {
-                core.confirm_alive(now, usage.id, raised_by);
-                self.clients[key].probe = None;
-            }
-            Ok(false) => self.schedule_recheck(now, key, since),
-            Err(reason) => self.disconnect(now, core, key, &reason),
-        }
-    }
-
-    /// Backs off: each pause is an eighth of the time that the client has waited so far.
-    fn schedule_recheck(&mut self, now: Time, key: usize, waiting_since: Time) {
-        self.recheck_at.entry(key).or_insert(now + MIN_PROBE_RECHECK.max((now - waiting_since) / 8));
     }
 
     /// Takes the core's answer to [`open`](Self::open).
@@ -295,17 +207,11 @@ impl Clients {
     pub(crate) fn receive(&mut self, now: Time, core: &mut Gateway) {
         self.may_receive = false;
         self.resources.budget.begin_turn();
-        for (key, _) in self.recheck_at.extract_if(.., |_, at| *at <= now) {
-            self.to_receive.push(key);
-        }
         // The first client in the queue gets whatever capacity its disk has left. Without rotation it would
         // starve the disk's other clients.
         self.to_receive.rotate();
         for _ in 0..self.to_receive.len() {
             let key = self.to_receive.pop().expect("serving a client takes no other out of the queue");
-            if self.clients[key].is_new && !self.try_start_new_client(now, key) {
-                continue;
-            }
             let is_dismissed = self.clients[key].is_dismissed;
             let (Stage::Open(frontend), mut context) = self.context(now, core, key) else { continue };
             let status = if is_dismissed { Ok(ReceiveStatus::Idle) } else { frontend.receive(&mut context) };
@@ -343,6 +249,23 @@ impl Clients {
         self.to_send.push(key);
     }
 
+    /// Hangs up on a client whose request the core has not started, once its earlier ones have been answered.
+    /// A client that is still there reconnects, and sends the request again.
+    pub(crate) fn superseded(&mut self, now: Time, core: &mut Gateway, ticket: u64) {
+        let ticket = ticket.try_into().expect("a ticket is a key");
+        let key = key_of(self.resources.client_of(ticket));
+        self.context(now, core, key).1.withdraw(ticket);
+        let client = &mut self.clients[key];
+        if !mem::replace(&mut client.is_dismissed, true) {
+            tracing::info!(
+                disk = self.disks.by_key[client.usage.disk].name,
+                "hanging up on a connection that writes where another has been at work since it was opened"
+            );
+        }
+        self.to_send.push(key);
+        self.remove_if_finished(now, core, key);
+    }
+
     /// Calls [`Frontend::send`] once for each client that may have replies.
     pub(crate) fn send(&mut self, now: Time, core: &mut Gateway) {
         let held_before = self.resources.budget.held_bytes();
@@ -354,12 +277,8 @@ impl Clients {
                 Ok(false) if is_dismissed && context.usage.is_idle() => {
                     self.disconnect(now, core, key, &Disconnect::Left)
                 }
-                Ok(has_more) => {
-                    if has_more {
-                        self.to_send.push(key);
-                    }
-                    self.advance_probe(now, core, key);
-                }
+                Ok(true) => self.to_send.push(key),
+                Ok(false) => {}
                 Err(reason) => self.disconnect(now, core, key, &reason),
             }
         }
@@ -421,7 +340,7 @@ impl Clients {
         }
     }
 
-    /// Hangs up on a client at once. Its withheld writes never start; its other I/O runs to its end.
+    /// Hangs up on a client at once. The I/O that it has submitted runs to its end.
     fn disconnect(&mut self, now: Time, core: &mut Gateway, key: usize, reason: &Disconnect) {
         let client = &mut self.clients[key];
         reason.log(&self.disks.by_key[client.usage.disk].name);
@@ -430,8 +349,6 @@ impl Clients {
             Stage::Open(_) | Stage::Opening(_) => Ending::Lost,
             &Stage::Disconnected(ending) => ending,
         });
-        client.probe = None;
-        core.abandon_withheld(client.usage.id);
         self.remove_if_finished(now, core, key);
     }
 
@@ -447,7 +364,6 @@ impl Clients {
         self.disks.remove_client(self.clients.remove(key).usage.disk, key);
         self.to_receive.remove(key);
         self.to_send.remove(key);
-        self.recheck_at.remove(&key);
         self.may_receive = true;
     }
 
@@ -469,15 +385,10 @@ impl Clients {
 }
 
 impl Client {
-    fn withholding_since(&self) -> Option<Time> {
-        self.probe.as_ref()?.withholding_since
-    }
-
-    /// Whether the client has tied up memory for too long, through its own fault or by not answering a probe.
+    /// Whether the client has tied up memory for too long.
     fn has_stalled(&self, now: Time) -> bool {
         let Stage::Open(frontend) = &self.stage else { return false };
-        let is_overdue = |since: Option<Time>| since.is_some_and(|since| now - since >= STALL_TIMEOUT);
-        is_overdue(frontend.stalled_since()) || is_overdue(self.withholding_since())
+        frontend.stalled_since().is_some_and(|since| now - since >= STALL_TIMEOUT)
     }
 }
 

@@ -74,10 +74,6 @@ impl ClientUsage {
     pub(crate) fn is_idle(&self) -> bool {
         self.in_flight == 0
     }
-
-    pub(crate) fn in_flight(&self) -> usize {
-        self.in_flight as usize
-    }
 }
 
 impl ClientContext<'_> {
@@ -135,6 +131,12 @@ impl ClientContext<'_> {
         self.disk.operations += 1;
         self.usage.in_flight -= 1;
         tag
+    }
+
+    /// Forgets a request that the core has not started, and that gets no answer.
+    pub(crate) fn withdraw(&mut self, ticket: usize) {
+        self.worker.in_flight.remove(ticket);
+        self.usage.in_flight -= 1;
     }
 
     pub(crate) fn budgets(&mut self) -> Budgets<'_> {

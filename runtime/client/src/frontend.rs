@@ -11,7 +11,7 @@ use mio::event::Event;
 use mio::{Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::{ClientContext, ClientIdentity, Export, Io, IoError, OpenError, Outcome, Time, View};
+use crate::{ClientContext, ClientIdentity, Export, Io, IoError, OpenError, Outcome, Sharing, Time, View};
 
 /// Distinguishes a client's secondary token from its primary one.
 const SECONDARY_TOKEN_BIT: usize = 1 << 32;
@@ -30,6 +30,11 @@ pub trait PendingClient: Send {
 
     /// Must be the same whenever the same client reconnects. See [`identity`](crate::identity).
     fn identity(&self) -> ClientIdentity;
+
+    /// Whether the client is known to be one of several that write the disk together.
+    fn sharing(&self) -> Sharing {
+        Sharing::Exclusive
+    }
 
     /// Called just before [`accept`](Self::accept), with a view that is known to be current for this export,
     /// which no earlier one is. An error refuses the client after all.
@@ -68,30 +73,13 @@ pub trait Frontend: Send {
     /// Tells the client that its disk has grown. Returns false if the protocol has no way to do so.
     fn announce_growth(&mut self, export: Export) -> bool;
 
-    /// Whether the connection has ended *by now*, even if the event that says so has not been seen.
-    ///
-    /// The answer must not be stale. A write can wait in a dead connection while its client reconnects and
-    /// writes newer data to the same block. If the old write were then served, it would undo the new one.
+    /// Whether the connection's end has reached this host, even if the event that says so has not been seen.
+    /// A client that opens the disk next then does not count as a second one.
     fn has_hung_up(&self) -> bool;
 
     /// Whether the client ended the connection on purpose. Otherwise it may reconnect, and its host keeps the disk.
     fn has_closed(&self) -> bool {
         self.has_hung_up()
-    }
-
-    /// Begins to find out whether the client is still connected, because a newer connection to the same disk
-    /// may have replaced this one. Returns false if [`has_hung_up`](Self::has_hung_up) is proof enough, as it
-    /// is for a client on this host. Across a network it is not, since a close can be lost on the way.
-    fn start_probing(&mut self) -> bool {
-        false
-    }
-
-    /// Whether the client's host has acknowledged anything that was sent since
-    /// [`start_probing`](Self::start_probing). No event announces that, so the worker asks repeatedly, and
-    /// withholds the client's writes meanwhile. `expects_reply` says that a reply is still to be sent, which
-    /// can serve as the probe.
-    fn probe(&mut self, _expects_reply: bool) -> Result<bool, Disconnect> {
-        Ok(true)
     }
 
     /// Since when the client has tied up memory, by not reading a reply or by not finishing a request. A worker
@@ -120,8 +108,6 @@ pub enum Disconnect {
     /// The client broke the rules of its protocol.
     #[error(transparent)]
     Protocol(Box<dyn Error + Send + Sync>),
-    #[error("it could not be shown to be still connected")]
-    ProbeFailed,
     #[error("it stalled while holding memory that others need")]
     Stalled,
 }

@@ -31,6 +31,12 @@ pub fn of_unix_peer(socket: &impl AsFd) -> ClientIdentity {
     of_process(peer.and_then(|peer| u32::try_from(peer.pid()).ok()))
 }
 
+/// The name of the program that a client's process runs, if the gateway can see it.
+pub fn program_of(client: ClientIdentity) -> Option<String> {
+    let ClientIdentity::Process { pid, .. } = client else { return None };
+    Some(fs::read_to_string(format!("/proc/{pid}/comm")).ok()?.trim_end().to_owned())
+}
+
 /// The process that the library runs in.
 pub fn of_this_process() -> ClientIdentity {
     of_process(Some(std::process::id()))

@@ -186,9 +186,7 @@ impl Worker {
                 GatewayEffect::Opened { client, result } => {
                     self.clients.opened(now, &mut self.core, client, result)
                 }
-                GatewayEffect::Doubt { client, raised_by } => {
-                    self.clients.start_probing(now, &mut self.core, client, raised_by)
-                }
+                GatewayEffect::Superseded { tag, .. } => self.clients.superseded(now, &mut self.core, tag),
                 GatewayEffect::ToControl(request) => self.environment.request(request),
             }
         }

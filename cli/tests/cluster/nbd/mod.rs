@@ -1,6 +1,7 @@
 //! The gateway as its NBD clients see it: the usual tools, a restart, and hostile clients.
 
 mod hostile;
+mod late_writes;
 mod limits;
 pub(crate) mod qemu_io;
 pub(crate) mod raw;

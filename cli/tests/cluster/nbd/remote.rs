@@ -1,7 +1,8 @@
 //! Clients on another host, whose hang-ups the gateway's host may see late or never.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -53,6 +54,23 @@ fn clients_on_another_host_go_on_writing_however_often_their_disk_is_opened() {
             rig.client("vm").read(0, 512).unwrap();
         }
     });
+}
+
+#[test]
+fn a_client_on_another_host_that_would_use_many_connections_is_not_hung_up_on() {
+    let (rig, host) = (small_cluster(1), OtherHost::new());
+    host.qemu_options(&rig);
+    let uri = format!("nbds://{}/vm?tls-certificates={}", host.gateway, certificates(&rig).display());
+    rig.run("disk create vm 2G");
+    // nbdcopy gives each connection 128 MiB at a time.
+    let path = rig.dir().join("image.raw");
+    let image = File::create(&path).unwrap();
+    for part in 0..16 {
+        image.write_all_at(&vec![1; 256 << 10], part << 27).unwrap();
+    }
+    for _ in 0..20 {
+        succeed(host.tool("nbdcopy --connections=8 --threads=8").arg(&path).arg(&uri));
+    }
 }
 
 /// A network namespace, connected to ours by a veth pair.

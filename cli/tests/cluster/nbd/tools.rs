@@ -25,9 +25,13 @@ fn nbdinfo_finds_every_feature_and_lists_every_disk() {
     let [web_1, web_2] = &listing["exports"].as_array().unwrap()[..] else { panic!("{listing}") };
     assert_eq!((&web_1["export-name"], &web_1["export-size"]), (&json!("web-1"), &json!(50_u64 << 30)));
     assert_eq!((&web_2["block_size_minimum"], &web_2["contexts"]), (&json!(1), &json!(["base:allocation"])));
-    for feature in ["df", "fast_zero", "flush", "fua", "multi_conn", "trim", "zero"] {
+    for feature in ["df", "fast_zero", "flush", "fua", "trim", "zero"] {
         assert_eq!(web_2[format!("can_{feature}")], true, "{feature}");
     }
+    rig.run("disk snapshot web-2 daily");
+    let snapshot = nbdinfo(&rig.uri("web-2@daily").to_string());
+    assert_eq!(web_2["can_multi_conn"], false, "a writer was offered several connections");
+    assert_eq!(snapshot["exports"][0]["can_multi_conn"], true);
     assert!(
         complaint_of(&mut tool(&format!("qemu-img info {}", rig.uri("web-3"))))
             .contains("no disk named web-3")
@@ -114,6 +118,16 @@ fn fio_verifies_what_four_connections_wrote_at_once_and_nothing_is_logged() {
     succeed(&mut tool(&format!("fio --name=check --ioengine=nbd --uri={} {job} {spread}", rig.uri("vm"))));
     let log = fs::read_to_string(rig.process("g1").log).unwrap();
     assert!(!log.contains("hung up"), "a bare close is routine:\n{log}");
+}
+
+#[test]
+fn the_jobs_of_fio_may_overwrite_each_other() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    for kind in ["", "--thread"] {
+        let job = format!("--rw=randwrite --iodepth=8 --loops=8 --numjobs=4 {kind}");
+        succeed(&mut tool(&format!("fio --name=all --ioengine=nbd --uri={} {job}", rig.uri("vm"))));
+    }
 }
 
 #[test]

@@ -16,6 +16,11 @@ fn a_disk_is_served_over_tcp_on_a_loopback_address() {
     let host = rig.process("g1").address;
     reconfigure(&rig, &format!("listen = '{host}:10809'"));
     round_trip(&rig, &format!("nbd://{host}/vm"));
+
+    // Connections that keep to their own parts of the disk need not be known as fio's.
+    let job = "--rw=randwrite --iodepth=8 --verify=crc32c --verify_state_save=0";
+    let spread = "--numjobs=3 --size=16M --offset_increment=16M";
+    succeed(&mut tool(&format!("fio --name=check --ioengine=nbd --uri=nbd://{host}/vm {job} {spread}")));
 }
 
 #[test]

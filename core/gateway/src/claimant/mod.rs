@@ -100,7 +100,7 @@ impl Claimant {
     /// Only a write counts as an awaited client's comeback, or as a successor's taking over. Several clients
     /// may share an address, so a tool that merely reads from there must not pass for the guest, nor have it
     /// barred.
-    pub(crate) fn note_first_write(&mut self, id: ClientId) {
+    pub(crate) fn note_write(&mut self, id: ClientId) {
         if let Some(connection) = self.connections.iter().find(|connection| connection.id == id) {
             self.awaited.remove(&connection.identity);
             if connection.is_successor {

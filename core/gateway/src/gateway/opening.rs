@@ -7,7 +7,7 @@ use super::reconnection::ReconnectGuard;
 use super::{Gateway, Output, limits_of};
 use crate::attachment::DiskAttachment;
 use crate::claimant::{Claimant, Demand, ExportId};
-use crate::{ClientId, Ending, Export, OpenError};
+use crate::{ClientId, Ending, Export, OpenError, Sharing};
 
 #[derive(Debug)]
 pub(super) struct Client {
@@ -15,18 +15,28 @@ pub(super) struct Client {
     /// The disk, or snapshot of it, that the client's requests go to. `None` before it is admitted, and once
     /// it is fenced.
     pub(super) target: Option<ExportId>,
-    pub(super) guard: ReconnectGuard,
+    pub(super) identity: ClientIdentity,
+    sharing: Sharing,
+    /// `None` unless the client may write, and may repeat its writes on another connection.
+    pub(super) guard: Option<ReconnectGuard>,
 }
 
 impl Gateway {
     /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`, and answers with [`Output::Opened`]. Opening a disk
     /// claims it for this host. A client must have the same `identity` whenever it reconnects.
-    pub fn open(&mut self, now: Time, client: ClientId, export: &str, identity: ClientIdentity) {
+    pub fn open(
+        &mut self,
+        now: Time,
+        client: ClientId,
+        export: &str,
+        identity: ClientIdentity,
+        sharing: Sharing,
+    ) {
         self.cx.now = now;
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));
         self.clients.insert(
             client,
-            Client { export: export.to_owned(), target: None, guard: ReconnectGuard::default() },
+            Client { export: export.to_owned(), target: None, identity, sharing, guard: None },
         );
         let serial = self.cx.draw_serial();
         self.claimant(export).connect(now, serial, client, identity);
@@ -41,7 +51,7 @@ impl Gateway {
 
     /// Also withdraws an open that has not been answered.
     pub fn close(&mut self, now: Time, client: ClientId, ending: Ending) {
-        self.abandon_withheld(client);
+        let ending = self.end_guarding(client, ending);
         self.start_waiting_before_close(now, client);
         self.scheduler.leave(client);
         if let Some(Client { export, .. }) = self.clients.remove(&client)
@@ -144,6 +154,9 @@ impl Gateway {
             record.target = Some(target);
             Export::of(&self.cx.view, &record.export).expect("the export was just found in this view")
         });
+        if record.sharing == Sharing::Exclusive && result.as_ref().is_ok_and(|export| !export.read_only) {
+            self.begin_guarding(client);
+        }
         self.cx.out.push_back(Output::Opened { client, result });
     }
 }

@@ -1,135 +1,107 @@
-//! A dead connection's writes never land after its client has reconnected.
+//! A write of a connection that its client has given up never lands on newer data.
 //!
-//! A client that reconnects sends its unanswered writes again, and then newer data. Meanwhile the old
-//! connection may still have writes in its socket, and the gateway may not have seen it close. If one of
-//! those were started now, it would get a higher stamp than the newer data.
+//! A client that gives a connection up sends its unanswered writes again on another, and then newer data.
+//! Meanwhile the old connection may still have writes in its socket, in the network or in a proxy. If one of
+//! those were started now, it would get a higher stamp than the newer data. Nothing tells the gateway which
+//! connection was given up: a close can be lost, and a proxy answers in its client's place.
 //!
-//! So the first request of each new connection puts every other connection to that disk in doubt. The writes
-//! of a connection in doubt are withheld until the front end shows that its client was still there *after*
-//! that moment, which means that the new connection was not its successor. Requests that were submitted
-//! before that moment are safe: they take effect before the new connection's.
+//! But hanging up is always safe, since a client that is still there reconnects and sends its writes again.
+//! And a connection's writes were all sent after it was opened. So one rule is enough: **a connection may not
+//! write bytes that another has written, or a newer one has read, since it was opened.** One that tries is
+//! *superseded*. Requests that it submitted before are safe, because overlapping requests take effect in the
+//! order of their submission.
+//!
+//! Reads count because a guest that has crashed repeats nothing, and the next one must not see a block change.
 
 use std::mem;
 
-use paddock_types::Time;
+use paddock_membership::ClientIdentity;
 
-use super::{Gateway, Output};
-use crate::{ClientId, Io, IoError, Wait, WaitReason};
+use super::Gateway;
+use super::byte_ranges::ByteRanges;
+use crate::{ClientId, Ending, Io};
 
-/// What is known of one connection, for the rule above.
+/// What is known of one connection that may write, for the rule above.
 #[derive(Debug, Default)]
 pub(super) struct ReconnectGuard {
-    usage: Usage,
-    doubt: Option<Doubt>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Usage {
-    #[default]
-    Unused,
-    HasRead,
-    HasWritten,
-}
-
-/// The connection may be dead, and `raised_by` its successor.
-#[derive(Debug)]
-struct Doubt {
-    raised_by: ClientId,
-    withheld: Vec<WithheldWrite>,
-}
-
-#[derive(Debug)]
-struct WithheldWrite {
-    tag: u64,
-    io: Io,
-    since: Time,
+    /// The disk's other connections that may write, by whether they were opened before this one.
+    older: Vec<ClientId>,
+    newer: Vec<ClientId>,
+    /// What this connection may no longer write.
+    forbidden: ByteRanges,
+    is_superseded: bool,
+    /// A newer connection has written since this one's last request.
+    is_replaced: bool,
+    /// The claimant has been told of a write since any connection to the disk last ended.
+    has_reported_write: bool,
 }
 
 impl Gateway {
-    /// Answers an [`Output::Doubt`]: the client has shown a sign of life since then. Its withheld writes
-    /// start.
-    pub fn confirm_alive(&mut self, now: Time, client: ClientId, raised_by: ClientId) {
-        let Some(record) = self.clients.get_mut(&client) else { return };
-        if let Some(doubt) = record.guard.doubt.take_if(|doubt| doubt.raised_by == raised_by) {
-            for WithheldWrite { tag, io, .. } in doubt.withheld {
-                self.submit(now, client, tag, io);
+    /// Makes the rule above hold between a connection that has just been admitted and the others.
+    pub(super) fn begin_guarding(&mut self, client: ClientId) {
+        let claimant = &self.claimants[&self.clients[&client].export];
+        let mut older = Vec::new();
+        for other in Vec::from_iter(claimant.open_connections()) {
+            if let Some(guard) = self.guard(other) {
+                guard.newer.push(client);
+                older.push(other);
             }
         }
+        let record = self.clients.get_mut(&client).expect("it has just been admitted");
+        record.guard = Some(ReconnectGuard { older, ..ReconnectGuard::default() });
     }
 
-    /// How many of the client's writes wait for [`Self::confirm_alive`].
-    pub fn withheld(&self, client: ClientId) -> usize {
-        let doubt = self.clients.get(&client).and_then(|client| client.guard.doubt.as_ref());
-        doubt.map_or(0, |doubt| doubt.withheld.len())
-    }
-
-    /// Fails the withheld writes of a connection that is over. Closing it does so too.
-    pub fn abandon_withheld(&mut self, client: ClientId) {
-        let Some(doubt) = self.clients.get_mut(&client).and_then(|it| it.guard.doubt.as_mut()) else {
-            return;
-        };
-        for WithheldWrite { tag, .. } in mem::take(&mut doubt.withheld) {
-            self.cx.out.push_back(Output::Done { client, tag, result: Err(IoError::Fenced) });
-        }
-    }
-
-    /// Notes the connection's first request and its first write. Returns the request, unless it is a write
-    /// that must be withheld.
-    pub(super) fn withhold_if_in_doubt(&mut self, client: ClientId, tag: u64, io: Io) -> Option<Io> {
-        let Some(record) = self.clients.get_mut(&client).filter(|it| matches!(it.target, Some((_, None))))
-        else {
-            return Some(io);
-        };
-        let (before, writes) = (record.guard.usage, io.writes());
-        let is_first_write = writes && before != Usage::HasWritten;
-        if is_first_write {
-            record.guard.usage = Usage::HasWritten;
-            self.claimants.get_mut(&record.export).expect("an open disk is claimed").note_first_write(client);
-        } else if before == Usage::Unused {
-            record.guard.usage = Usage::HasRead;
-        }
-        let io = match &mut record.guard.doubt {
-            Some(doubt) if writes => {
-                doubt.withheld.push(WithheldWrite { tag, io, since: self.cx.now });
-                None
+    /// Returns how the connection's end counts. One that the client has replaced is not waited for, although
+    /// the gateway may notice its loss only minutes later.
+    pub(super) fn end_guarding(&mut self, client: ClientId, ending: Ending) -> Ending {
+        let Some(record) = self.clients.get_mut(&client) else { return ending };
+        let is_process = matches!(record.identity, ClientIdentity::Process { .. });
+        let Some(ended) = record.guard.take() else { return ending };
+        let others = [ended.older, ended.newer].concat();
+        for &other in &others {
+            if let Some(guard) = self.guard(other) {
+                guard.older.retain(|&it| it != client);
+                guard.newer.retain(|&it| it != client);
+                guard.has_reported_write = false;
             }
-            _ => Some(io),
+        }
+        // The other connections of an address may be another program's, but those of a process are its own.
+        let is_replaced = ended.is_replaced || (ended.is_superseded && is_process && !others.is_empty());
+        if is_replaced && !self.cx.is_stopping { Ending::Closed } else { ending }
+    }
+
+    /// Whether the request may start. If so, it is held against the disk's other connections.
+    pub(super) fn passes_guard(&mut self, client: ClientId, io: &Io) -> bool {
+        let Some(record) = self.clients.get_mut(&client).filter(|it| it.target.is_some()) else {
+            return true;
         };
-        if is_first_write {
+        let Some(guard) = &mut record.guard else { return true };
+        let bytes = io.offset()..io.offset().saturating_add(io.length().into());
+        guard.is_superseded |= io.writes() && guard.forbidden.overlaps(&bytes);
+        if guard.is_superseded {
+            return false;
+        }
+        guard.is_replaced = false;
+        let (older, newer) = match io {
+            Io::Write { .. } | Io::Zero { .. } => (guard.older.clone(), guard.newer.clone()),
+            Io::Read { .. } => (guard.older.clone(), Vec::new()),
+            Io::Status { .. } | Io::Changes { .. } => return true,
+        };
+        if io.writes() && !mem::replace(&mut guard.has_reported_write, true) {
             let export = record.export.clone();
+            self.claimants.get_mut(&export).expect("an open disk is claimed").note_write(client);
             self.review_claim(&export);
         }
-        if before == Usage::Unused {
-            self.doubt_others(client);
-        }
-        io
-    }
-
-    pub(super) fn withheld_waits(&self) -> Vec<Wait> {
-        let mut waits = Vec::new();
-        for (&client, record) in &self.clients {
-            for &WithheldWrite { tag, since, .. } in
-                record.guard.doubt.iter().flat_map(|doubt| &doubt.withheld)
-            {
-                waits.push(Wait {
-                    client,
-                    tag,
-                    export: record.export.clone(),
-                    since,
-                    reason: WaitReason::ClientProbe,
-                });
+        for &other in older.iter().chain(&newer) {
+            if let Some(guard) = self.guard(other) {
+                guard.forbidden.insert(bytes.clone());
+                guard.is_replaced |= io.writes() && older.contains(&other);
             }
         }
-        waits
+        true
     }
 
-    fn doubt_others(&mut self, raised_by: ClientId) {
-        let claimant = &self.claimants[&self.clients[&raised_by].export];
-        for client in claimant.open_connections().filter(|&other| other != raised_by) {
-            let doubt = &mut self.clients.get_mut(&client).expect("a connection is a client").guard.doubt;
-            let withheld = doubt.take().map_or_else(Vec::new, |earlier| earlier.withheld);
-            *doubt = Some(Doubt { raised_by, withheld });
-            self.cx.out.push_back(Output::Doubt { client, raised_by });
-        }
+    fn guard(&mut self, client: ClientId) -> Option<&mut ReconnectGuard> {
+        self.clients.get_mut(&client)?.guard.as_mut()
     }
 }

@@ -34,7 +34,7 @@ impl Gateway {
                 }
             }
         }
-        let mut waits = self.withheld_waits();
+        let mut waits = Vec::new();
         for (number, request) in self.requests.iter() {
             let in_scheduler = || {
                 if self.scheduler.is_window_full(self.cx.now, request.flow) {
@@ -68,8 +68,7 @@ impl Gateway {
     /// wait behind.
     pub(super) fn warn_of_slow_requests(&mut self) {
         self.warn_at = Time::NEVER;
-        let scheduled = self.requests.first().map(|(_, request)| request.submitted_at);
-        let oldest = self.withheld_waits().iter().map(|wait| wait.since).chain(scheduled).min();
+        let oldest = self.requests.first().map(|(_, request)| request.submitted_at);
         let (Some(oldest), Some(threshold)) = (oldest, self.cx.tuning.slow_request) else { return };
         let now = self.cx.now;
         if now < oldest + threshold {

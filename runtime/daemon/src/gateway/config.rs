@@ -23,6 +23,9 @@ pub struct GatewayConfig {
     /// Only for a host whose clients all do reconnect.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub reconnect_on_growth: bool,
+    /// The programs whose processes may write one disk together through `socket`, by their names in `ps`. By
+    /// default only fio. Never name one that reconnects, nor a proxy.
+    pub shared_writers: Option<Vec<String>>,
     pub tls: Option<NbdTls>,
 }
 
@@ -40,6 +43,7 @@ impl GatewayConfig {
             socket: self.socket.clone(),
             listen: self.listen,
             tls: self.tls.clone(),
+            shared_writers: self.shared_writers.clone().unwrap_or_else(|| vec!["fio".to_owned()]),
         }
     }
 }

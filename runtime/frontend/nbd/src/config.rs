@@ -18,6 +18,8 @@ pub struct Config {
     /// A TCP address. It must be a loopback address unless `tls` is set.
     pub listen: Option<SocketAddr>,
     pub tls: Option<Tls>,
+    /// The programs whose processes may write one disk together through the unix socket.
+    pub shared_writers: Vec<String>,
 }
 
 /// Makes every client of the TCP address start TLS and show a certificate. All files are PEM.

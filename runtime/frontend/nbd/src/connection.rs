@@ -14,7 +14,6 @@ use paddock_client::{
 use paddock_nbd::{Answer, Command, Extent, Failure, Step, Tag, Transmission};
 use smallvec::SmallVec;
 
-use crate::probe::Probe;
 use crate::socket::Socket;
 
 /// In one turn a connection gets one read of this size, or one of [`MAX_PAYLOAD_READ_BYTES`] for the rest of a
@@ -190,19 +189,6 @@ impl Frontend for Connection {
 
     fn has_closed(&self) -> bool {
         self.input == Input::Ended || (self.socket.has_hung_up() && !self.socket.is_broken())
-    }
-
-    fn start_probing(&mut self) -> bool {
-        self.socket.start_probing()
-    }
-
-    fn probe(&mut self, expects_reply: bool) -> Result<bool, Disconnect> {
-        match self.socket.probe()? {
-            Probe::Answered => Ok(true),
-            // A reply that is still to come will serve as the probe. Without one, no proof can ever arrive.
-            Probe::Exhausted if !expects_reply => Err(Disconnect::ProbeFailed),
-            Probe::Exhausted | Probe::UnderWay => Ok(false),
-        }
     }
 
     fn stalled_since(&self) -> Option<Time> {

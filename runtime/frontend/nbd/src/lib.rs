@@ -8,9 +8,7 @@ mod config;
 mod connection;
 mod listener;
 mod negotiation;
-mod probe;
 mod server;
-mod sock_diag;
 mod socket;
 
 pub use config::{Config, StartError, Tls};

@@ -40,6 +40,7 @@ pub struct Server {
     tcp: Option<TcpListener>,
     /// Applies to `tcp` only.
     tls: Option<Arc<ServerConfig>>,
+    shared_writers: Vec<String>,
     pool: Arc<WorkerPool>,
     barrier: ReadBarrier,
     mailbox: Arc<Mailbox<ToServer>>,
@@ -91,6 +92,7 @@ impl Server {
             unix,
             tcp,
             tls,
+            shared_writers: config.shared_writers.clone(),
             barrier: pool.read_barrier(),
             pool,
             negotiations: BTreeMap::new(),
@@ -155,8 +157,9 @@ impl Server {
 
     fn accept(&mut self) {
         for _ in 0..MAX_ACCEPTS_PER_TURN {
-            let Self { unix, tcp, tls, .. } = &*self;
-            let by_path = unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?)?, None)));
+            let Self { unix, tcp, tls, shared_writers, .. } = &*self;
+            let by_path =
+                unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?, shared_writers)?, None)));
             let by_tcp = tcp.as_ref().map(|listener| Ok((Socket::tcp(listener.accept()?.0)?, tls.clone())));
             let mut has_accepted = false;
             for accepted in [by_path, by_tcp].into_iter().flatten() {

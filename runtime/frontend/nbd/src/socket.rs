@@ -10,13 +10,10 @@ use std::time::Duration;
 use mio::event::{Event, Source};
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
-use paddock_client::{ClientIdentity, identity, is_ready};
+use paddock_client::{ClientIdentity, Sharing, identity, is_ready};
 use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
-
-use crate::probe::{Probe, Prober};
-use crate::sock_diag;
 
 /// With the default size, the reply to a large read would take many wake-ups to send. The kernel may cap this.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
@@ -25,44 +22,26 @@ const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 trait Stream: Read + Write + Source + AsFd + Send {
-    /// Whether the client has closed, although the close has not reached this end yet.
-    fn is_closing_unseen(&self) -> bool {
-        false
-    }
-
     /// Whether the connection ended by a reset or a timeout, and not by an orderly close.
     fn is_broken(&self) -> bool {
         false
-    }
-
-    /// How much of what was written the client's host has yet to acknowledge, if that can be found out.
-    fn unacknowledged_bytes(&self) -> Option<usize> {
-        None
     }
 }
 
 impl Stream for UnixStream {}
 
 impl Stream for TcpStream {
-    fn is_closing_unseen(&self) -> bool {
-        matches!((self.peer_addr(), self.local_addr()), (Ok(client), Ok(us)) if sock_diag::is_closing(client, us))
-    }
-
     /// A close shuts one direction. Only a reset or a timeout shuts both.
     fn is_broken(&self) -> bool {
         is_ready(self, PollFlags::HUP)
-    }
-
-    fn unacknowledged_bytes(&self) -> Option<usize> {
-        sock_diag::unacknowledged_bytes(self.peer_addr().ok()?, self.local_addr().ok()?)
     }
 }
 
 pub(crate) struct Socket {
     stream: Box<dyn Stream>,
     pub(crate) identity: ClientIdentity,
+    pub(crate) sharing: Sharing,
     tls: Option<Box<ServerConnection>>,
-    prober: Prober,
     token: Token,
     /// Stays set until a read has emptied the socket, since no further event comes before that.
     readable: bool,
@@ -75,9 +54,14 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub(crate) fn unix(stream: UnixStream) -> io::Result<Self> {
+    /// `shared_writers` are the programs whose processes write a disk together.
+    pub(crate) fn unix(stream: UnixStream, shared_writers: &[String]) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
-        Ok(Self::new(identity::of_unix_peer(&stream), Box::new(stream)))
+        let mut socket = Self::new(identity::of_unix_peer(&stream), Box::new(stream));
+        if identity::program_of(socket.identity).is_some_and(|program| shared_writers.contains(&program)) {
+            socket.sharing = Sharing::Shared;
+        }
+        Ok(socket)
     }
 
     pub(crate) fn tcp(stream: TcpStream) -> io::Result<Self> {
@@ -93,8 +77,8 @@ impl Socket {
         Self {
             stream,
             identity,
+            sharing: Sharing::Exclusive,
             tls: None,
-            prober: Prober::default(),
             token,
             readable: true,
             closing: false,
@@ -143,36 +127,13 @@ impl Socket {
         self.congested
     }
 
-    /// The client's end is checked first. In the other order, a close that moved from there to this end between the
-    /// two checks would be missed by both.
     pub(crate) fn has_hung_up(&self) -> bool {
-        self.stream.is_closing_unseen() || is_ready(&self.stream, PollFlags::RDHUP)
-    }
-
-    /// Returns whether probing is needed. A client without TLS is on this host, where `has_hung_up` is exact.
-    pub(crate) fn start_probing(&mut self) -> bool {
-        if self.tls.is_some() {
-            self.prober.start();
-        }
-        self.tls.is_some()
+        is_ready(&self.stream, PollFlags::RDHUP)
     }
 
     /// Whether the network ended the connection, or may have. Then the client may be about to reconnect.
     pub(crate) fn is_broken(&self) -> bool {
         self.stream.is_broken()
-    }
-
-    pub(crate) fn probe(&mut self) -> io::Result<Probe> {
-        if self.stream.unacknowledged_bytes().is_some_and(|bytes| self.prober.is_answered(bytes)) {
-            return Ok(Probe::Answered);
-        }
-        if self.tls.as_ref().is_some_and(|tls| tls.wants_write()) {
-            return Ok(Probe::UnderWay);
-        }
-        match self.prober.probe(&mut self.stream) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(Probe::UnderWay),
-            other => other,
-        }
     }
 
     /// Returns zero if nothing has arrived. The end of the input is an error.
@@ -210,7 +171,7 @@ impl Socket {
         let result = match &mut self.tls {
             Some(tls) => tls.writer().write_vectored(pieces).and_then(|bytes| {
                 taken = bytes;
-                flush_tls(tls, &mut self.prober.records(&mut self.stream))
+                flush_tls(tls, &mut self.stream)
             }),
             None if pieces.is_empty() => Ok(()),
             None => self.stream.write_vectored(pieces).map(|bytes| taken = bytes),
@@ -228,7 +189,7 @@ impl Drop for Socket {
         if let Some(tls) = &mut self.tls {
             // Also sends the alert that tells a client why its certificate was refused.
             tls.send_close_notify();
-            let _ = flush_tls(tls, &mut self.prober.records(&mut self.stream));
+            let _ = flush_tls(tls, &mut self.stream);
         }
     }
 }

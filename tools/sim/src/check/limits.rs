@@ -38,7 +38,6 @@ impl Meters {
             ToGateway::Submit(client, tag, ref io) => self.submit(now, client, tag, io),
             ToGateway::ClientExited(..)
             | ToGateway::PrepareToStop
-            | ToGateway::ConfirmAlive { .. }
             | ToGateway::ForgetExited { .. }
             | ToGateway::Reply { .. }
             | ToGateway::Disconnected(_) => {}

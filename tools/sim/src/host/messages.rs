@@ -54,10 +54,6 @@ pub(crate) enum ToGateway {
     PrepareToStop,
     /// A process that has no connection to the export has ended.
     ClientExited(String, ClientIdentity),
-    ConfirmAlive {
-        client: ClientId,
-        raised_by: ClientId,
-    },
     /// Every client process that is not among these has ended.
     ForgetExited {
         client: ClientId,
@@ -114,10 +110,8 @@ pub(crate) enum Effect {
     QuorumStatus(Arc<QuorumStatus>),
     Opened(ClientId, Result<Export, OpenError>),
     Done(u64, Result<Outcome, IoError>),
-    Doubt {
-        client: ClientId,
-        raised_by: ClientId,
-    },
+    /// The gateway has not started a request, and hangs up on its connection.
+    Superseded(ClientId),
     /// A request to a disk with limits has succeeded. The flag says whether the gateway enforced them.
     Metered {
         tag: u64,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use paddock_gateway::{ClientId, Ending};
 use paddock_membership::{Bar, ClientIdentity};
 
-use super::World;
+use super::{Observation, World};
 use crate::host::{HostId, Input, ToGateway};
 
 #[derive(Debug, Default)]
@@ -102,11 +102,10 @@ impl World {
         self.forget_exited(host, id);
     }
 
-    /// Probes a connection that the gateway suspects of being dead. A dead one never answers.
-    pub(super) fn probe_connection(&mut self, id: ClientId, raised_by: ClientId) {
-        if let Some(&Connection { host, state: State::Open, .. }) = self.connections.by_id.get(&id) {
-            self.enqueue(host, Input::Gateway(ToGateway::ConfirmAlive { client: id, raised_by }));
-        }
+    /// The gateway hangs up on a connection.
+    pub(super) fn hang_up_on_client(&mut self, id: ClientId) {
+        self.end_connection(id, Ending::Lost);
+        self.observations.push_back(Observation::HungUp(id));
     }
 
     pub(super) fn lose_connections(&mut self, host: HostId) {

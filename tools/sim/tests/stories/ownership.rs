@@ -152,6 +152,39 @@ fn a_write_that_was_left_in_a_dead_connection_does_not_land_on_newer_data() {
 }
 
 #[test]
+fn a_write_that_was_left_in_a_dead_connection_does_not_land_after_a_failover() {
+    for dead_is_older in [true, false] {
+        let (mut cluster, older, block) = monday(Sim::new());
+        let newer = cluster.reconnect(older, "web-1").unwrap();
+        let (dead, guest) = if dead_is_older { (older, newer) } else { (newer, older) };
+        cluster.write(guest, block, "wednesday");
+        let late = cluster.begin_write(dead, block, "tuesday");
+        assert!(cluster.stalls(late));
+        assert_eq!(cluster.read(guest, block), "wednesday");
+    }
+}
+
+#[test]
+fn a_write_that_was_left_in_a_dead_connection_does_not_change_what_the_next_has_read() {
+    let (mut cluster, dead, block) = monday(Sim::new());
+    let guest = cluster.reconnect(dead, "web-1").unwrap();
+    assert_eq!(cluster.read(guest, block), "monday");
+    let late = cluster.begin_write(dead, block, "tuesday");
+    assert!(cluster.stalls(late));
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_client_that_reconnects_before_its_gateway_sees_the_break_releases_its_disk_as_it_closes() {
+    let (mut cluster, dead, block) = monday(Sim::new());
+    let guest = cluster.reconnect(dead, "web-1").unwrap();
+    cluster.write(guest, block, "tuesday");
+    cluster.break_connection(dead);
+    cluster.disconnect(guest);
+    cluster.open(cluster.gateway(2), block);
+}
+
+#[test]
 fn reading_at_a_destination_moves_no_disk_and_cancelling_leaves_it_with_the_source() {
     let (mut cluster, [source, destination], block) = migrating();
     cluster.stop(source.gateway, Ending::Kill);

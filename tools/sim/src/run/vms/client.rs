@@ -99,7 +99,7 @@ impl Role {
 }
 
 impl Connection {
-    fn id(self) -> Option<ClientId> {
+    pub(super) fn id(self) -> Option<ClientId> {
         match self {
             Self::Opening { id } | Self::Open { id, .. } => Some(id),
             Self::Lost { .. } => None,

@@ -165,6 +165,11 @@ impl Vms {
         match *observation {
             Observation::VmOpened(connection, ref result) => self.opened(world, connection, result),
             Observation::VmDone(tag, ref result) => self.answered(world, tag, result)?,
+            Observation::HungUp(connection) => {
+                for id in self.clients_where(|client| client.connection.id() == Some(connection)) {
+                    self.hang_up(world, id);
+                }
+            }
             Observation::Leaving(host) => {
                 for id in self.clients_where(|client| client.host == host) {
                     self.hang_up(world, id);

@@ -1,0 +1,76 @@
+//! Writes that reach the gateway after their client has given their connection up, while that connection looks
+//! alive. So it does behind a proxy, when its close was lost, and when the close waits behind unread data.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use super::{raw, reconfigure, small_cluster};
+use crate::rig::{Rig, WAIT_TIMEOUT};
+
+const BLOCK_BYTES: u32 = 4096;
+
+#[test]
+fn a_write_that_a_proxy_delivers_late_never_lands_on_newer_data() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    for is_first_request in [false, true] {
+        let mut old = raw::open(&rig, "vm");
+        if !is_first_request {
+            write(&mut old, 1);
+        }
+        let new = raw::open(&rig, "vm");
+        assert_late_write_is_dropped(old, new);
+    }
+}
+
+#[test]
+fn a_late_write_never_lands_on_newer_data_after_a_failover_to_a_connection_that_was_open() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let address = listen(&rig);
+    for fails_over_to_older in [false, true] {
+        let mut connections = [open(&address), open(&address)];
+        if fails_over_to_older {
+            connections.reverse();
+        }
+        let [given_up, other] = connections;
+        assert_late_write_is_dropped(given_up, other);
+    }
+}
+
+#[track_caller]
+fn assert_late_write_is_dropped(mut given_up: impl Read + Write, mut other: impl Read + Write) {
+    write(&mut other, 0xbb);
+    send_write(&mut given_up, 0xaa);
+    let is_answered = given_up.read_exact(&mut [0; 16]).is_ok();
+
+    other.write_all(&raw::request(raw::READ, 0, 1)).unwrap();
+    let mut reply = [0; 16 + 1];
+    other.read_exact(&mut reply).unwrap();
+    assert_eq!(reply[16], 0xbb, "the late write has landed");
+    assert!(!is_answered, "a write that was dropped was answered");
+}
+
+fn listen(rig: &Rig) -> String {
+    let address = format!("{}:10809", rig.process("g1").address);
+    reconfigure(rig, &format!("listen = '{address}'"));
+    address
+}
+
+fn open(address: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    stream.write_all(&raw::export_name("vm")).unwrap();
+    raw::await_export(&mut stream);
+    stream
+}
+
+fn send_write(stream: &mut impl Write, byte: u8) {
+    let request = [raw::request(raw::WRITE, 0, BLOCK_BYTES), vec![byte; BLOCK_BYTES as usize]];
+    stream.write_all(&request.concat()).unwrap();
+}
+
+fn write(stream: &mut (impl Read + Write), byte: u8) {
+    send_write(stream, byte);
+    raw::await_replies(stream, 1);
+}
