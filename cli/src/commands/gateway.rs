@@ -34,6 +34,9 @@ pub(crate) enum Command {
         /// Only this disk
         #[arg(long)]
         disk: Option<String>,
+        /// Also let in the processes that lost those disks and still run; an old VM among them would write again
+        #[arg(long)]
+        force: bool,
     },
     /// Show or set how long an absent gateway keeps its disks
     #[command(after_help = "Example:\n  paddock gateway hold 5m")]
@@ -62,8 +65,8 @@ impl Command {
                 let gateway = client.evict_gateway(&name)?;
                 context.show(&gateway, format!("{name} has no disks now, and is {}", bars(&gateway)));
             }
-            Self::Readmit { name, disk } => {
-                let gateway = context.client()?.readmit_gateway(&name, disk.as_deref())?;
+            Self::Readmit { name, disk, force } => {
+                let gateway = context.client()?.readmit_gateway(&name, disk.as_deref(), force)?;
                 context.show(&gateway, format!("{name} is {}", bars(&gateway)));
             }
             Self::Hold { time } => {

@@ -70,6 +70,8 @@ fn a_migration_moves_the_attachment_and_a_take_over_ends_it() {
     assert!(destination.write(0, b"stolen").is_err());
     assert_kept_from(&rig, "g2", "web-1");
     rig.run("disk attach web-1 --to g1");
+    assert!(open(&rig, "g1", "web-1").is_err(), "the migration's source has come back");
+    drop(source);
     assert_eq!(open(&rig, "g1", "web-1").unwrap().read(0, 6).unwrap(), b"friday");
 }
 

@@ -10,7 +10,7 @@ use paddock_load::{Client, Uri};
 use rustix::process::Signal;
 
 use crate::nbd::qemu_io::QemuIo;
-use crate::nbd::{raw, reconfigure};
+use crate::nbd::{complaint_of, raw, reconfigure, tool};
 use crate::rig::{self, Rig, WAIT_TIMEOUT, until};
 
 /// Longer than any test.
@@ -124,6 +124,18 @@ fn a_guest_that_died_with_its_gateway_does_not_keep_its_successor_s_disk_from_be
 }
 
 #[test]
+fn a_guest_that_ends_while_its_gateway_is_down_releases_its_disk_and_bars_nobody() {
+    let rig = two_hosts(LONG_HOLD);
+    let guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
+    rig.kill(&["g1"]).unwrap();
+    drop(guest);
+    rig.start_gateway("g1");
+
+    until("the disk is free", || rig.vm().attached_to.is_none());
+    assert!(rig.vm().barred_hosts.is_empty());
+}
+
+#[test]
 fn a_guest_that_ends_without_having_reconnected_releases_its_disk() {
     let rig = two_hosts(LONG_HOLD);
     let guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
@@ -136,21 +148,76 @@ fn a_guest_that_ends_without_having_reconnected_releases_its_disk() {
 }
 
 #[test]
-fn after_the_hold_a_writer_on_the_guest_s_own_host_replaces_it_and_an_inspection_does_not() {
+fn an_idle_guest_keeps_its_disk_from_every_other_client_once_its_gateway_is_back() {
     let rig = two_hosts(SHORT_HOLD);
-    let mut idle_guest = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
-    let outlast_the_hold = || {
-        rig.stop(&["g1"]).unwrap();
-        rig.start_gateway("g1");
-        until("the hold is over", || !rig.vm().in_use);
-    };
-    outlast_the_hold();
-    rig.open_at("g1").unwrap().read(0, 1).unwrap();
+    rig.run("disk snapshot vm before");
+    let mut idle_guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     idle_guest.run("write -q -P 1 0 4k");
+    rig.stop(&["g1"]).unwrap();
+    until("the hold is over", || !rig.vm().in_use);
+    rig.start_gateway("g1");
 
-    outlast_the_hold();
-    rig.open_at("g1").unwrap().write(0, &[2]).unwrap();
-    assert_fails(&mut idle_guest, "read -q 0 4k");
+    until("the disk is protected again", || rig.vm().in_use);
+    rig.assert_protected();
+    let mut second = rig.open_at("g1").unwrap();
+    assert!(second.write(0, &[2]).is_err(), "a second process has written the disk");
+    assert_eq!(second.read(0, 1).unwrap(), [1]);
+    idle_guest.run("read -q -P 1 0 4k");
+    idle_guest.run("write -q -P 3 0 4k");
+}
+
+#[test]
+fn neither_a_second_vm_nor_fio_writes_the_disk_of_a_guest_on_their_host() {
+    let rig = two_hosts(LONG_HOLD);
+    let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
+    let uri = rig.uri("vm");
+    complaint_of(tool(&format!("qemu-io -f raw {uri} -c")).arg("write -P 2 0 4k"));
+    complaint_of(&mut tool(&format!("fio --name=all --ioengine=nbd --uri={uri} --rw=write")));
+    rig::succeed(&mut tool(&format!("qemu-img info {uri}")));
+
+    guest.run("read -q -P 0 0 4k");
+    guest.run("write -q -P 1 0 4k");
+}
+
+#[test]
+fn a_guest_may_write_although_the_one_before_it_was_killed_with_a_write_under_way() {
+    let rig = two_hosts(LONG_HOLD);
+    let mut killed = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
+    rig.run("disk limit vm --operations 1 --burst 1s");
+    for _ in 0..5 {
+        killed.run("aio_write -q -P 1 0 4k");
+    }
+    drop(killed);
+
+    let mut next = rig.open_at("g1").unwrap();
+    next.write(0, &[2]).unwrap();
+    assert_eq!(next.read(0, 1).unwrap(), [2]);
+}
+
+#[test]
+fn a_replaced_guest_that_still_runs_writes_nothing_after_its_host_has_been_let_back_in() {
+    let rig = two_hosts(LONG_HOLD);
+    for command in ["gateway readmit g1", "disk attach vm --to g1"] {
+        let mut old_guest = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
+        rig.kill(&["g1"]).unwrap();
+        rig.run("disk take-over vm --yes");
+        rig.start_gateway("g1");
+        rig.run(command);
+
+        assert_fails(&mut old_guest, "write -q -P 1 0 4k");
+        assert_eq!(rig.open_at("g1").unwrap().read(0, 1).unwrap(), [0]);
+    }
+}
+
+#[test]
+fn only_a_forced_readmission_lets_a_process_that_has_lost_a_disk_open_it_again() {
+    let rig = two_hosts(LONG_HOLD);
+    let _old_connection = rig.open_at("g1").unwrap();
+    rig.run("disk take-over vm --yes");
+    rig.run("gateway readmit g1");
+    assert!(rig.refusal_at("g1").contains("paddock gateway readmit g1 --disk vm --force"));
+    rig.run("gateway readmit g1 --disk vm --force");
+    rig.open_at("g1").unwrap().write(0, &[1]).unwrap();
 }
 
 #[test]

@@ -14,9 +14,10 @@ pub struct ClientId(pub u64);
 pub enum Ending {
     /// The client closed it.
     Closed,
-    /// The connection broke, or the gateway hung up. The client may reconnect, so its host keeps the disk for
-    /// it.
+    /// The gateway hung up. The client may reconnect, so its host keeps the disk for it.
     Lost,
+    /// The network reset the connection, or it timed out. The host keeps the disk for as long as its hold.
+    Broken,
 }
 
 /// Whether a client means to write a disk beside others.
@@ -144,7 +145,7 @@ pub enum IoError {
     OutOfRange,
     #[error("the cluster is full")]
     NoSpace,
-    #[error("the disk is read-only")]
+    #[error("this is a snapshot, or another client was writing the disk when this one opened it")]
     ReadOnly,
     #[error("every copy of a block is damaged")]
     Damaged,
@@ -161,8 +162,8 @@ pub enum OpenError {
     #[error("disk {name} is not attached to this gateway; see `paddock disk attach`")]
     NotAttachedHere { name: String },
     #[error(
-        "disk {name} is in use on gateway {owner}, which holds it for a client that may reconnect; wait for the \
-         hold to end, or if that VM will never run again, see `paddock disk take-over {name}`"
+        "disk {name} is in use on gateway {owner}, which holds it for a client that may reconnect; \
+         if that VM will never run again, see `paddock disk take-over {name}`"
     )]
     Held { name: String, owner: String },
     #[error(
@@ -172,7 +173,8 @@ pub enum OpenError {
     HostBarred { name: String, host: String },
     #[error(
         "{name} has moved to another host or was removed since this client opened it, so it may not reconnect; \
-         start a new client, or have an admin let this one back in with `paddock gateway readmit {host} --disk {name}`"
+         start a new client, or if this one is no VM that had the disk, have an admin let it back in with \
+         `paddock gateway readmit {host} --disk {name} --force`"
     )]
     ClientBarred { name: String, host: String },
     #[error("this gateway has too many clients to open {name}; close some")]

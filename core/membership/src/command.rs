@@ -152,10 +152,12 @@ pub enum Command {
     Evict {
         host: GatewayId,
     },
-    /// Lifts the host's bar on the disk of this name, or all its bars.
+    /// Lifts the host's bar on the disk of this name, or all its bars. The processes that lost those disks
+    /// stay barred until they have closed or ended, unless `force` is set.
     Readmit {
         host: GatewayId,
         disk: Option<String>,
+        force: bool,
     },
     SetHold(Duration),
     /// Gives the disk to its migration's destination. Refused while the source's claim protects the disk.

@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use paddock_types::{GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Bar, Claim, ClientIdentity, Disk, Obstacle, SnapshotId, State};
+use crate::{Attachment, Claim, ClientIdentity, Disk, Obstacle, Presence, SnapshotId, State};
 
 /// Bounds the state that one host can add.
 const MAX_SNAPSHOTS_OPEN: usize = 4096;
@@ -46,8 +46,6 @@ pub(crate) struct SnapshotClaim {
 pub struct AbsentClient {
     pub export: String,
     pub client: ClientIdentity,
-    /// Whether the client is in a claim on a disk, and not in a bar or in a claim on a snapshot.
-    pub protects_disk: bool,
 }
 
 impl State {
@@ -55,28 +53,25 @@ impl State {
     /// to the process. The gateway watches for their end, so that it can release their claims and bars.
     pub fn perhaps_absent_clients(&self, process: Attachment) -> Vec<AbsentClient> {
         let (host, mut absent) = (process.gateway, Vec::new());
-        let is_connected =
-            |claim: &Claim| claim.by == process && claim.has_connections && claim.clients.len() == 1;
-        let mut note = |export: &str, clients: &[ClientIdentity], protects_disk| {
-            absent.extend(clients.iter().map(|&client| AbsentClient {
-                export: export.into(),
-                client,
-                protects_disk: protects_disk && !client.is_copy(),
-            }));
+        let is_connected = |claim: &Claim| {
+            claim.by == process && claim.presence == Presence::Connected && claim.clients.len() == 1
+        };
+        let mut note = |export: &str, clients: &[ClientIdentity]| {
+            absent.extend(clients.iter().map(|&client| AbsentClient { export: export.into(), client }));
         };
         for disk in self.claims.of_host(host).filter_map(|disk| self.disk(disk)) {
             if let Some(claim) = disk.ownership.claim_of(host).filter(|claim| !is_connected(claim)) {
-                note(&disk.name, &claim.clients, true);
+                note(&disk.name, &claim.clients);
             }
         }
         for reader in self.snapshot_claims.get(&host).into_iter().flat_map(|it| it.claims.values()) {
             if !is_connected(&reader.claim) {
-                note(&reader.export, &reader.claim.clients, false);
+                note(&reader.export, &reader.claim.clients);
             }
         }
-        for (export, bars) in &self.bars {
-            if let Some((Bar::Clients { clients, .. }, _)) = bars.get(&host) {
-                note(export, clients, false);
+        for export in self.bars.keys() {
+            if let Some(bar) = self.bar(export, host) {
+                note(export, &bar.clients);
             }
         }
         absent
@@ -108,7 +103,7 @@ impl State {
         let name = disk.history.snapshot(id).map_or("", |snapshot| &snapshot.name);
         let obstacle = if !self.may_read(host, disk) {
             Some(Obstacle::NotAttached)
-        } else if self.bar(&format!("{}@{name}", disk.name), host) == Some(&Bar::Host) {
+        } else if self.is_barred(&format!("{}@{name}", disk.name), host) {
             Some(Obstacle::Barred)
         } else if claim.is_none() && of_host.is_some_and(|it| it.claims.len() >= MAX_SNAPSHOTS_OPEN) {
             Some(Obstacle::TooManySnapshots)

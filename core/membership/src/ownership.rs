@@ -12,7 +12,9 @@
 //!
 //! - A [`Claim`] lists one host's clients of one disk. The gateway gets a client into the claim, with a
 //!   [`ClientList`], before it serves that client.
-//! - A [`Hold`] is the time for which a claim keeps others away while no client of it is connected.
+//!   Only one of those clients may write.
+//! - A [`Hold`] is the time for which a claim keeps others away while nobody can tell whether its clients
+//!   still run.
 //! - A [`Bar`] keeps the clients of a claim from reconnecting after the disk was taken from them.
 //!
 //! ```text
@@ -95,18 +97,31 @@ pub struct Claim {
     pub serial: u64,
     /// The clients that are connected, and those that lost their connection and may come back. Never empty.
     pub clients: Box<[ClientIdentity]>,
-    /// Whether any of those clients was connected when the list was made.
-    pub has_connections: bool,
+    /// The one client that may write: the first that opened the disk while no other could.
+    pub writer: Option<ClientIdentity>,
+    pub presence: Presence,
     pub hold: Hold,
 }
 
+/// What a gateway knew of a claim's clients when it listed them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Presence {
+    /// One is connected.
+    Connected,
+    /// None is connected, but one may merely be idle: a hypervisor reconnects only for its next request.
+    Awaited,
+    /// All came over the network, which broke their connections. Their machines may be dead.
+    Unreachable,
+}
+
 /// Whether a claim still protects its disk while the host's gateway is absent, or has no client connected.
-///
-/// Only a connected client resets a hold. A gateway that keeps restarting without one gets no new time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hold {
     /// A running gateway has a client connected.
     Unneeded,
+    /// A running gateway awaits a client, and releases the disk if that client's process ends. The disk is
+    /// protected for as long as that lasts.
+    Suspended,
     /// The hold began at this position, and the disk is still protected.
     Running(Position),
     /// The disk may be taken. Until it is, the host's clients can come back as if nothing had happened.
@@ -139,18 +154,20 @@ pub struct Migration {
 /// Bars go by name and not by disk id, because a client reconnects by name. An old VM must not reach a new
 /// disk that was created under the name of its removed one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Bar {
-    /// All clients of the host. The disk was taken from the host, and nobody can tell when the old clients
-    /// are gone, so only an operator lifts this.
-    Host,
-    /// Only these clients. The disk moved away from them, or was removed, while their gateway was running.
-    /// That gateway reports when each of them closes, which lifts the bar. So a VM can migrate back without
-    /// an operator.
-    Clients { since: Position, session: Session, clients: Box<[ClientIdentity]> },
+pub struct Bar {
+    /// The clients that lost the disk. Their gateway reports when each has closed or ended, which lifts its
+    /// part of the bar. So a VM can migrate back without an operator.
+    pub clients: Box<[ClientIdentity]>,
+    /// When a disk was last taken from the host under this name, and the gateway process that had it.
+    pub since: Position,
+    pub session: Session,
+    /// New clients are refused too, until an operator readmits the host. It was absent when the disk was
+    /// taken, or the operator gave it up.
+    pub covers_host: bool,
 }
 
-/// The bars on one disk name, each with the position at which it was last set.
-pub(crate) type Bars = BTreeMap<GatewayId, (Bar, Position)>;
+/// The bars on one disk name.
+pub(crate) type Bars = BTreeMap<GatewayId, Bar>;
 
 /// A gateway's statement of all the clients that its host has for an export.
 ///
@@ -171,8 +188,9 @@ pub struct ClientList {
     pub serial: u64,
     /// An empty list releases the disk.
     pub clients: Box<[ClientIdentity]>,
-    pub has_connections: bool,
-    /// Clients of the claim that a new client of the same host takes the disk from, after the hold has
+    pub writer: Option<ClientIdentity>,
+    pub presence: Presence,
+    /// Unreachable clients that a new client of the same host takes the disk from, after the hold has
     /// expired. They are barred.
     pub replaced: Box<[ClientIdentity]>,
 }
@@ -182,12 +200,19 @@ pub struct ClientList {
 pub enum Obstacle<'a> {
     /// An operator attached the disk to another host, or to none.
     NotAttached,
-    /// The host has a [`Bar::Host`].
+    /// The host has a bar that [covers](Bar::covers_host) it.
     Barred,
     /// Another host's claim protects the disk.
     Claimed(&'a Claim),
     /// The host has as many snapshots open as it may.
     TooManySnapshots,
+}
+
+impl ClientIdentity {
+    /// Whether this stands for one client alone, whose end its gateway can see.
+    pub fn is_process(self) -> bool {
+        matches!(self, Self::Process { .. })
+    }
 }
 
 impl Claim {
@@ -271,7 +296,7 @@ impl State {
         if !disk.is_open_to(host) {
             return Some(Obstacle::NotAttached);
         }
-        if self.bar(&disk.name, host) == Some(&Bar::Host) {
+        if self.is_barred(&disk.name, host) {
             return Some(Obstacle::Barred);
         }
         if ownership.claim_of(host).is_some() || ownership.is_destination(host) {
@@ -286,13 +311,18 @@ impl State {
     }
 
     pub fn bar(&self, name: &str, host: GatewayId) -> Option<&Bar> {
-        self.bars.get(name)?.get(&host).map(|(bar, _)| bar)
+        self.bars.get(name)?.get(&host)
+    }
+
+    /// Whether the host can open no export of this name until an operator readmits it.
+    pub fn is_barred(&self, name: &str, host: GatewayId) -> bool {
+        self.bar(name, host).is_some_and(|bar| bar.covers_host)
     }
 
     /// The hosts that cannot open a disk of this name until an operator readmits them.
     pub fn barred_hosts(&self, name: &str) -> impl Iterator<Item = GatewayId> {
         let bars = self.bars.get(name).into_iter().flatten();
-        bars.filter(|(_, (bar, _))| *bar == Bar::Host).map(|(&host, _)| host)
+        bars.filter(|&(_, bar)| bar.covers_host).map(|(&host, _)| host)
     }
 
     /// Every disk name with a host that is barred from it. The disk may have been removed.
@@ -303,6 +333,18 @@ impl State {
     /// The disks with a running hold. A migrating disk can have two, and then comes twice.
     pub fn held_disks(&self) -> impl Iterator<Item = &Disk> {
         self.claims.held_disks().filter_map(|disk| self.disk(disk))
+    }
+
+    /// The hold that a claim has from now on, given how its host's gateway stands.
+    pub(crate) fn next_hold(&self, claim: &Claim) -> Hold {
+        let is_running = self.gateway(claim.host()).is_some_and(|gateway| gateway.live);
+        match (claim.presence, claim.hold) {
+            (Presence::Connected, _) if self.live_process(claim.by).is_some() => Hold::Unneeded,
+            _ if claim.is_of_copy() => Hold::Expired,
+            (Presence::Connected | Presence::Awaited, _) if is_running => Hold::Suspended,
+            (_, Hold::Unneeded | Hold::Suspended) => Hold::Running(self.position),
+            (_, hold @ (Hold::Running(_) | Hold::Expired)) => hold,
+        }
     }
 
     /// What is left of a claim's hold, as of the last reading that was logged.

@@ -54,7 +54,8 @@ fn a_disk_in_use_is_refused_by_its_owner_s_name_until_its_hold_has_expired_or_it
             cluster.run_for(seconds(122));
         },
         |cluster, _| {
-            cluster.hello("g1", 2);
+            let restarted = cluster.hello("g1", 2);
+            cluster.report_gone(restarted);
             cluster.run_for(seconds(122));
         },
         |cluster, _| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),

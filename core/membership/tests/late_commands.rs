@@ -109,7 +109,7 @@ fn a_late_readmission_does_not_lift_a_bar_that_was_set_since() {
     let (disk, g1) = (cluster.disk("d1").id, cluster.hello("g1", 1));
     cluster.open(g1).unwrap();
     let commands = [
-        Command::Readmit { host: g1.gateway, disk: None },
+        Command::Readmit { host: g1.gateway, disk: None, force: false },
         Command::SetAccess { disk, access: Access::Only(g1.gateway) },
     ];
     let late = commands.map(|it| cluster.give(it));

@@ -27,7 +27,7 @@ fn remove(cluster: &mut Cluster, force: bool) -> Outcome {
 }
 
 fn is_barred(cluster: &Cluster, host: Attachment) -> bool {
-    cluster.state.bar("d1", host.gateway) == Some(&Bar::Host)
+    cluster.state.is_barred("d1", host.gateway)
 }
 
 fn owner(cluster: &Cluster) -> Option<GatewayId> {
@@ -79,12 +79,17 @@ fn time_alone_bars_nobody() {
 }
 
 #[test]
-fn a_gateway_that_keeps_restarting_gets_no_new_hold_until_a_client_reconnects() {
+fn a_hold_runs_only_while_the_gateway_is_absent_and_then_begins_anew() {
     let (mut cluster, _, [_, second, _]) = running_guest();
-    for session in 2..7 {
-        cluster.hello("g1", session);
-        cluster.run_for(seconds(25));
+    for session in 2..5 {
+        let restarted = cluster.hello("g1", session);
+        cluster.run_for(seconds(600));
+        assert!(cluster.open(second).is_err());
+        cluster.report_gone(restarted);
+        cluster.run_for(seconds(100));
+        assert!(cluster.open(second).is_err());
     }
+    cluster.run_for(seconds(25));
     cluster.open(second).unwrap();
 }
 
@@ -127,9 +132,11 @@ fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
         let migration = Command::Migrate { disk: cluster.disk("d1").id, to: Some(first.gateway) };
         assert!(matches!(cluster.command(migration), Err(Refusal::Barred { .. })));
 
-        cluster.command(Command::Readmit { host: first.gateway, disk: Some("another".into()) }).unwrap();
+        cluster
+            .command(Command::Readmit { host: first.gateway, disk: Some("another".into()), force: false })
+            .unwrap();
         assert!(is_barred(&cluster, first));
-        cluster.command(Command::Readmit { host: first.gateway, disk: None }).unwrap();
+        cluster.command(Command::Readmit { host: first.gateway, disk: None, force: false }).unwrap();
         cluster.open(restarted).unwrap();
     }
 }
@@ -160,7 +167,7 @@ fn a_destination_that_only_opens_never_gets_the_disk_even_while_the_source_is_ab
     cluster.command(Command::Migrate { disk, to: None }).unwrap();
     assert_eq!(cluster.disk("d1").attachment, None, "the destination can still write");
     assert_eq!(owner(&cluster), Some(source.gateway));
-    assert!(matches!(cluster.state.bar("d1", destination.gateway), Some(Bar::Clients { .. })));
+    assert!(matches!(cluster.state.bar("d1", destination.gateway), Some(Bar { covers_host: false, .. })));
     let restarted = cluster.hello("g1", 2);
     cluster.open(restarted).unwrap();
 }
@@ -180,7 +187,8 @@ fn the_first_write_moves_the_disk_for_good_and_bars_the_source_s_clients_until_t
     let cancelled = cluster.command(Command::Migrate { disk, to: None });
     assert!(matches!(cancelled, Err(Refusal::AlreadyMigrated { .. })));
 
-    let Some(&Bar::Clients { since, ref clients, .. }) = cluster.state.bar("d1", source.gateway) else {
+    let Some(&Bar { since, ref clients, covers_host: false, .. }) = cluster.state.bar("d1", source.gateway)
+    else {
         panic!()
     };
     let closed =

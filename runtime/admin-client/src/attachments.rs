@@ -39,8 +39,11 @@ impl Client {
     }
 
     /// Lifts the host's bar on one disk, or all its bars.
-    pub fn readmit_gateway(&self, name: &str, disk: Option<&str>) -> Result<Gateway> {
-        let query = disk.map(|disk| format!("?disk={}", escaped(disk))).unwrap_or_default();
-        self.send(&Request::new(Method::POST, format!("/gateways/{}/readmit{query}", escaped(name))))
+    pub fn readmit_gateway(&self, name: &str, disk: Option<&str>, force: bool) -> Result<Gateway> {
+        let query = disk.map(|disk| format!("&disk={}", escaped(disk))).unwrap_or_default();
+        self.send(&Request::new(
+            Method::POST,
+            format!("/gateways/{}/readmit?force={force}{query}", escaped(name)),
+        ))
     }
 }

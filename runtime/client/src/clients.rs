@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use paddock_gateway::{ClientId, Ending, Gateway};
+use paddock_gateway::{ClientId, Gateway};
 use paddock_membership::State;
 use slab::Slab;
 
@@ -18,8 +18,8 @@ use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
 use crate::traffic::DiskActivity;
 use crate::{
-    ClientContext, Disconnect, Export, Frontend, IoError, OpenError, Outcome, PendingClient, ReceiveStatus,
-    Time, identity,
+    ClientContext, Disconnect, Ending, Export, Frontend, IoError, OpenError, Outcome, PendingClient,
+    ReceiveStatus, Time, identity,
 };
 
 /// Well above the number of connections that any client opens, and far below the limit on open files.
@@ -128,6 +128,7 @@ impl Clients {
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
         core.open(now, id, &name, pending.identity(), pending.sharing());
+        core.forget_exited(now, id, identity::has_exited);
         let usage = ClientUsage::new(id, self.disks.add_client(name, key));
         self.clients.insert(Client {
             stage: Stage::Opening(pending),
@@ -168,7 +169,6 @@ impl Clients {
                 Ok(frontend) => {
                     client.stage = Stage::Open(frontend);
                     client.size = export.size;
-                    core.forget_exited(now, id, identity::has_exited);
                     self.schedule_receive(key);
                 }
                 Err(error) => {
@@ -344,11 +344,15 @@ impl Clients {
     fn disconnect(&mut self, now: Time, core: &mut Gateway, key: usize, reason: &Disconnect) {
         let client = &mut self.clients[key];
         reason.log(&self.disks.by_key[client.usage.disk].name);
-        client.stage = Stage::Disconnected(match &client.stage {
-            Stage::Open(frontend) if frontend.has_closed() => Ending::Closed,
-            Stage::Open(_) | Stage::Opening(_) => Ending::Lost,
+        let ending = match &client.stage {
+            Stage::Open(frontend) => frontend.ending(),
+            Stage::Opening(_) => Ending::Lost,
             &Stage::Disconnected(ending) => ending,
-        });
+        };
+        client.stage = Stage::Disconnected(ending);
+        if ending == Ending::Closed && !client.usage.is_idle() {
+            core.begin_closing(now, client.usage.id);
+        }
         self.remove_if_finished(now, core, key);
     }
 

@@ -11,7 +11,9 @@ use mio::event::Event;
 use mio::{Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::{ClientContext, ClientIdentity, Export, Io, IoError, OpenError, Outcome, Sharing, Time, View};
+use crate::{
+    ClientContext, ClientIdentity, Ending, Export, Io, IoError, OpenError, Outcome, Sharing, Time, View,
+};
 
 /// Distinguishes a client's secondary token from its primary one.
 const SECONDARY_TOKEN_BIT: usize = 1 << 32;
@@ -77,9 +79,9 @@ pub trait Frontend: Send {
     /// A client that opens the disk next then does not count as a second one.
     fn has_hung_up(&self) -> bool;
 
-    /// Whether the client ended the connection on purpose. Otherwise it may reconnect, and its host keeps the disk.
-    fn has_closed(&self) -> bool {
-        self.has_hung_up()
+    /// Who ends the connection, if the worker drops it now.
+    fn ending(&self) -> Ending {
+        if self.has_hung_up() { Ending::Closed } else { Ending::Lost }
     }
 
     /// Since when the client has tied up memory, by not reading a reply or by not finishing a request. A worker

@@ -101,7 +101,8 @@ impl WorkerPool {
     }
 
     /// Releases the disks of clients whose process ends while it has no connection. Never returns, and needs a
-    /// Tokio runtime with a timer.
+    /// Tokio runtime with a timer. Without it, the disks that an earlier process left open stay held while this
+    /// one runs, until it has opened them.
     pub async fn watch_client_exits(&self) {
         exits::watch(self, self.environment.attachment()).await;
     }

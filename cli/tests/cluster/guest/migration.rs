@@ -71,8 +71,9 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
         println!("moving to {to}, no write took longer than {pause:?}");
         assert!(pause <= MAX_PAUSE, "a write took up to {pause:?}");
     }
+    assert!(matches!(straggler.read(0, 4096), Err(Error::Failed(Errno::IO))));
     // Were this to land, it would destroy the superblock.
-    assert!(matches!(straggler.write(0, &[0xff; 4096]), Err(Error::Failed(Errno::IO))));
+    assert!(matches!(straggler.write(0, &[0xff; 4096]), Err(Error::Failed(_))));
     assert!(matches!(Client::open(&old_side, WAIT_TIMEOUT), Err(Error::Refused { .. })));
 
     // The guest never writes to its boot disk, which can be told to follow once the old QEMU has gone.

@@ -54,7 +54,8 @@ fn attach_every_disk(cluster: &mut Cluster, host: usize) {
             replaces,
             serial: 1,
             clients,
-            has_connections: true,
+            writer: None,
+            presence: paddock_membership::Presence::Connected,
             replaced: Box::default(),
         };
         cluster.tell(host, |process, now| process.control.propose(now, Event::Clients(Box::new(list))));

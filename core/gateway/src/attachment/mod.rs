@@ -44,9 +44,6 @@ pub(crate) struct DiskAttachment {
     pub name: String,
     stage: Stage,
     pub demand: Demand,
-    /// A new client replaces earlier ones that are not barred yet. Its writes wait, or those could reconnect
-    /// and share the disk with it.
-    pub awaits_bar: bool,
     /// The attachment was asked for to run background jobs, and is kept until they are done.
     is_background: bool,
     backoff: Option<Backoff>,
@@ -72,7 +69,6 @@ impl DiskAttachment {
             name,
             stage,
             demand,
-            awaits_bar: false,
             is_background: false,
             backoff: None,
             is_quiesce_postponed: false,
@@ -149,9 +145,6 @@ impl DiskAttachment {
 
     /// Whether a piece of guest I/O may start now, if none is deferred before it.
     pub(crate) fn admits(&self, cx: &Context, disk: &Disk, piece: &Piece, requester: Requester) -> bool {
-        if self.awaits_bar && piece.purpose.writes() {
-            return false;
-        }
         let awaits_seal = may_seal(disk) && !self.is_quiesce_postponed;
         let is_writable = self.stage.may_write() && !cx.view.is_switching_over(disk) && !awaits_seal;
         if disk.ownership.is_owned_by(cx.me) {
@@ -166,9 +159,7 @@ impl DiskAttachment {
 
     /// Why [`Self::admits`] holds back the first of the deferred pieces, and with it the others.
     pub(crate) fn wait_reason(&self, cx: &Context, disk: &Disk) -> WaitReason {
-        if self.awaits_bar {
-            WaitReason::Bar
-        } else if disk.ownership.is_destination(cx.me.gateway) && !self.has_deferred_write() {
+        if disk.ownership.is_destination(cx.me.gateway) && !self.has_deferred_write() {
             WaitReason::Source
         } else if cx.view.is_switching_over(disk) || matches!(self.stage.role(), Some(Role::Destination(_))) {
             WaitReason::SwitchOver

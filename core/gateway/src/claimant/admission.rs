@@ -1,6 +1,6 @@
 //! Decides whether a connection that asks for a disk is admitted, is refused, or goes on waiting.
 
-use paddock_membership::{Claim, ClientIdentity, Disk, Event, ExportStatus, Hold, Obstacle, SnapshotId};
+use paddock_membership::{Claim, Disk, Event, ExportStatus, Hold, Obstacle, SnapshotId};
 use paddock_types::{DiskId, Generation, Position, Time};
 
 use super::{Claimant, Connection, ConnectionState, barred_clients};
@@ -13,6 +13,13 @@ const PROBE_TIMEOUT_LEASES: u32 = 3;
 /// A disk, or a snapshot of it.
 pub(crate) type ExportId = (DiskId, Option<SnapshotId>);
 
+/// What a connection is let in to.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Admission {
+    pub target: ExportId,
+    pub may_write: bool,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Opening {
     arrived: Time,
@@ -24,14 +31,14 @@ pub(super) struct Opening {
 
 enum Decision {
     /// Under the claim that began at this position.
-    Admit(ExportId, Position),
+    Admit(Admission, Position),
     Refuse(OpenError),
     /// Until the view changes, or else until this time.
     Wait(Option<Time>),
 }
 
 pub(crate) struct Answers {
-    pub opened: Vec<(ClientId, Result<ExportId, OpenError>)>,
+    pub opened: Vec<(ClientId, Result<Admission, OpenError>)>,
     /// When to decide again on the connections that wait.
     pub deadline: Option<Time>,
 }
@@ -61,20 +68,17 @@ impl Claimant {
                 index += 1;
                 continue;
             };
-            let claim = self.status(cx).and_then(|status| status.claim);
-            if claim.is_some_and(|claim| claim.hold == Hold::Expired && !claim.clients.contains(&identity)) {
-                self.connections[index].is_successor = true;
-            }
             let probed_before = opening.probed;
-            match self.decide(cx, id, identity, &mut opening) {
+            match self.decide(cx, &self.connections[index], &mut opening) {
                 Decision::Admit(..) if is_detaching => {
                     self.connections[index].state = ConnectionState::Opening(opening)
                 }
-                Decision::Admit(target, claim_since) => {
-                    answers.opened.push((id, Ok(target)));
-                    if matches!(identity, ClientIdentity::Process { .. }) || target.1.is_some() {
+                Decision::Admit(admission, claim_since) => {
+                    answers.opened.push((id, Ok(admission)));
+                    if identity.is_process() || !admission.may_write {
                         self.awaited.remove(&identity);
                     }
+                    self.connections[index].may_write = admission.may_write;
                     self.connections[index].state = ConnectionState::Open(claim_since);
                 }
                 Decision::Refuse(error) => {
@@ -97,14 +101,8 @@ impl Claimant {
         answers
     }
 
-    fn decide(
-        &self,
-        cx: &Context,
-        id: ClientId,
-        identity: ClientIdentity,
-        opening: &mut Opening,
-    ) -> Decision {
-        let name = self.name.clone();
+    fn decide(&self, cx: &Context, connection: &Connection, opening: &mut Opening) -> Decision {
+        let (name, identity) = (self.name.clone(), connection.identity);
         let Some(ExportStatus { disk, snapshot, claim, obstacle, .. }) = self.status(cx) else {
             return opening.refuse_after_timeout(cx, OpenError::NotFound { name });
         };
@@ -116,7 +114,7 @@ impl Claimant {
             _ if is_barred => Some(OpenError::ClientBarred { name, host: host() }),
             Some(Obstacle::Claimed(claim)) => return decide_on_claimed(cx, disk, claim, opening),
             Some(Obstacle::TooManySnapshots) => Some(OpenError::TooManyClients { name }),
-            None if let Some(error) = self.exclusion(cx, id, identity) => Some(error),
+            None if let Some(error) = self.exclusion(cx, connection.id, identity) => Some(error),
             None if let Some(rival) = self.conflicting_claim(cx, identity) => {
                 Some(OpenError::InUse { name, owner: cx.view.host_name(rival.host()) })
             }
@@ -133,15 +131,25 @@ impl Claimant {
         // connection's serial was logged after the connection came, which shows that the view is recent
         // enough.
         let is_listed = |claim: &&Claim| {
-            claim.by == cx.me && claim.serial >= opening.serial && claim.clients.contains(&identity)
+            claim.by == cx.me
+                && claim.serial >= opening.serial
+                && claim.clients.contains(&identity)
+                && claim.writer == self.writer(cx)
         };
         let needs_attachment = snapshot.is_none() && !disk.ownership.is_destination(cx.me.gateway);
-        match claim.filter(is_listed) {
-            Some(claim) if !needs_attachment || disk.attachment == Some(cx.me) => {
-                Decision::Admit((disk.id, snapshot), claim.since)
-            }
-            _ => Decision::Wait(None),
+        let Some(claim) =
+            claim.filter(is_listed).filter(|_| !needs_attachment || disk.attachment == Some(cx.me))
+        else {
+            return Decision::Wait(None);
+        };
+        let rival = claim.writer.filter(|&writer| !self.may_write_beside(writer, connection));
+        // A guest must not fail to start because somebody is taking a brief look at its disk.
+        let due = opening.arrived + cx.tuning.open_timeout;
+        if cx.now < due && rival.is_some_and(|rival| !self.has_written(rival)) {
+            return Decision::Wait(Some(due));
         }
+        let may_write = snapshot.is_none() && rival.is_none();
+        Decision::Admit(Admission { target: (disk.id, snapshot), may_write }, claim.since)
     }
 
     /// The probe that a waiting connection needs, if one does.
@@ -165,7 +173,7 @@ fn decide_on_claimed(cx: &Context, disk: &Disk, claim: &Claim, opening: &mut Ope
     let (name, owner) = (disk.name.clone(), cx.view.host_name(claim.host()));
     let error = match claim.hold {
         Hold::Unneeded => OpenError::InUse { name, owner },
-        Hold::Running(_) | Hold::Expired => OpenError::Held { name, owner },
+        Hold::Suspended | Hold::Running(_) | Hold::Expired => OpenError::Held { name, owner },
     };
     let before = match opening.probed {
         Some((generation, before)) if generation == disk.generation => before,

@@ -3,26 +3,28 @@
 //! lost. `docs/ownership.md` has the rules. A snapshot that is being read has a claimant too.
 //!
 //! The claim lists clients, and not connections, because it must outlast both a broken connection and this
-//! process. A listed client that has no connection is *awaited*: the host keeps the disk for it. If the hold
-//! expires, a new client may open the disk as a *successor*. Its first write then has the awaited clients
-//! *barred*, so that two guests never write one disk.
+//! process. A listed client that has no connection is *awaited*: the host keeps the disk for it. One client
+//! is the claim's *writer*, and the others may only read, so that two guests never write one disk.
 //!
 //! A claimant goes by the export's name, because that is what a client reconnects to, and because a removed
 //! disk's clients stay barred from the next disk of that name.
 
 mod admission;
 mod exclusion;
+mod writer;
 
 use std::collections::BTreeSet;
 
-use paddock_membership::{Bar, Claim, ClientIdentity, ClientList, Event, ExportStatus, SnapshotId, View};
+use paddock_membership::{
+    Bar, Claim, ClientIdentity, ClientList, Event, ExportStatus, Hold, Presence, SnapshotId, View,
+};
 use paddock_types::{DiskId, Position, Time};
 
-pub(crate) use self::admission::ExportId;
 use self::admission::Opening;
+pub(crate) use self::admission::{Admission, ExportId};
 use crate::attachment::proposals::Proposals;
 use crate::context::Context;
-use crate::{ClientId, Ending};
+use crate::{ClientId, Ending, Sharing};
 
 #[derive(Debug)]
 pub(crate) struct Claimant {
@@ -32,9 +34,8 @@ pub(crate) struct Claimant {
     awaited: BTreeSet<ClientIdentity>,
     /// Clients whose process is known to have ended.
     exited: BTreeSet<ClientIdentity>,
-    /// The clients that were awaited when a successor began to write. Writes wait until they are barred. One
-    /// that loses its connection later is not among them, or the successor could be barred by its own write.
-    replacing: BTreeSet<ClientIdentity>,
+    /// The awaited clients whose last connection the network broke.
+    unreachable: BTreeSet<ClientIdentity>,
     /// The serial of the latest connection.
     serial: u64,
     /// The export, and its version, for which a list of clients was last proposed. That proposal may be
@@ -49,8 +50,10 @@ struct Connection {
     id: ClientId,
     identity: ClientIdentity,
     state: ConnectionState,
-    /// A new client that came when the hold had expired, and so when the disk looked free.
-    is_successor: bool,
+    sharing: Sharing,
+    /// False once the connection has been admitted only to read, or its client has closed it.
+    may_write: bool,
+    has_written: bool,
 }
 
 #[derive(Debug)]
@@ -76,58 +79,63 @@ impl Claimant {
     /// This process has no connection to the disk yet, so every client that the state names is awaited.
     pub(crate) fn new(cx: &Context, name: String) -> Self {
         let mut awaited = BTreeSet::from_iter(barred_clients(cx, &name).iter().copied());
+        let mut unreachable = BTreeSet::new();
         if let Some(claim) = cx.view.export_status(&name, cx.me.gateway).and_then(|status| status.claim) {
             awaited.extend(&claim.clients);
+            if claim.presence == Presence::Unreachable {
+                unreachable.extend(&claim.clients);
+            }
         }
-        let (connections, exited, replacing, proposals) = Default::default();
-        Self { name, connections, awaited, exited, replacing, serial: 0, listed_under: None, proposals }
+        let (connections, exited, proposals) = Default::default();
+        Self { name, connections, awaited, exited, unreachable, serial: 0, listed_under: None, proposals }
     }
 
-    pub(crate) fn connect(&mut self, now: Time, serial: u64, id: ClientId, identity: ClientIdentity) {
+    pub(crate) fn connect(
+        &mut self,
+        now: Time,
+        serial: u64,
+        id: ClientId,
+        identity: ClientIdentity,
+        sharing: Sharing,
+    ) {
         self.serial = serial;
         let state = ConnectionState::Opening(Opening::new(now, serial));
-        self.connections.push(Connection { id, identity, state, is_successor: false });
+        self.connections.push(Connection {
+            id,
+            identity,
+            state,
+            sharing,
+            may_write: true,
+            has_written: false,
+        });
     }
 
     pub(crate) fn disconnect(&mut self, id: ClientId, ending: Ending) {
         for Connection { identity, state, .. } in self.connections.extract_if(.., |it| it.id == id) {
-            if ending == Ending::Lost && !matches!(state, ConnectionState::Opening(_)) {
+            if ending != Ending::Closed && !matches!(state, ConnectionState::Opening(_)) {
                 self.awaited.insert(identity);
+                if ending == Ending::Broken && !identity.is_process() {
+                    self.unreachable.insert(identity);
+                } else {
+                    self.unreachable.remove(&identity);
+                }
             }
         }
     }
 
-    /// Only a write counts as an awaited client's comeback, or as a successor's taking over. Several clients
-    /// may share an address, so a tool that merely reads from there must not pass for the guest, nor have it
-    /// barred.
+    pub(crate) fn note_closing(&mut self, id: ClientId) {
+        if let Some(connection) = self.connections.iter_mut().find(|connection| connection.id == id) {
+            connection.may_write = false;
+        }
+    }
+
+    /// Only a write counts as an awaited client's comeback. Several clients may share an address, so a tool
+    /// that merely reads from there must not pass for the guest.
     pub(crate) fn note_write(&mut self, id: ClientId) {
-        if let Some(connection) = self.connections.iter().find(|connection| connection.id == id) {
+        if let Some(connection) = self.connections.iter_mut().find(|connection| connection.id == id) {
+            connection.has_written = true;
             self.awaited.remove(&connection.identity);
-            if connection.is_successor {
-                self.replacing.extend(&self.awaited);
-            }
         }
-    }
-
-    /// The awaited clients that must be barred before a successor's write may start.
-    pub(crate) fn to_replace(&self, cx: &Context) -> Vec<ClientIdentity> {
-        if self.replacing.is_empty() {
-            return Vec::new();
-        }
-        let Some(claim) = self.status(cx).and_then(|status| status.claim) else { return Vec::new() };
-        let is_open = |client| {
-            self.connections
-                .iter()
-                .any(|it| it.identity == client && matches!(it.state, ConnectionState::Open(_)))
-        };
-        claim
-            .clients
-            .iter()
-            .copied()
-            .filter(|&client| {
-                self.replacing.contains(&client) && self.awaited.contains(&client) && !is_open(client)
-            })
-            .collect()
     }
 
     pub(crate) fn awaited(&self) -> impl Iterator<Item = ClientIdentity> {
@@ -183,18 +191,14 @@ impl Claimant {
         if current.is_none() {
             self.awaited.extend(claimed.iter().filter(|client| !self.exited.contains(client)));
         }
-        if let Some(Bar::Clients { session, clients, .. }) = cx.view.bar(&self.name, cx.me.gateway)
-            && *session != cx.me.session
-        {
-            self.awaited.extend(clients.iter().filter(|client| !self.exited.contains(client)));
+        if let Some(bar) = cx.view.bar(&self.name, cx.me.gateway).filter(|bar| bar.session != cx.me.session) {
+            self.awaited.extend(bar.clients.iter().filter(|client| !self.exited.contains(client)));
         }
         let barred = barred_clients(cx, &self.name);
         self.awaited.retain(|client| claimed.contains(client) || barred.contains(client));
         self.awaited.retain(|client| !client.is_copy());
         self.exited.retain(|client| claimed.contains(client) || barred.contains(client));
-        if self.to_replace(cx).is_empty() {
-            self.replacing.clear();
-        }
+        self.unreachable.retain(|client| self.awaited.contains(client));
         fenced
     }
 
@@ -233,24 +237,28 @@ impl Claimant {
         let claimed = claim.map_or(&[][..], |claim| &claim.clients);
         let mut clients = BTreeSet::from_iter(self.listed_connections(cx).map(|it| it.identity));
         let has_connections = !clients.is_empty();
-        clients.extend(claimed.iter().filter(|client| self.awaited.contains(client)));
         let replaced = self.to_replace(cx);
-        if clients.iter().all(|client| replaced.contains(client)) && !replaced.is_empty() {
-            // An empty list is a release, which waits for the successor's write, which in turn waits for this
-            // list. To break that cycle, a successor that has closed stays listed until the bar has been
-            // logged.
-            clients.extend(claimed);
-        }
-        clients.retain(|client| !replaced.contains(client));
-        let is_current = match claim {
-            Some(claim) if has_connections => {
-                claim.by == cx.me && claim.has_connections && claim.serial >= self.serial
-            }
-            // A gateway that is stopping need not report its connections as gone, because its goodbye starts
-            // the hold.
-            Some(claim) => !claim.has_connections || claim.by != cx.me || cx.is_stopping,
-            None => true,
+        clients.extend(
+            claimed.iter().filter(|client| self.awaited.contains(client) && !replaced.contains(client)),
+        );
+        let presence = if has_connections {
+            Presence::Connected
+        } else if clients.is_subset(&self.unreachable) {
+            Presence::Unreachable
+        } else {
+            Presence::Awaited
         };
+        let writer = self.writer(cx);
+        let is_current = claim.is_none_or(|claim| {
+            let is_as_listed = (claim.presence, claim.writer) == (presence, writer);
+            if has_connections {
+                is_as_listed && claim.by == cx.me && claim.serial >= self.serial
+            } else {
+                // A gateway that is stopping need not report its connections as gone, because its goodbye
+                // starts the hold.
+                is_as_listed || claim.by != cx.me || cx.is_stopping
+            }
+        });
         let is_settled = self.listed_under != Some((disk.id, snapshot, version));
         if is_current && is_settled && clients.iter().eq(claimed) {
             return None;
@@ -262,9 +270,26 @@ impl Claimant {
             replaces: version,
             serial: self.serial,
             clients: clients.into_iter().collect(),
-            has_connections,
+            writer,
+            presence,
             replaced: replaced.into(),
         })
+    }
+
+    /// The unreachable clients that a new client takes the disk from, as one on another host would once the
+    /// hold has expired. The list that names the new client bars them.
+    fn to_replace(&self, cx: &Context) -> Vec<ClientIdentity> {
+        let claim = self.status(cx).and_then(|status| status.claim);
+        let Some(claim) = claim.filter(|claim| claim.hold == Hold::Expired) else { return Vec::new() };
+        let present = BTreeSet::from_iter(self.listed_connections(cx).map(|it| it.identity));
+        if present.iter().all(|client| claim.clients.contains(client)) {
+            return Vec::new();
+        }
+        self.unreachable
+            .difference(&present)
+            .copied()
+            .filter(|client| claim.clients.contains(client))
+            .collect()
     }
 
     fn status<'a>(&self, cx: &'a Context) -> Option<ExportStatus<'a>> {
@@ -299,9 +324,7 @@ impl Claimant {
 
     fn closed_barred_clients(&self, cx: &Context) -> Vec<Event> {
         let host = cx.me.gateway;
-        let Some(&Bar::Clients { since, ref clients, .. }) = cx.view.bar(&self.name, host) else {
-            return Vec::new();
-        };
+        let Some(&Bar { since, ref clients, .. }) = cx.view.bar(&self.name, host) else { return Vec::new() };
         let closed = clients.iter().filter(|&&client| !self.stays_barred(cx, client));
         closed
             .map(|&client| Event::BarredClientClosed { name: self.name.clone(), host, since, client })
@@ -318,7 +341,7 @@ impl Claimant {
         let mut states = self.connections.iter().filter(|it| it.identity == client).map(|it| &it.state);
         let is_fenced = states.clone().any(|state| matches!(state, ConnectionState::Fenced));
         let opens_anew = is_destination
-            && matches!(client, ClientIdentity::Process { .. })
+            && client.is_process()
             && states.any(|state| matches!(state, ConnectionState::Opening(_)));
         self.awaited.contains(&client) || (is_fenced && !opens_anew)
     }
@@ -346,8 +369,5 @@ impl Claimant {
 }
 
 fn barred_clients<'a>(cx: &'a Context, name: &str) -> &'a [ClientIdentity] {
-    match cx.view.bar(name, cx.me.gateway) {
-        Some(Bar::Clients { clients, .. }) => clients,
-        Some(Bar::Host) | None => &[],
-    }
+    cx.view.bar(name, cx.me.gateway).map_or(&[], |bar| &bar.clients)
 }

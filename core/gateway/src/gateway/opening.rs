@@ -6,7 +6,7 @@ use paddock_types::Time;
 use super::reconnection::ReconnectGuard;
 use super::{Gateway, Output, limits_of};
 use crate::attachment::DiskAttachment;
-use crate::claimant::{Claimant, Demand, ExportId};
+use crate::claimant::{Admission, Claimant, Demand, ExportId};
 use crate::{ClientId, Ending, Export, OpenError, Sharing};
 
 #[derive(Debug)]
@@ -17,6 +17,7 @@ pub(super) struct Client {
     pub(super) target: Option<ExportId>,
     pub(super) identity: ClientIdentity,
     sharing: Sharing,
+    pub(super) may_write: bool,
     /// `None` unless the client may write, and may repeat its writes on another connection.
     pub(super) guard: Option<ReconnectGuard>,
 }
@@ -36,10 +37,17 @@ impl Gateway {
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));
         self.clients.insert(
             client,
-            Client { export: export.to_owned(), target: None, identity, sharing, guard: None },
+            Client {
+                export: export.to_owned(),
+                target: None,
+                identity,
+                sharing,
+                may_write: false,
+                guard: None,
+            },
         );
         let serial = self.cx.draw_serial();
-        self.claimant(export).connect(now, serial, client, identity);
+        self.claimant(export).connect(now, serial, client, identity, sharing);
         self.review_claim(export);
     }
 
@@ -47,6 +55,18 @@ impl Gateway {
     /// client's export that was logged before the client came.
     pub fn view(&self) -> &View {
         &self.cx.view
+    }
+
+    /// Says that a client has closed its connection, ahead of the [`close`](Self::close) that follows its last
+    /// request. Another client may write the disk from now on.
+    pub fn begin_closing(&mut self, now: Time, client: ClientId) {
+        self.cx.now = now;
+        if let Some(export) = self.clients.get(&client).map(|it| it.export.clone())
+            && let Some(claimant) = self.claimants.get_mut(&export)
+        {
+            claimant.note_closing(client);
+            self.review_claim(&export);
+        }
     }
 
     /// Also withdraws an open that has not been answered.
@@ -63,8 +83,7 @@ impl Gateway {
     }
 
     /// Stops waiting for the absent clients of this connection's disk that `has_exited` says can never
-    /// reconnect. Otherwise a guest that died together with its gateway would keep this host from ever
-    /// releasing the disk.
+    /// reconnect. Otherwise a guest that has just died would keep the next from writing.
     pub fn forget_exited(
         &mut self,
         now: Time,
@@ -72,10 +91,7 @@ impl Gateway {
         has_exited: impl Fn(ClientIdentity) -> bool,
     ) {
         self.cx.now = now;
-        // An open that is refused or withdrawn must change nothing.
-        let Some(Client { export, .. }) = self.clients.get(&client).filter(|it| it.target.is_some()) else {
-            return;
-        };
+        let Some(Client { export, .. }) = self.clients.get(&client) else { return };
         let Some(claimant) = self.claimants.get_mut(export) else { return };
         let exited = Vec::from_iter(claimant.awaited().filter(|&identity| has_exited(identity)));
         for &identity in &exited {
@@ -116,16 +132,16 @@ impl Gateway {
             disk.is_some_and(|disk| self.disks.get(&disk.id).is_some_and(|it| it.is_detaching(disk)));
         let disk = disk.map(|disk| disk.id);
         let answers = claimant.answer_openings(&self.cx, is_detaching);
-        let (demand, awaits_bar) = (claimant.demand(&self.cx), !claimant.to_replace(&self.cx).is_empty());
+        let demand = claimant.demand(&self.cx);
         if let Some(at) = answers.deadline {
             self.claim_timers.insert((at, name.to_owned()));
         }
-        for (client, target) in answers.opened {
-            self.answer_open(client, target);
+        for (client, admission) in answers.opened {
+            self.answer_open(client, admission);
         }
         if let Some(disk) = disk.filter(|disk| demand != Demand::None || self.disks.contains_key(disk)) {
             let attachment = self.disks.entry(disk).or_insert_with(|| DiskAttachment::new(name.to_owned()));
-            (attachment.demand, attachment.awaits_bar) = (demand, awaits_bar);
+            attachment.demand = demand;
         }
         // The list of clients is proposed first, so that the attachment, which depends on it, can be logged
         // in the same entry.
@@ -148,13 +164,15 @@ impl Gateway {
         }
     }
 
-    fn answer_open(&mut self, client: ClientId, target: Result<ExportId, OpenError>) {
+    fn answer_open(&mut self, client: ClientId, admission: Result<Admission, OpenError>) {
         let record = self.clients.get_mut(&client).expect("only clients open");
-        let result = target.map(|target| {
-            record.target = Some(target);
-            Export::of(&self.cx.view, &record.export).expect("the export was just found in this view")
+        let result = admission.map(|Admission { target, may_write }| {
+            (record.target, record.may_write) = (Some(target), may_write);
+            let export = Export::of(&self.cx.view, &record.export).expect("it was just found in this view");
+            Export { read_only: !may_write, ..export }
         });
-        if record.sharing == Sharing::Exclusive && result.as_ref().is_ok_and(|export| !export.read_only) {
+        // A copy never reconnects, and reads on one connection what it then writes on another.
+        if record.may_write && record.sharing == Sharing::Exclusive && !record.identity.is_copy() {
             self.begin_guarding(client);
         }
         self.cx.out.push_back(Output::Opened { client, result });

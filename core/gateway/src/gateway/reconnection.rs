@@ -15,8 +15,6 @@
 
 use std::mem;
 
-use paddock_membership::ClientIdentity;
-
 use super::Gateway;
 use super::byte_ranges::ByteRanges;
 use crate::{ClientId, Ending, Io};
@@ -55,7 +53,7 @@ impl Gateway {
     /// the gateway may notice its loss only minutes later.
     pub(super) fn end_guarding(&mut self, client: ClientId, ending: Ending) -> Ending {
         let Some(record) = self.clients.get_mut(&client) else { return ending };
-        let is_process = matches!(record.identity, ClientIdentity::Process { .. });
+        let is_process = record.identity.is_process();
         let Some(ended) = record.guard.take() else { return ending };
         let others = [ended.older, ended.newer].concat();
         for &other in &others {

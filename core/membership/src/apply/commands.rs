@@ -120,7 +120,7 @@ impl State {
                 })
             }
             Command::Evict { host } => self.claims.of_host(host).any(was_opened),
-            Command::Readmit { host, ref disk } => self.was_barred_after(seen, host, disk.as_deref()),
+            Command::Readmit { host, ref disk, .. } => self.was_barred_after(seen, host, disk.as_deref()),
             Command::EndMaintenance { ref nodes } => nodes
                 .iter()
                 .filter_map(|&node| self.member(node)?.maintenance)
@@ -132,7 +132,7 @@ impl State {
     /// Whether the host got a bar after `seen`, on this name or on any.
     fn was_barred_after(&self, seen: Position, host: GatewayId, name: Option<&str>) -> bool {
         let bars = self.bars.iter().filter(|&(barred, _)| name.is_none_or(|name| name == barred));
-        bars.filter_map(|(_, bars)| bars.get(&host)).any(|&(_, since)| since > seen)
+        bars.filter_map(|(_, bars)| bars.get(&host)).any(|bar| bar.since > seen)
     }
 }
 

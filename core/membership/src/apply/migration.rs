@@ -5,7 +5,7 @@ use paddock_types::{DiskId, GatewayId, Generation, Position};
 
 use super::ownership::BarScope;
 use super::{Change, Outcome, require};
-use crate::{Attachment, Bar, Migration, OwnerChange, Ownership, Refusal, WriteDrain};
+use crate::{Attachment, Migration, OwnerChange, Ownership, Refusal, WriteDrain};
 
 impl Change<'_> {
     /// Lets `to` open the disk beside its owner. This replaces any migration to another host.
@@ -14,7 +14,7 @@ impl Change<'_> {
         if self.state.gateway(to).is_none_or(|gateway| !gateway.live) {
             return Err(Refusal::NoSuchGateway);
         }
-        if self.state.bar(&disk.name, to) == Some(&Bar::Host) {
+        if self.state.is_barred(&disk.name, to) {
             return Err(Refusal::Barred { name: disk.name.clone(), host: self.state.host_name(to) });
         }
         if disk.last_owner_change == OwnerChange::Taken && disk.ownership.claims().next().is_none() {
@@ -135,7 +135,7 @@ impl Change<'_> {
 
     pub(super) fn end_destination_claim(&mut self, id: DiskId, scope: BarScope) {
         if let Some(Some(destination)) = self.change_migration(id, |migration| migration.destination.take()) {
-            self.bar(id, destination, scope);
+            self.bar(id, &destination, scope);
         }
     }
 

@@ -5,6 +5,7 @@
 //! holds and the index of claims right. And a claim that still has clients is ended only by the `end_*_claim`
 //! functions, which bar those clients in the same event.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use paddock_types::{DiskId, GatewayId, Position};
@@ -51,7 +52,8 @@ impl Change<'_> {
             since: status.claim.map_or(self.state.position, |claim| claim.since),
             serial: list.serial,
             clients: list.clients.clone(),
-            has_connections: list.has_connections,
+            writer: list.writer,
+            presence: list.presence,
             hold: status.claim.map_or(Hold::Unneeded, |claim| claim.hold),
         });
         if let Some(snapshot) = list.snapshot {
@@ -99,7 +101,7 @@ impl Change<'_> {
         }
         if !list.replaced.is_empty() {
             let name = self.disk(id)?.name.clone();
-            self.bar_clients(&name, list.by, list.replaced.clone());
+            self.add_to_bar(&name, list.by, &list.replaced, false);
         }
         // Even a list that changes nothing makes the gateway's earlier ones void, should they still arrive.
         self.disk_mut(id).ownership_changed = self.state.position;
@@ -142,14 +144,9 @@ impl Change<'_> {
         barred_since: Position,
         client: ClientIdentity,
     ) -> Outcome {
-        let Some(Bar::Clients { since, session, clients }) = self.state.bar(name, host) else {
-            return Err(Refusal::Stale);
-        };
-        require(*since == barred_since && clients.contains(&client))?;
-        let clients: Box<[_]> = clients.iter().copied().filter(|&other| other != client).collect();
-        let rest =
-            (!clients.is_empty()).then_some(Bar::Clients { since: *since, session: *session, clients });
-        self.set_bar(name, host, rest);
+        let bar = self.state.bar(name, host).ok_or(Refusal::Stale)?;
+        require(bar.since == barred_since && bar.clients.contains(&client))?;
+        self.narrow_bar(name, host, bar.covers_host, |other| other != client);
         Ok(())
     }
 
@@ -203,7 +200,7 @@ impl Change<'_> {
 
     /// Takes every disk from the host, and ends every migration to it.
     pub(super) fn evict(&mut self, host: GatewayId) -> Outcome {
-        self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
+        let session = self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?.session;
         let is_concerned = |disk: &&Disk| {
             disk.attached_to() == Some(host)
                 || disk.ownership.is_destination(host)
@@ -217,8 +214,8 @@ impl Change<'_> {
             let disk = self.disk(id)?;
             if disk.attached_to() == Some(host) {
                 let (name, access) = (disk.name.clone(), disk.access.detached());
+                self.add_to_bar(&name, Attachment { gateway: host, session }, &[], true);
                 self.end_owner_claim(id, BarScope::Host);
-                self.set_bar(&name, host, Some(Bar::Host));
                 self.change_access(id, access);
             }
             self.fence_host(id, host);
@@ -226,14 +223,15 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Lifts the host's bar on one name, or all its bars. The operator thereby asserts that its old clients
-    /// are gone.
-    pub(super) fn readmit(&mut self, host: GatewayId, name: Option<&str>) -> Outcome {
+    /// Lets the host's new clients open one name, or all. An old process stays barred, unless the operator
+    /// insists. An old client at some address cannot be told from a new one, so for those the operator's word
+    /// must do.
+    pub(super) fn readmit(&mut self, host: GatewayId, name: Option<&str>, force: bool) -> Outcome {
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let barred = self.state.bars.iter().filter(|(_, bars)| bars.contains_key(&host));
         let names = barred.map(|(barred, _)| barred).filter(|&barred| name.is_none_or(|name| name == barred));
         for name in Vec::from_iter(names.cloned()) {
-            self.set_bar(&name, host, None);
+            self.narrow_bar(&name, host, false, |client| client.is_process() && !force);
         }
         Ok(())
     }
@@ -249,6 +247,13 @@ impl Change<'_> {
             {
                 let (name, gateway) = (disk.name.clone(), self.state.host_name(other));
                 return Err(Refusal::AttachedElsewhere { name, gateway });
+            }
+            // Attaching readmits the host, but says nothing of old clients that a new one could pass for.
+            if let Some(bar) = self.state.bar(&disk.name, to)
+                && bar.covers_host
+                && !bar.clients.iter().all(|client| client.is_process())
+            {
+                return Err(Refusal::Barred { name: disk.name.clone(), host: self.state.host_name(to) });
             }
         }
         let source_stays = disk.attached_to().is_some_and(|source| access.allows(source));
@@ -276,7 +281,7 @@ impl Change<'_> {
             self.end_migration(id);
         }
         if let Access::Only(to) = access {
-            self.set_bar(&name, to, None);
+            self.narrow_bar(&name, to, false, |_| true);
             self.clear_taken(id);
         }
         self.change_access(id, access);
@@ -307,7 +312,7 @@ impl Change<'_> {
         if let Some(owner) = self.change_ownership(id, |ownership| ownership.replace_owner(None)) {
             // A host that is thought to be gone may be only cut off, and still writing.
             self.fence_host(id, owner.host());
-            self.bar(id, owner, scope);
+            self.bar(id, &owner, scope);
             self.disk_mut(id).last_owner_change = OwnerChange::Taken;
         }
     }
@@ -321,43 +326,60 @@ impl Change<'_> {
             {
                 // A list that the host proposed before its claim began must not bring the claim back.
                 self.state.snapshot_claims[&host].last_release = self.state.position;
-                self.bar_clients(name, claim.by, claim.clients);
+                self.add_to_bar(name, claim.by, &claim.clients, false);
             }
         }
     }
 
-    pub(super) fn bar(&mut self, id: DiskId, claim: Claim, scope: BarScope) {
+    pub(super) fn bar(&mut self, id: DiskId, claim: &Claim, scope: BarScope) {
         if claim.is_of_copy() {
             return;
         }
         let name = self.disk_mut(id).name.clone();
-        if scope == BarScope::ClientsIfConnected && claim.hold == Hold::Unneeded {
-            self.bar_clients(&name, claim.by, claim.clients);
-        } else {
-            self.set_bar(&name, claim.host(), Some(Bar::Host));
-        }
+        let is_watched = matches!(claim.hold, Hold::Unneeded | Hold::Suspended);
+        self.add_to_bar(&name, claim.by, &claim.clients, scope == BarScope::Host || !is_watched);
     }
 
-    /// Adds these clients to those that are barred. If that makes too many to list, the whole host is barred.
-    fn bar_clients(&mut self, name: &str, listed_by: Attachment, clients: Box<[ClientIdentity]>) {
-        let mut clients = clients.into_vec();
-        if let Some(Bar::Clients { clients: earlier, .. }) = self.state.bar(name, listed_by.gateway) {
-            clients.extend(earlier.iter());
-            clients.sort_unstable();
-            clients.dedup();
-        }
-        let bar = if clients.len() <= Claim::MAX_CLIENTS {
-            Bar::Clients { since: self.state.position, session: listed_by.session, clients: clients.into() }
-        } else {
-            Bar::Host
+    /// Bars these clients too, and perhaps their whole host. A host with too many barred clients is barred in
+    /// any case, so that it cannot add more.
+    fn add_to_bar(
+        &mut self,
+        name: &str,
+        listed_by: Attachment,
+        clients: &[ClientIdentity],
+        covers_host: bool,
+    ) {
+        let earlier = self.state.bar(name, listed_by.gateway);
+        let all = BTreeSet::from_iter(earlier.into_iter().flat_map(|bar| &bar.clients).chain(clients));
+        let bar = Bar {
+            covers_host: covers_host
+                || earlier.is_some_and(|bar| bar.covers_host)
+                || all.len() > Claim::MAX_CLIENTS,
+            clients: all.into_iter().copied().collect(),
+            since: self.state.position,
+            session: listed_by.session,
         };
         self.set_bar(name, listed_by.gateway, Some(bar));
+    }
+
+    /// Keeps only some clients in a bar, and lifts it if it then refuses nobody.
+    fn narrow_bar(
+        &mut self,
+        name: &str,
+        host: GatewayId,
+        covers_host: bool,
+        keeps: impl Fn(ClientIdentity) -> bool,
+    ) {
+        let Some(bar) = self.state.bar(name, host) else { return };
+        let clients: Box<[_]> = bar.clients.iter().copied().filter(|&client| keeps(client)).collect();
+        let rest = (covers_host || !clients.is_empty()).then_some(Bar { clients, covers_host, ..*bar });
+        self.set_bar(name, host, rest);
     }
 
     fn set_bar(&mut self, name: &str, host: GatewayId, bar: Option<Bar>) {
         let mut bars = self.state.bars.remove(name).unwrap_or_default();
         match bar {
-            Some(bar) => bars.insert(host, (bar, self.state.position)),
+            Some(bar) => bars.insert(host, bar),
             None => bars.remove(&host),
         };
         if !bars.is_empty() {
@@ -372,13 +394,7 @@ impl Change<'_> {
         let (mut after, position) = (before.clone(), self.state.position);
         let result = change(&mut after);
         for claim in after.claims_mut() {
-            if claim.has_connections && self.state.live_process(claim.by).is_some() {
-                claim.hold = Hold::Unneeded;
-            } else if claim.is_of_copy() {
-                claim.hold = Hold::Expired;
-            } else if claim.hold == Hold::Unneeded {
-                claim.hold = Hold::Running(position);
-            }
+            claim.hold = self.state.next_hold(claim);
         }
         if after != before {
             self.state.claims.replace(id, &before, &after);

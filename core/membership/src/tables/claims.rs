@@ -75,6 +75,6 @@ impl Claims {
 fn running_holds(ownership: &Ownership) -> impl Iterator<Item = Position> {
     ownership.claims().filter_map(|claim| match claim.hold {
         Hold::Running(since) => Some(since),
-        Hold::Unneeded | Hold::Expired => None,
+        Hold::Unneeded | Hold::Suspended | Hold::Expired => None,
     })
 }

@@ -195,7 +195,8 @@ impl Cluster {
             replaces: disk.ownership_changed,
             serial: 1,
             clients: pids.iter().map(|&pid| ClientIdentity::Process { boot: 1, pid }).collect(),
-            has_connections: !pids.is_empty(),
+            writer: None,
+            presence: Presence::Connected,
             replaced: Box::default(),
         }))
     }

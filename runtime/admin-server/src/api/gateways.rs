@@ -19,6 +19,9 @@ use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking
 pub(super) struct Readmission {
     /// Lift only the bar on the disk of this name.
     disk: Option<String>,
+    /// Also let in the processes that lost those disks and still run. An old VM among them would write again.
+    #[serde(default)]
+    force: bool,
 }
 
 /// List every gateway that has enrolled or run, in order of name
@@ -53,7 +56,7 @@ pub(super) async fn evict(
     run_blocking(move || gateway_response(&view, &name)).await
 }
 
-/// Let a host open the disks that were taken from it. The VMs that used them there must have been stopped
+/// Let a host open the disks that were taken from it. Processes that lost them stay barred; clients over TCP must have been stopped
 #[utoipa::path(
     post, path = "/gateways/{name}/readmit", operation_id = "readmit_gateway",
     params(("name" = String, Path), Readmission, IdempotencyKeyHeader), responses((status = OK, body = Gateway))
@@ -61,11 +64,12 @@ pub(super) async fn evict(
 pub(super) async fn readmit(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
-    Query(Readmission { disk }): Query<Readmission>,
+    Query(Readmission { disk, force }): Query<Readmission>,
     key: IdempotencyKey,
 ) -> JsonResult<Gateway> {
-    let view =
-        cluster.command(key, |view| Ok(Command::Readmit { host: find_gateway(view, &name)?, disk })).await?;
+    let view = cluster
+        .command(key, |view| Ok(Command::Readmit { host: find_gateway(view, &name)?, disk, force }))
+        .await?;
     run_blocking(move || gateway_response(&view, &name)).await
 }
 

@@ -9,7 +9,8 @@ use std::mem;
 use bytes::Bytes;
 use mio::event::Event;
 use paddock_client::{
-    ClientContext, Disconnect, Export, Frontend, Generation, Io, IoError, Outcome, ReceiveStatus, Time,
+    ClientContext, Disconnect, Ending, Export, Frontend, Generation, Io, IoError, Outcome, ReceiveStatus,
+    Time,
 };
 use paddock_nbd::{Answer, Command, Extent, Failure, Step, Tag, Transmission};
 use smallvec::SmallVec;
@@ -187,8 +188,16 @@ impl Frontend for Connection {
         self.socket.has_hung_up()
     }
 
-    fn has_closed(&self) -> bool {
-        self.input == Input::Ended || (self.socket.has_hung_up() && !self.socket.is_broken())
+    fn ending(&self) -> Ending {
+        if self.input == Input::Ended {
+            Ending::Closed
+        } else if !self.socket.has_hung_up() {
+            Ending::Lost
+        } else if self.socket.is_broken() {
+            Ending::Broken
+        } else {
+            Ending::Closed
+        }
     }
 
     fn stalled_since(&self) -> Option<Time> {

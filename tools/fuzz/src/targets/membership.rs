@@ -160,8 +160,10 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
     let attacker = GatewayId::of(ATTACKER);
     for disk in before.disks() {
         for (host, _) in before.gateways() {
-            let bar = before.bar(&disk.name, host).filter(|&bar| host != attacker || *bar == Bar::Host);
-            assert!(bar.is_none() || after.bar(&disk.name, host).is_some(), "a gateway lifted a bar");
+            let bar = before.bar(&disk.name, host).filter(|&bar| host != attacker || bar.covers_host);
+            let stays =
+                |bar: &Bar| after.bar(&disk.name, host).is_some_and(|it| it.covers_host || !bar.covers_host);
+            assert!(bar.is_none_or(stays), "a gateway lifted a bar");
         }
     }
     for (old, new) in before.disks().zip(after.disks()).filter(|(old, new)| old != new) {
@@ -184,6 +186,6 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
 fn may_use(state: &State, disk: &Disk, host: GatewayId) -> bool {
     let ownership = &disk.ownership;
     let is_free = ownership.claims().all(|claim| !claim.protects());
-    let is_let_in = disk.is_open_to(host) && state.bar(&disk.name, host) != Some(&Bar::Host);
+    let is_let_in = disk.is_open_to(host) && !state.is_barred(&disk.name, host);
     ownership.claim_of(host).is_some() || (is_let_in && (is_free || ownership.is_destination(host)))
 }

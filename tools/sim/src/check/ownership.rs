@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_membership::{Access, Bar, Claim, Command, Disk, Event, Hold, State, View};
+use paddock_membership::{Access, Claim, Command, Disk, Event, Hold, State, View};
 use paddock_types::{DiskId, GatewayId, Position, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -96,14 +96,10 @@ impl Step<'_> {
         if !self.may_take(disk, claim) {
             return Err(OwnershipError::Dispossessed);
         }
-        let is_barred = match self.later.bar(&disk.name, claim.host()) {
-            Some(Bar::Host) => true,
-            // The host may have dropped some of those clients from its list earlier in the same step.
-            Some(Bar::Clients { clients, .. }) => {
-                self.has_listed(disk.id, claim.host()) || claim.clients.iter().all(|it| clients.contains(it))
-            }
-            None => false,
-        };
+        // The host may have dropped some of its clients from its list earlier in the same step.
+        let is_barred = self.later.bar(&disk.name, claim.host()).is_some_and(|bar| {
+            self.has_listed(disk.id, claim.host()) || claim.clients.iter().all(|it| bar.clients.contains(it))
+        });
         if is_barred || self.readmits(&disk.name, claim.host()) || self.reports_closing(claim.host()) {
             Ok(())
         } else {
@@ -153,7 +149,7 @@ impl Step<'_> {
     /// Checks that only an admin lifts a host's bar, and that every new bar has a cause.
     fn check_bars(&self) -> Result<(), Finding> {
         for (name, host) in self.earlier.host_bars() {
-            if self.later.bar(name, host) != Some(&Bar::Host) && !self.readmits(name, host) {
+            if !self.later.is_barred(name, host) && !self.readmits(name, host) {
                 return Err((name.into(), host, OwnershipError::BarLifted));
             }
         }
@@ -162,7 +158,7 @@ impl Step<'_> {
             let has_lost =
                 disk.ownership.claim_of(host).is_some_and(|it| self.successor(disk.id, it).is_none());
             let has_cause = has_lost
-                || self.earlier.bar(name, host) == Some(&Bar::Host)
+                || self.earlier.is_barred(name, host)
                 || (self.has_listed(disk.id, host) && self.any(|event| matches!(event, Event::Command(..))))
                 || self.any(
                     |event| matches!(*event, Event::Command(Command::Evict { host: it }, _) if it == host),
@@ -194,7 +190,7 @@ impl Step<'_> {
 
     fn readmits(&self, name: &str, host: GatewayId) -> bool {
         self.any(|event| match *event {
-            Event::Command(Command::Readmit { host: readmitted, ref disk }, _) => {
+            Event::Command(Command::Readmit { host: readmitted, ref disk, .. }, _) => {
                 readmitted == host && disk.as_deref().is_none_or(|disk| disk == name)
             }
             Event::Command(Command::SetAccess { disk, access }, _) => {

@@ -274,7 +274,7 @@ impl Workload {
     fn operate(&mut self, world: &mut World, at: usize, disk: DiskId, has_guest: bool) {
         let name = &self.disks[at].name;
         if let Some(host) = self.rng.any(world.head().barred_hosts(name)) {
-            world.command_anywhere(Command::Readmit { host, disk: Some(name.clone()) });
+            world.command_anywhere(Command::Readmit { host, disk: Some(name.clone()), force: false });
         }
         let owner = world.head().disk(disk).and_then(|disk| disk.ownership.owner());
         let is_held = owner.is_some_and(|owner| matches!(owner.hold, Hold::Running(_)));

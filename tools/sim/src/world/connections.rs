@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_gateway::{ClientId, Ending};
-use paddock_membership::{Bar, ClientIdentity};
+use paddock_membership::{ClientIdentity, Disk, View};
 
 use super::{Observation, World};
 use crate::host::{HostId, Input, ToGateway};
@@ -44,6 +44,7 @@ impl World {
         self.connections.by_id.insert(id, Connection { host, identity, state: State::Opening });
         self.connections.running.insert(identity);
         self.enqueue(host, Input::Gateway(ToGateway::Open(id, export.into(), identity)));
+        self.forget_exited(host, id);
     }
 
     /// The client closes its connection, and its process ends.
@@ -80,6 +81,19 @@ impl World {
         self.connections.by_id.contains_key(&id)
     }
 
+    pub(crate) fn is_connected(&self, identity: ClientIdentity) -> bool {
+        self.connections.by_id.values().any(|connection| connection.identity == identity)
+    }
+
+    /// Whether the disk's writer on this host is a client that still runs, and not this connection's.
+    pub(super) fn has_other_writer(&self, host: HostId, disk: Option<&Disk>, id: ClientId) -> bool {
+        let claim = disk.and_then(|disk| disk.ownership.claim_of(self.host(host).gateway()));
+        let Connections { by_id, running, .. } = &self.connections;
+        claim.and_then(|claim| claim.writer).is_some_and(|writer| {
+            running.contains(&writer) && by_id.get(&id).is_some_and(|it| it.identity != writer)
+        })
+    }
+
     pub(crate) fn has_dead_connection(&self, host: HostId) -> bool {
         self.connections
             .by_id
@@ -89,17 +103,28 @@ impl World {
 
     pub(crate) fn end_client(&mut self, identity: ClientIdentity) {
         self.connections.running.remove(&identity);
+        for host in Vec::from_iter(self.running()) {
+            self.report_exits(host, &self.head().clone());
+        }
     }
 
-    pub(super) fn note_opened(&mut self, host: HostId, id: ClientId, is_admitted: bool) {
+    /// A gateway watches the processes that it awaits or that are barred, and so learns of their ends.
+    pub(super) fn report_exits(&mut self, host: HostId, view: &View) {
+        let Some(process) = &self.host(host).process else { return };
+        for absent in view.perhaps_absent_clients(process.attachment) {
+            if absent.client.is_process() && !self.connections.running.contains(&absent.client) {
+                self.enqueue(host, Input::Gateway(ToGateway::ClientExited(absent.export, absent.client)));
+            }
+        }
+    }
+
+    pub(super) fn note_opened(&mut self, id: ClientId, is_admitted: bool) {
         let Some(connection) = self.connections.by_id.get_mut(&id) else { return };
         if !is_admitted {
-            return self.end_connection(id, Ending::Lost);
-        }
-        if connection.state == State::Opening {
+            self.end_connection(id, Ending::Lost);
+        } else if connection.state == State::Opening {
             connection.state = State::Open;
         }
-        self.forget_exited(host, id);
     }
 
     /// The gateway hangs up on a connection.
@@ -127,8 +152,8 @@ impl World {
         for disk in head.disks() {
             let mut listed = Vec::from_iter(disk.ownership.claims().flat_map(|claim| &claim.clients));
             for host in &self.hosts {
-                if let Some(Bar::Clients { clients, .. }) = head.bar(&disk.name, host.gateway()) {
-                    listed.extend(clients);
+                if let Some(bar) = head.bar(&disk.name, host.gateway()) {
+                    listed.extend(&bar.clients);
                 }
             }
             if let Some(client) = listed.into_iter().find(has_closed) {

@@ -1,8 +1,8 @@
 //! A disk belongs to a host: guests that reconnect, holds, bars and migrations.
 
 use paddock_gateway::{IoError, OpenError};
-use paddock_membership::{Access, Command, Ownership};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+use paddock_membership::{Access, Command, Hold, Ownership};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::{MOMENT, minutes, monday};
 
@@ -25,6 +25,24 @@ fn migrating() -> (Cluster, [Guest; 2], Block) {
     order(&mut cluster, Command::Migrate { disk: block.disk, to });
     let destination = cluster.open(cluster.gateway(2), block);
     (cluster, [source, destination], block)
+}
+
+fn monday_over_tcp() -> (Cluster, Guest, Block) {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk("web-1");
+    let guest = cluster.open_from(1, cluster.gateway(1), "web-1").unwrap();
+    cluster.write(guest, block, "monday");
+    (cluster, guest, block)
+}
+
+/// A new process on the host reads "monday", and cannot write.
+#[track_caller]
+fn assert_only_reads(cluster: &mut Cluster, host: HostId, block: Block) {
+    let second = cluster.try_open(host, block).unwrap();
+    let write = cluster.begin_write(second, block, "tuesday");
+    assert_eq!(cluster.finish(write), Err(IoError::ReadOnly));
+    assert_eq!(cluster.read(second, block), "monday");
+    cluster.close(second);
 }
 
 /// Returns once the command has been carried out or refused.
@@ -56,6 +74,39 @@ fn a_guest_that_reconnects_after_a_take_over_is_refused_until_its_host_is_readmi
     cluster.readmit(old.gateway, block);
     let next = cluster.open(old.gateway, block);
     assert_eq!(cluster.read(next, block), "tuesday");
+}
+
+#[test]
+fn a_replaced_guest_stays_out_when_its_host_is_readmitted_or_has_the_disk_attached() {
+    for attaches in [true, false] {
+        let (mut cluster, old, block) = gateway_down();
+        let (disk, host) = (block.disk, cluster.gateway_id(old.gateway));
+        order(&mut cluster, Command::TakeOver { disk });
+        cluster.launch(old.gateway);
+        if attaches {
+            order(&mut cluster, Command::SetAccess { disk, access: Access::Only(host) });
+        } else {
+            cluster.readmit(old.gateway, block);
+        }
+        assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
+        let next = cluster.open(old.gateway, block);
+        cluster.write(next, block, "tuesday");
+
+        cluster.end_process(old);
+        cluster.wait_until(|cluster| cluster.state().bar("web-1", host).is_none());
+    }
+}
+
+#[test]
+fn a_disk_is_not_attached_to_a_host_whose_replaced_guest_came_over_tcp_until_it_is_readmitted() {
+    let (mut cluster, old, block) = monday_over_tcp();
+    let (disk, host) = (block.disk, cluster.gateway_id(old.gateway));
+    order(&mut cluster, Command::TakeOver { disk });
+    order(&mut cluster, Command::SetAccess { disk, access: Access::Only(host) });
+    assert_host_is_barred(restart_and_reconnect(&mut cluster, old));
+
+    cluster.readmit(old.gateway, block);
+    cluster.open_from(1, old.gateway, "web-1").unwrap();
 }
 
 #[test]
@@ -134,7 +185,7 @@ fn closing_the_last_client_releases_a_disk_and_bars_nobody() {
 fn an_inspection_from_its_own_host_does_not_release_a_disk_whose_guest_has_yet_to_reconnect() {
     let (mut cluster, guest, block) = gateway_down();
     cluster.launch(guest.gateway);
-    let look = cluster.open(guest.gateway, block);
+    let look = cluster.try_open(guest.gateway, block).unwrap();
     cluster.close(look);
     cluster.run_for(MOMENT);
     assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
@@ -278,52 +329,90 @@ fn a_migration_s_source_admits_a_new_client_only_beside_one_that_is_connected() 
 }
 
 #[test]
-fn a_new_guest_on_the_same_host_after_the_hold_bars_the_one_that_has_not_reconnected() {
-    let (mut cluster, old, block) = gateway_down();
-    cluster.launch(old.gateway);
+fn an_idle_guest_keeps_its_disk_however_long_after_its_gateway_has_restarted() {
+    let (mut cluster, guest, block) = gateway_down();
     cluster.run_for(minutes(3));
-    let new = cluster.open(old.gateway, block);
-    cluster.write(new, block, "tuesday");
-    assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
+    cluster.launch(guest.gateway);
+    cluster.run_for(minutes(5));
+    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
+    order(&mut cluster, Command::RemoveSnapshot { disk: block.disk, name: "empty".into() });
+    order(&mut cluster, Command::RemoveDisk { disk: block.disk, force: false });
+
+    let guest = cluster.reconnect(guest, "web-1").unwrap();
+    assert_eq!(cluster.read(guest, block), "monday");
 }
 
 #[test]
-fn a_new_guest_is_not_barred_by_its_own_first_write_if_its_connection_breaks_meanwhile() {
-    let (mut cluster, old, block) = gateway_down();
-    cluster.launch(old.gateway);
-    cluster.run_for(minutes(3));
-    let new = cluster.open(old.gateway, block);
-    let delay = cluster.intercept(Traffic::Events, &[new.gateway], &cluster.everyone());
-    let write = cluster.begin_write(new, block, "tuesday");
-    assert!(cluster.stalls(write), "the old guest is not barred yet");
-    cluster.break_connection(new);
-    cluster.run_for(MOMENT);
-    cluster.release(delay);
-    cluster.run_for(cluster.lease());
-
-    let new = cluster.reconnect(new, "web-1").unwrap();
-    cluster.write(new, block, "tuesday");
-    assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
+fn an_idle_guest_over_tcp_keeps_its_disk_after_its_gateway_has_restarted() {
+    let (mut cluster, guest, block) = monday_over_tcp();
+    cluster.stop(guest.gateway, Ending::Goodbye);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().unwrap().hold != Hold::Unneeded);
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.launch(guest.gateway);
+    cluster.run_for(minutes(5));
+    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
+    let guest = cluster.reconnect(guest, "web-1").unwrap();
+    cluster.write(guest, block, "tuesday");
 }
 
 #[test]
-fn a_disk_is_released_if_a_new_guest_closes_while_its_first_write_waits_for_the_bar() {
-    let (mut cluster, old, block) = gateway_down();
-    cluster.launch(old.gateway);
+fn a_guest_that_ends_while_its_gateway_is_down_releases_its_disk_when_that_is_back() {
+    let (mut cluster, guest, block) = gateway_down();
+    cluster.end_process(guest);
+    cluster.launch(guest.gateway);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership == Ownership::Free);
+    assert_eq!(cluster.state().bar("web-1", cluster.gateway_id(guest.gateway)), None);
+}
+
+#[test]
+fn a_second_process_of_the_host_only_reads_whether_the_guest_is_connected_or_idle() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    assert_only_reads(&mut cluster, guest.gateway, block);
+
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.launch(guest.gateway);
     cluster.run_for(minutes(3));
-    let new = cluster.open(old.gateway, block);
-    let cut = cluster.intercept(Traffic::Events, &[new.gateway], &cluster.everyone());
-    let write = cluster.begin_write(new, block, "tuesday");
-    assert!(cluster.stalls(write), "the old guest is not barred yet");
+    assert_only_reads(&mut cluster, guest.gateway, block);
+
+    let guest = cluster.reconnect(guest, "web-1").unwrap();
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.write(guest, block, "wednesday");
+}
+
+#[test]
+fn a_guest_may_write_beside_an_inspection_that_outlived_the_guest_before_it() {
+    let (mut cluster, first, block) = monday(Sim::new());
+    cluster.open(first.gateway, block);
+    cluster.close(first);
+    let next = cluster.open(first.gateway, block);
+    cluster.write(next, block, "tuesday");
+}
+
+#[test]
+fn a_guest_that_starts_during_a_brief_inspection_may_write() {
+    let (mut cluster, first, block) = monday(Sim::new());
+    cluster.close(first);
+    let look = cluster.open(first.gateway, block);
+    let guest = cluster.begin_open(first.gateway, block);
+    cluster.run_for(cluster.lease() / 20);
+    cluster.close(look);
+    let guest = cluster.finish_open(guest).unwrap();
+    cluster.write(guest, block, "tuesday");
+}
+
+#[test]
+fn a_client_that_opens_after_the_hold_bars_an_unreachable_one_of_its_host_at_once() {
+    let (mut cluster, old, block) = monday_over_tcp();
+    cluster.break_connection(old);
+    assert_only_reads(&mut cluster, old.gateway, block);
+
+    cluster.run_for(minutes(3));
+    let new = cluster.try_open(old.gateway, block).unwrap();
+    let new = restart_and_reconnect(&mut cluster, new).unwrap();
+    cluster.write(new, block, "tuesday");
     cluster.close(new);
-    // Any change of the disk's ownership makes the list that is on its way void.
-    order(&mut cluster, Command::SetAccess { disk: block.disk, access: Access::Anyone });
-    cluster.lose(cut);
-
-    cluster.wait_until(|cluster| cluster.has_ended(write) && cluster.disk(block).ownership.owner().is_none());
     assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
-    let next = cluster.open(cluster.gateway(2), block);
-    cluster.write(next, block, "wednesday");
+    cluster.open(cluster.gateway(2), block);
 }
 
 #[test]

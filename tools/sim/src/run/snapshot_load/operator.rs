@@ -52,6 +52,7 @@ impl SnapshotLoad {
             16 | 17 => Command::Readmit {
                 host: self.rng.any(world.head().barred_hosts(&disk.name))?,
                 disk: Some(disk.name.clone()),
+                force: false,
             },
             _ => {
                 let only = Access::Only(self.any_gateway(world)?);
@@ -89,7 +90,11 @@ impl SnapshotLoad {
         }
         if self.contents.contains_key(&disk.name) {
             for host in Vec::from_iter(world.head().barred_hosts(&disk.name)) {
-                world.command_anywhere(Command::Readmit { host, disk: Some(disk.name.clone()) });
+                world.command_anywhere(Command::Readmit {
+                    host,
+                    disk: Some(disk.name.clone()),
+                    force: false,
+                });
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use paddock_gateway::{ClientId, Ending, Io, IoError, OpenError, Outcome};
+use paddock_gateway::{ClientId, Ending, Export, Io, IoError, OpenError, Outcome};
 use paddock_membership::{ClientIdentity, View};
 use paddock_types::{BLOCK_BYTES, Position, SlotId, Time};
 
@@ -141,17 +141,13 @@ impl Vms {
         }
         if let Some(connection) = client.connection.id() {
             world.close_connection(connection);
-        } else if !self.share_addresses && world.takes_guests(client.host) {
-            // A gateway watches the processes that it expects to reconnect, and so learns of this exit.
-            let exited = ToGateway::ClientExited(self.disks[client.disk].name.clone(), process_identity(id));
-            world.enqueue(client.host, Input::Gateway(exited));
         }
     }
 
     /// Ends the connection so that both sides know. QEMU exits if that happens during its first open.
-    pub(super) fn hang_up(&mut self, world: &mut World, id: u64) {
+    pub(super) fn hang_up(&mut self, world: &mut World, id: u64, ending: Ending) {
         if let Some(connection) = self.clients[&id].connection.id() {
-            world.end_connection(connection, Ending::Lost);
+            world.end_connection(connection, ending);
             self.disconnect(world, id);
         }
         if self.clients[&id].role == Role::Starting {
@@ -269,14 +265,14 @@ impl Vms {
         &mut self,
         world: &mut World,
         connection: ClientId,
-        result: &Result<Arc<View>, OpenError>,
+        result: &Result<(Export, Arc<View>), OpenError>,
     ) {
         let Some(id) = self.clients_where(|client| client.connection.id() == Some(connection)).pop() else {
             return;
         };
         let Client { disk, host, role, .. } = self.clients[&id];
-        trace!(world, Events, "vm {id} is answered: {:?}", result.as_ref().map(|view| view.position()));
-        let Ok(view) = result else {
+        trace!(world, Events, "vm {id} is answered: {:?}", result.as_ref().map(|(_, view)| view.position()));
+        let Ok((export, view)) = result else {
             world.totals.add_work(Work::OpensRefused, 1);
             let is_barred = role.guest().is_some()
                 && matches!(result, Err(OpenError::HostBarred { .. } | OpenError::ClientBarred { .. }));
@@ -297,6 +293,11 @@ impl Vms {
             return self.stop(world, id);
         }
         match role {
+            Role::Starting | Role::Destination { is_ready: false, .. } if export.read_only => {
+                // Another client of this host is the disk's writer, so QEMU does not start.
+                world.totals.add_work(Work::OpensRefused, 1);
+                return self.stop(world, id);
+            }
             Role::Starting => {
                 self.disks[disk].continuity.start_guest(at);
                 self.client(id).role = Role::Guest { guest: at, migration: Migrating::No };

@@ -148,7 +148,7 @@ impl Vms {
                 }
                 self.actions.at(world.now() + self.rng.any_scale(world.lease()), Action::Notice(connection));
             }
-            Some(Action::Notice(connection)) => world.end_connection(connection, Ending::Lost),
+            Some(Action::Notice(connection)) => world.end_connection(connection, Ending::Broken),
             Some(Action::FollowUp(disk)) if self.phase == Phase::Faults => self.operate(world, disk),
             Some(Action::Step(id)) if self.clients.contains_key(&id) => {
                 self.step(world, id);
@@ -167,12 +167,12 @@ impl Vms {
             Observation::VmDone(tag, ref result) => self.answered(world, tag, result)?,
             Observation::HungUp(connection) => {
                 for id in self.clients_where(|client| client.connection.id() == Some(connection)) {
-                    self.hang_up(world, id);
+                    self.hang_up(world, id, Ending::Lost);
                 }
             }
             Observation::Leaving(host) => {
                 for id in self.clients_where(|client| client.host == host) {
-                    self.hang_up(world, id);
+                    self.hang_up(world, id, Ending::Lost);
                 }
             }
             Observation::Stopped(host) => self.lose_gateway(world, host),
@@ -215,7 +215,7 @@ impl Vms {
         Some(format!("a request to {name} on {host} has not ended"))
     }
 
-    /// Stops every client. No take-over follows, so a disk whose client could not close it must open after its hold.
+    /// Stops every client. A disk whose process could not close it must come free with no take-over.
     pub(super) fn replace_guests(&mut self, world: &mut World) {
         self.stop_where(world, |_| true);
         if self.phase != Phase::GivenUp {
@@ -240,7 +240,7 @@ impl Vms {
         for id in self.clients_where(|client| client.host == host) {
             // A machine that loses power takes its guests with it.
             if world.host(host).powered {
-                self.hang_up(world, id);
+                self.hang_up(world, id, Ending::Lost);
             } else {
                 self.stop(world, id);
             }

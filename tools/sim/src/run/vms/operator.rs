@@ -1,10 +1,10 @@
 //! The operator of the virtual machines: starts clients, stops gateways and gives commands, whatever is running.
 //!
-//! The operator makes every mistake that the cluster must catch. It avoids only what no cluster could: it never
-//! runs two guests of one disk on one host, and ends a host's old guests before it lets that host have the disk
-//! again.
+//! The operator makes every mistake that the cluster must catch. It avoids only what no cluster could, where
+//! clients share an address and so cannot be told apart: it then never runs two guests of one disk on one host, and
+//! ends a host's old guests before it readmits that host.
 
-use paddock_membership::{Access, Command, Disk};
+use paddock_membership::{Access, Command, Disk, Hold};
 use paddock_types::OBJECT_BYTES;
 
 use super::client::{Client, Connection, Role};
@@ -125,7 +125,7 @@ impl Vms {
                 if !self.rng.one_in(4) {
                     self.client(id).undelivered.get_or_insert_default();
                 } else {
-                    self.hang_up(world, id);
+                    self.hang_up(world, id, paddock_gateway::Ending::Broken);
                 }
                 None
             }
@@ -134,7 +134,11 @@ impl Vms {
                 let gateways = world.hosts.iter().map(|host| host.gateway());
                 let host =
                     self.rng.any(gateways.filter(|&host| world.head().bar(&disk.name, host).is_some()))?;
-                Some(Command::Readmit { host, disk: self.rng.pick(&[None, Some(disk.name.clone())]) })
+                Some(Command::Readmit {
+                    host,
+                    disk: self.rng.pick(&[None, Some(disk.name.clone())]),
+                    force: false,
+                })
             }
             Intervention::SetAccess => {
                 let only = Access::Only(world.host(self.rng.any(world.running())?).gateway());
@@ -187,17 +191,23 @@ impl Vms {
     }
 
     /// Takes one step towards starting a last guest on a random host: opens access, lifts the host's bar, or starts
-    /// the guest. It never takes the disk from anybody.
+    /// the guest. It takes the disk only from clients at an address, whose end no gateway can see.
     pub(super) fn start_last_guest(&mut self, world: &mut World, at: usize) {
         let (head, named) = (world.head().clone(), &self.disks[at]);
         let is_due = !named.is_checked && self.clients.values().all(|client| client.disk != at);
         let Some(disk) = head.disk_named(&named.name).filter(|_| is_due) else { return };
         let Some(host) = self.free_host(world, disk, at) else { return };
         let gateway = world.host(host).gateway();
-        if disk.access != Access::Anyone {
+        if self.share_addresses && disk.ownership.claims().any(|claim| claim.hold == Hold::Suspended) {
+            world.command_anywhere(Command::TakeOver { disk: disk.id });
+        } else if disk.access != Access::Anyone {
             world.command_anywhere(Command::SetAccess { disk: disk.id, access: Access::Anyone });
-        } else if head.bar(&disk.name, gateway).is_some() {
-            world.command_anywhere(Command::Readmit { host: gateway, disk: Some(disk.name.clone()) });
+        } else if head.bar(&disk.name, gateway).is_some_and(|bar| bar.covers_host || self.share_addresses) {
+            world.command_anywhere(Command::Readmit {
+                host: gateway,
+                disk: Some(disk.name.clone()),
+                force: false,
+            });
         } else {
             self.start(world, at, host, Role::Starting);
         }
@@ -217,7 +227,8 @@ impl Vms {
                 // or shares its address. No cluster can tell them apart.
                 return self.share_addresses || clients.next().is_some() || world.has_dead_connection(host);
             }
-            disk.ownership.is_destination(gateway) || clients.any(|it| it.role != Role::Inspector)
+            disk.ownership.is_destination(gateway)
+                || (self.share_addresses && clients.any(|it| it.role != Role::Inspector))
         };
         let hosts = Vec::from_iter(world.running().filter(|&host| !is_taken(host)));
         self.rng.any(hosts)

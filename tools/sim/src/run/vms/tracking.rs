@@ -1,15 +1,15 @@
 //! Follows the log, and tells the checks and the clients what the cluster has made of the operator's commands.
 
-use paddock_membership::{Access, Bar, Command, Disk, Event, State};
+use paddock_membership::{Command, Disk, Event, State};
 use paddock_types::GatewayId;
 
-use super::client::{Client, Connection, Migrating, Role};
+use super::client::{Client, Migrating, Role};
 use super::{Phase, Vms};
 use crate::check::Violation;
 use crate::host::HostId;
 use crate::run::log_reader::LogStep;
 use crate::trace::trace;
-use crate::world::{World, process_identity};
+use crate::world::World;
 
 /// What one entry of the log did to one of the disks.
 #[derive(Clone, Copy)]
@@ -35,7 +35,7 @@ impl Vms {
             match step {
                 LogStep::Entry { earlier, events } if !self.accepts_own_loss(world, &earlier, &later) => {
                     for at in 0..self.disks.len() {
-                        self.follow_readmissions(world, at, &earlier, &events);
+                        self.follow_readmissions(world, at, &events);
                         if let Some(was) = earlier.disk_named(&self.disks[at].name) {
                             self.follow_disk(world, Change { at, was, later: &later, events: &events })?;
                         }
@@ -57,24 +57,14 @@ impl Vms {
         disks.any(|disk| self.disks.iter().any(|own| own.name == disk.name))
     }
 
-    /// Stops a host's old guests when the host is readmitted, as an admin must do first. It is done here because
-    /// the command may be committed late.
-    fn follow_readmissions(&mut self, world: &mut World, at: usize, earlier: &State, events: &[Event]) {
-        let name = self.disks[at].name.clone();
+    /// Stops a host's old guests when the host is readmitted, if they are known only by their address. An admin must
+    /// do that first. It is done here because the command may be committed late.
+    fn follow_readmissions(&mut self, world: &mut World, at: usize, events: &[Event]) {
         for event in events {
-            let host = match *event {
-                Event::Command(Command::Readmit { host, ref disk }, _)
-                    if disk.as_ref().is_none_or(|it| *it == name) =>
-                {
-                    host
-                }
-                Event::Command(Command::SetAccess { disk, access: Access::Only(host) }, _)
-                    if earlier.disk(disk).is_some_and(|disk| disk.name == name) =>
-                {
-                    host
-                }
-                _ => continue,
-            };
+            let &Event::Command(Command::Readmit { host, ref disk, .. }, _) = event else { continue };
+            if !self.share_addresses || disk.as_ref().is_some_and(|name| *name != self.disks[at].name) {
+                continue;
+            }
             let host = host_of(world, host);
             let is_old =
                 |client: &Client| (client.disk, client.host) == (at, host) && !self.has_claim(world, client);
@@ -108,12 +98,7 @@ impl Vms {
     }
 
     /// A gateway may release a disk only when every client that it has admitted has closed or ended.
-    /// The exception is an inspector that had lost its connection, and that was barred when a guest took its place.
-    fn check_releases(
-        &self,
-        world: &World,
-        Change { at, was, later, events }: Change,
-    ) -> Result<(), Violation> {
+    fn check_releases(&self, world: &World, Change { at, was, events, .. }: Change) -> Result<(), Violation> {
         for event in events {
             let Event::Clients(list) = event else { continue };
             let claim = was.ownership.claim_of(list.by.gateway).map(|claim| claim.since);
@@ -121,21 +106,10 @@ impl Vms {
             let runs = |client: &Client| (client.disk, client.host, client.claim) == (at, host, claim);
             // Clients that share an address cannot be told apart, so the last one to write stands for them all.
             let counts = |client: &Client| !self.share_addresses || client.role != Role::Inspector;
-            let is_barred = |id: u64, client: &Client| {
-                let Some(Bar::Clients { clients, .. }) = later.bar(&was.name, list.by.gateway) else {
-                    return false;
-                };
-                client.role == Role::Inspector
-                    && !matches!(client.connection, Connection::Open { .. })
-                    && clients.contains(&process_identity(id))
-            };
             if list.disk == was.id
                 && list.clients.is_empty()
                 && claim.is_some()
-                && self
-                    .clients
-                    .iter()
-                    .any(|(&id, client)| runs(client) && counts(client) && !is_barred(id, client))
+                && self.clients.values().any(|client| runs(client) && counts(client))
             {
                 let (disk, host) = (was.name.clone(), world.host(host).name.clone());
                 return Err(Violation::ReleasedUnderClient { disk, host });

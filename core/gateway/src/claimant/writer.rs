@@ -1,0 +1,43 @@
+//! Decides which of a host's clients may write a disk.
+//!
+//! The first client that opens the disk is its writer, whether or not it has written yet, and stays so until
+//! it has closed or ended. The claim records that, so an idle guest keeps its place when its gateway restarts.
+//! Any other client gets the disk read-only. An inspection then works, and a second VM fails to start.
+
+use paddock_membership::ClientIdentity;
+
+use super::{Claimant, Connection, ConnectionState};
+use crate::Sharing;
+use crate::context::Context;
+
+impl Claimant {
+    /// The writer that the host's claim should have.
+    pub(super) fn writer(&self, cx: &Context) -> Option<ClientIdentity> {
+        let claim = self.status(cx).filter(|status| status.snapshot.is_none())?.claim;
+        let candidates = || self.listed_connections(cx).filter(|it| it.may_write);
+        let stays = |writer: &ClientIdentity| {
+            candidates().any(|it| it.identity == *writer)
+                || (self.awaited.contains(writer) && !self.to_replace(cx).contains(writer))
+        };
+        claim.and_then(|claim| claim.writer).filter(stays).or_else(|| {
+            let admitted = candidates().find(|it| matches!(it.state, ConnectionState::Open(_)));
+            Some(admitted.or_else(|| candidates().next())?.identity)
+        })
+    }
+
+    /// Whether a connection may write a disk that has this writer. Clients that share write only beside
+    /// each other.
+    pub(super) fn may_write_beside(&self, writer: ClientIdentity, connection: &Connection) -> bool {
+        let is_shared = |it: &Connection| it.sharing == Sharing::Shared;
+        connection.identity == writer || (is_shared(connection) && self.connections_of(writer).any(is_shared))
+    }
+
+    /// Whether the writer is known to be more than an inspection that happened to come first.
+    pub(super) fn has_written(&self, writer: ClientIdentity) -> bool {
+        self.connections_of(writer).any(|it| it.has_written)
+    }
+
+    fn connections_of(&self, client: ClientIdentity) -> impl Iterator<Item = &Connection> {
+        self.connections.iter().filter(move |it| it.identity == client)
+    }
+}
