@@ -68,6 +68,8 @@ def running_trial(program, folder, name, seed):
 def run(args):
     """Runs the chosen scenarios. Each gets a process, so that one's checking does not slow another's load."""
     names = [name for name in SCENARIOS if any(fnmatch(name, pattern) for pattern in args.names or ["*"])]
+    if unmatched := [pattern for pattern in args.names if not any(fnmatch(name, pattern) for name in names)]:
+        sys.exit(f"no scenario matches {', '.join(unmatched)}")
     root, program = prepare(args)
 
     def attempt(number, name):

@@ -18,7 +18,7 @@ from scenarios import scenario
 
 def probe(t, disk="hot-1"):
     """A recorded client of its own on g1, for single requests."""
-    client = retry(f"{disk} can be opened", lambda: Client(t.record, t["g1"]["socket"], disk))
+    client = retry(f"{disk} can be opened", lambda: t.writer(disk))
     client.connection.link.settimeout(60)
     return closing(client)
 
@@ -132,7 +132,6 @@ def lost_blocks_outlast_a_coalesce(t):
 
     After the coalesce both must still read as errors. Neither may turn into zeroes, or into its older data.
     """
-    t.allowed_errors.add(nbd.EIO)
     under, over = lost = quiet_cell(1), quiet_cell(2)
     with probe(t) as client:
         errors = [client.ask("write", cell, 2) for cell in lost]
@@ -153,6 +152,7 @@ def lost_blocks_outlast_a_coalesce(t):
     until("the snapshot is coalesced away", lambda: "coalesced a layer" in t.run("epochs", "--node", "n1"))
     t.settle()
     with probe(t) as client:
+        t.may_fail([client])
         for cell in lost:
             steps = (("read", cell), ("read", cell + 1), ("write", cell), ("read", cell))
             errors = [client.ask(kind, place, 1) for kind, place in steps]

@@ -170,6 +170,9 @@ class History:
             assert place in self.reads and writes[-1].over < self.reads[place][-1][0].began, f"{place} is not read last"
         return {place: reads[-1][1] for place, reads in self.reads.items()}
 
+    def guest_of(self, request):
+        return (self.opens.get(request.connection) or self.destination_opens[request.connection]).guest
+
     def errors(self):
         return Counter(request.error for request in self.requests if request.error != 0)
 

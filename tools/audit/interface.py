@@ -3,6 +3,7 @@
 import nbd
 from cluster import require
 from record import OBJECT_BYTES
+from process import Process
 from scenarios import scenario
 
 def has(value, fields):
@@ -60,12 +61,13 @@ def interface_attachments(t):
         first_block(t, here, "ball", bytes([turn]) * 4096)
         require(first_block(t, there, "ball") == bytes([turn]) * 4096, "the other gateway read old data")
     for verb in ("kill", "stop"):
-        held = nbd.Connection(t["g2"]["socket"], "ball")
+        held = nbd.Connection(t["g2"]["socket"], "ball", Process())
         with t.down(verb, ["g2"]):
             require(refusal(t, "g1", "ball"), "the disk of a gateway that may return was opened on another")
             t.run("gateway", "evict", "g2", "--yes")
             first_block(t, "g1", "ball")
         held.close()
+        held.process.end()
         t.run("gateway", "readmit", "g2")
         t.settle()
 

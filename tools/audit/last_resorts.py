@@ -7,7 +7,6 @@ import subprocess
 import time
 from contextlib import nullcontext
 
-import nbd
 from cluster import require, until
 from record import OBJECT_BYTES
 from scenarios import ZONES, fault_round, scenario
@@ -44,7 +43,8 @@ def accept_loss(t, gateway_is_down=False):
     """
     until("status says that data is lost", lambda: says(t, "DATA_LOST"))
     require(t.attempt("wait", "--timeout", "3s").returncode, "a cluster with a stalled slot passed for whole")
-    t.allowed_errors.add(nbd.EIO)
+    named = " ".join(json.dumps(exception) for exception in json.loads(t.attempt("status", "--json").stdout)["exceptions"])
+    t.may_fail(guest for guest in t.guests if guest.disk in named)
     with t.down("kill", ["g1"]) if gateway_is_down else nullcontext():
         t.run("accept-loss", "--yes")
     hit = [guest for guest in t.guests if guest.disk == "hot-1"]

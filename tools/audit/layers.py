@@ -109,13 +109,13 @@ def read_at_destination(t, gateway):
 def switch_over(t, readers, gateway):
     """The first write moves a disk. It goes to a cell that no guest uses, since the source's may still be writing."""
     for reader in readers:
-        client = reader.connect()
+        client = Client(t.record, reader.socket, reader.disk, how="destination", beside=reader)
         client.connection.link.settimeout(60)
         require(client.ask("write", 0, 1) == 0 == client.ask("read", 0, 1), f"{gateway} could not take {reader.disk}")
         client.close()
+    require(all([reader.stop(60) for reader in readers]), "a read at the destination was never answered")
     t.load(gateway)
     t.serves(0.5)
-    require(all([reader.stop(60) for reader in readers]), "a read at the destination was never answered")
 
 
 @scenario("--gateways 2 --lease 2s")
@@ -138,7 +138,7 @@ def live_migration(t):
 
 @scenario("--gateways 2 --lease 2s")
 def migration_from_a_failing_source(t):
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     old, new = "g1", "g2"
     for word in ("kill", "pause", "cut", "mute", "stop", "still writing"):
         readers, sources = read_at_destination(t, new), t.guests
@@ -147,6 +147,7 @@ def migration_from_a_failing_source(t):
             t.serves(0.5)
             if word in ABSENCES:
                 stack.enter_context(ABSENCES[word](t, [old]))
+            t.may_fail(sources)
             switch_over(t, readers, new)
         t.keep_out(sources, old, new)
         t.settle()

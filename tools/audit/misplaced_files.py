@@ -88,9 +88,10 @@ def clone_of(t, name):
 @scenario("--lease 2s")
 def cloned_gateway(t):
     """The clone looks like a restart, and takes the disks. The original, still running, must never write them again."""
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     for _ in range(3):
         original = t.guests
+        t.may_fail(original)
         with clone_of(t, "g1") as folder:
             t.load("g1", endpoint=folder / "nbd.sock")
             t.serves(4)

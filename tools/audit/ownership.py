@@ -7,7 +7,6 @@ import time
 from collections import Counter
 from contextlib import contextmanager, nullcontext
 
-import nbd
 from cluster import CONFLICT, TIMEOUT_SECONDS, in_background, require, until
 from interface import first_block, refusal
 from layers import read_at_destination, switch_over, zone_absent
@@ -26,18 +25,20 @@ def absent(t, word, gateway):
 
 
 def take_over(t, _):
+    t.may_fail(t.guests)
     for disk in DISKS:
         t.run("disk", "take-over", disk, "--yes")
 
 
 def evict(t, gateway):
+    t.may_fail(t.guests)
     t.run("gateway", "evict", gateway, "--yes")
 
 
 @scenario("--gateways 2 --lease 2s")
 def replaced_guests_stay_out(t):
     """The hold is two minutes, so only the command can have let the new guests in."""
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     old, new = "g1", "g2"
     for command, word in itertools.product((take_over, evict), ("pause", "kill", "cut", "running")):
         former = t.guests
@@ -52,7 +53,7 @@ def replaced_guests_stay_out(t):
 
 @scenario("--gateways 2 --lease 2s")
 def replaced_guests_stay_out_over_tcp(t):
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     listen_on_tcp(t, tls=True)
     former = t.guests
     with t.down("pause", ["g1"]):
@@ -65,7 +66,7 @@ def replaced_guests_stay_out_over_tcp(t):
 @scenario("--gateways 2 --lease 2s")
 def replaced_guests_stay_out_over_vhost(t):
     """The requests that the hung gateway had taken are still in the machines' queues when it restarts."""
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     with machines(t) as running:
         former = t.guests
         t.dev("pause", "g1")
@@ -89,7 +90,7 @@ def replaced_guests_stay_out_over_vhost(t):
 
 @scenario("--gateways 2 --lease 2s")
 def a_restart_of_everything_lifts_no_bar(t):
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     former = t.guests
     with t.down("kill", ["g1"]):
         evict(t, "g1")
@@ -197,11 +198,12 @@ def time_alone_bars_nobody(t):
 @scenario("--gateways 2 --lease 2s --hold 12s")
 def the_hold_lasts_as_long_as_it_is_set(t):
     """The hold is not cut short by the loss of the leader, and ends with no operator."""
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     old, new = "g1", "g2"
     for word, loses_leader in (("kill", False), ("pause", True), ("stop", True)):
         former, leader, since = t.guests, t.voters()[0], time.monotonic()
         with absent(t, word, old):
+            t.may_fail(former)
             t.load(new)
             if loses_leader:
                 time.sleep(GONE_SECONDS)
@@ -220,13 +222,14 @@ def the_hold_lasts_as_long_as_it_is_set(t):
 @scenario("--gateways 2 --lease 2s --hold 3s")
 def names_are_given_to_other_tenants(t):
     """A disk is removed under its guest, by force or after the hold. The guest must never reach the next of that name."""
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     for number, (word, *force) in enumerate((("kill",), ("pause",), ("kill", "--force"), ("running", "--force")), 2):
         disk, secret = f"hot-{number}", random.randbytes(4096)
         t.run("disk", "create", disk, DISK_BYTES)
         guest = Guest(t.record, t["g2"]["socket"], disk)
         until(f"{disk} is written", lambda: guest.acknowledged > 20)
         with absent(t, word, "g2"):
+            t.may_fail([guest])
             until(f"{disk} is removed", lambda: t.attempt("disk", "remove", disk, "--yes", *force).returncode == 0)
             t.run("disk", "create", disk, DISK_BYTES)
             first_block(t, "g1", disk, secret)
@@ -243,11 +246,12 @@ def names_are_given_to_other_tenants(t):
 @scenario("--gateways 2 --lease 2s")
 def migrations_are_cancelled(t):
     """Until the destination writes, the source's guests must not notice. Afterwards the command is refused."""
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     for word in ("running", "kill", "stop", "pause", "cut"):
         readers = read_at_destination(t, "g2")
         with absent(t, word, "g1"):
             time.sleep(0 if word == "running" else GONE_SECONDS)
+            t.may_fail(readers)
             for disk in DISKS:
                 t.run("disk", "migrate", disk, "--cancel")
             t.await_failure_of(readers)
@@ -258,6 +262,7 @@ def migrations_are_cancelled(t):
     for word in ("running", "kill"):
         readers, sources = read_at_destination(t, new), t.guests
         with absent(t, word, old):
+            t.may_fail(sources)
             switch_over(t, readers, new)
             accepted = [disk for disk in DISKS if t.attempt("disk", "migrate", disk, "--cancel").returncode == 0]
             require(not accepted, f"the migrations of {accepted} were cancelled after the destination had written")
@@ -270,13 +275,15 @@ def migrations_are_cancelled(t):
 @scenario("--gateways 2 --lease 1s --grace 5s --hold 2s")
 def rivals_in_a_random_mix(t):
     """Each disk has a second guest on the other host, which keeps trying to open it. Only the record says who may write."""
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     gateway_of = {t[name]["socket"]: name for name in t.gateways()}
     changes = Counter()
 
     def contest(index):
         owner = t.guests[index]
+        t.may_fail([owner])
         rival = Guest(t.record, next(socket for socket in gateway_of if socket != owner.socket), owner.disk)
+        t.may_fail([rival])
         deadline = time.monotonic() + 10
         while not rival.answers and time.monotonic() < deadline:
             time.sleep(0.1)

@@ -30,6 +30,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 
 import nbd
+from pipeline import Pipeline
 from process import Process
 from vhost import Machine
 
@@ -111,16 +112,25 @@ class Record:
 class Client:
     """A connection whose every request is recorded."""
 
-    def __init__(self, record, socket, disk, copy=None, taken=None, how="open", guest=None):
+    def __init__(self, record, socket, disk, copy=None, taken=None, how="open", guest=None, beside=None):
         """Reads of a `copy` of the disk count as reads of the disk, between the two times it was `taken`.
 
-        A connection that belongs to no `guest` counts as a guest of its own.
+        A connection that belongs to no `guest` counts as a guest of its own. It has a process of its own too, and so
+        may only read a disk that a guest has open, unless it borrows the process of the guest that it is `beside`.
         """
-        began, self.taken = now(), taken
+        began, self.taken, self.process = now(), taken, None
         if isinstance(socket, Machine):
             self.connection = socket.connect()
+        elif guest:
+            self.connection = guest.share_connection()
+        elif beside:
+            self.connection = nbd.Connection(socket, copy or disk, beside.process)
         else:
-            self.connection = nbd.Connection(socket, copy or disk, guest.process if guest else None)
+            self.process = Process()
+            with ExitStack() as on_refusal:
+                on_refusal.callback(self.process.end)
+                self.connection = nbd.Connection(socket, copy or disk, self.process)
+                on_refusal.pop_all()
         self.record, self.disk, self.number = record, disk, next(record.numbers)
         record.add_connection(how, self.number, disk, str(socket), began, now(), (guest or self).number)
 
@@ -153,6 +163,8 @@ class Client:
     def close(self):
         self.record.connections.pop(self.number, None)
         self.connection.close()
+        if self.process:
+            self.process.end()
 
 
 class Stopped(Exception):
@@ -164,7 +176,7 @@ class Failed(Exception):
 
 
 class Reconnecting:
-    """One client of a guest, over one connection after another."""
+    """One client of a guest, over one of the guest's connections after another."""
 
     def __init__(self, guest):
         self.guest, self.client = guest, None
@@ -203,8 +215,8 @@ class Reconnecting:
 class Guest:
     """One VM's clients of one disk on one gateway. Reads overlap anything; writes never overlap each other.
 
-    Like QEMU with the options that the guides require, it reconnects for as long as it runs, whatever has become of its
-    disk, and keeps a connection that has given it an error.
+    Like QEMU with the options that the guides require, it has one connection, reconnects for as long as it runs,
+    whatever has become of its disk, and keeps a connection that has given it an error.
     """
 
     def __init__(self, record, socket, disk, copy=None, how="open"):
@@ -216,6 +228,7 @@ class Guest:
         # How often each client's thread was refused or got EIO, and the words of the last refusal.
         self.failures, self.refusal = Counter(), ""
         self.lock, self.being_written, self.last_written = threading.Lock(), set(), (0, 1)
+        self.connecting, self.pipeline = threading.Lock(), None
         self.turns = [threading.Lock() for _ in range(self.shape.clients)]
         self.threads = [threading.Thread(target=self._run, args=[turn], daemon=True) for turn in self.turns]
         for thread in self.threads:
@@ -224,6 +237,12 @@ class Guest:
     def connect(self):
         """Another program on the guest's host opens the disk."""
         return Client(self.record, self.socket, self.disk, self.copy, how=self.how)
+
+    def share_connection(self):
+        with self.connecting:
+            if not (self.pipeline and self.pipeline.share()):
+                self.pipeline = Pipeline(nbd.Connection(self.socket, self.copy or self.disk, self.process))
+            return self.pipeline
 
     def _run(self, turn):
         client = Reconnecting(self)

@@ -122,7 +122,7 @@ def write_to_every_object(t):
         client.close()
 
     cells = [(edge + 2 * shape.reach) // shape.cell_bytes for edge in range(0, DISK_BYTES, OBJECT_BYTES)]
-    clients = [Client(t.record, t["g1"]["socket"], disk) for _ in cells]
+    clients = [t.writer(disk) for _ in cells]
     threads = [threading.Thread(target=write, args=pair, daemon=True) for pair in zip(clients, cells)]
     return threads
 
@@ -241,11 +241,11 @@ def damaged_copies_are_never_data(t):
                 invert(file.fileno(), copy["file_offset"] + 100, 64)
     t.dev("up", "--detach")
     client = Client(t.record, t["g1"]["socket"], "hot-1")
+    t.may_fail([client])
     errors = [client.ask("read", cell, 1) for cell in cells.values()]
     require(errors == [0, 0, nbd.EIO], f"with one, two and three copies damaged, reads gave {errors}")
     client.ask("write", cells[3], 1)
     client.close()
-    t.allowed_errors.add(nbd.EIO)
     t.load("g1")
 
 
@@ -329,10 +329,11 @@ def gateway_dies_with_writes_on_one_replica(t):
 @scenario("--gateways 2 --lease 2s --hold 3s")
 def gateway_is_taken_over(t):
     """An absent gateway loses its disks after the hold, with no operator."""
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     old, new = "g1", "g2"
     for word in ("pause", "cut", "pause", "mute", "kill", "stop", "command", "command"):
         former = t.guests
+        t.may_fail(former)
         with ExitStack() as stack:
             if word == "command":
                 for disk in DISKS:

@@ -125,7 +125,7 @@ def tokens_allow_only_what_they_say(t):
 
 @scenario("--gateways 2 --lease 2s --hold 3s")
 def revoked_subjects_stay_out(t):
-    t.allowed_errors |= {"hangup", nbd.EIO}
+    t.allowed_errors.add("hangup")
     alice = t.dir / "alice.pem"
     t.run("credential", "issue", "admin", "alice", alice, "--authority", t.dir / "authority.pem")
     sessions = [calling(t, node, alice) for node in t.nodes("z1", "z2")]
@@ -140,6 +140,7 @@ def revoked_subjects_stay_out(t):
     renewal = t.attempt("credential", "renew", alice, "--issuer", f"{t['n1']['address']}:{PORT}")
     require(renewal.returncode != 0, "a revoked credential was renewed")
 
+    t.may_fail(t.guests)
     t.run("credential", "revoke", "gateway", "g1", "--yes")
     time.sleep(1)
     since = now()
@@ -231,7 +232,7 @@ def attached_disks_stay_private(t):
             switch_over(t, readers, "g1")
         intrude("g2")
         t.settle()
-        t.allowed_errors.add(nbd.EIO)
+        t.may_fail(t.guests)
         for disk in DISKS:
             t.run("disk", "take-over", disk, "--yes")
         time.sleep(1)

@@ -99,7 +99,8 @@ def verdict_on_reconnecting(folder, bug):
     """A guest loses its connection with a write unanswered. When it returns it reads, and replays the write."""
     name = list(RECONNECTION_BUGS).index(bug)
     old, new, record = folder / f"old{name}.sock", folder / f"new{name}.sock", Record(folder / f"{name}.record")
-    server, guest = Server(old, None), SimpleNamespace(number=next(record.numbers), process=None)
+    server = Server(old, None)
+    guest = SimpleNamespace(number=next(record.numbers), share_connection=lambda: nbd.Connection(old, "hot-1"))
     server.listen(new)
     client, lost = Client(record, old, "hot-1", guest=guest), next(record.numbers)
     client.ask("write", 1024, 1)

@@ -8,8 +8,8 @@ from contextlib import contextmanager
 
 import nbd
 from cluster import Cluster, Violation, require, until
-from history import History
-from record import DISK_BYTES, OBJECT_BYTES, Guest, Record, content, now, shape_of
+from history import NEVER, History
+from record import DISK_BYTES, OBJECT_BYTES, Client, Guest, Record, content, now, shape_of
 
 DISKS = ("hot-1", "fine-1", "wide-1")
 INSPECTED_BLOCKS = 24
@@ -23,6 +23,8 @@ class Trial(Cluster):
         self.record = Record(self.dir / "record")
         self.guests, self.former_guests, self.before = [], [], {}
         self.allowed_errors, self.prompt_spans, self.stalled_spans = set(), [], []
+        # When each guest began to be allowed EIO, by its number.
+        self.may_fail_since = {}
         for disk in DISKS:
             self.run("disk", "create", disk, DISK_BYTES)
         self.load("g1")
@@ -40,6 +42,16 @@ class Trial(Cluster):
 
     def stop(self, guests):
         require(all([guest.stop(60) for guest in guests]), "a request was never answered")
+
+    def may_fail(self, guests):
+        """Allows EIO to these guests or single clients from now on. No other may ever get it."""
+        for guest in guests:
+            self.may_fail_since.setdefault(guest.number, now())
+
+    def writer(self, disk):
+        """A recorded client on g1, which may write the parts of `disk` that its guest leaves alone."""
+        guest = next((guest for guest in self.guests if guest.disk == disk and guest.running), None)
+        return Client(self.record, self["g1"]["socket"], disk, beside=guest)
 
     def await_failure_of(self, guests):
         """Every client of these guests must be refused or get EIO from now on, twice, and must not be served."""
@@ -155,7 +167,10 @@ class Trial(Cluster):
     def _verdict(self, history, errors_until):
         self.require_right_answers(history)
         errors = Counter(r.error for r in history.requests if r.error != 0 and (r.ended < errors_until or r.error != "hangup"))
-        require(errors.keys() <= self.allowed_errors, f"clients saw errors: {dict(errors)}")
+        require(errors.keys() - {nbd.EIO} <= self.allowed_errors, f"clients saw errors: {dict(errors)}")
+        failed = (r for r in history.requests if r.error == nbd.EIO)
+        needless = [r for r in failed if r.ended < self.may_fail_since.get(history.guest_of(r), NEVER)]
+        require(not needless, f"{len(needless)} requests got EIO although their guest had lost nothing: {needless[:2]}")
         unreadable = [r for r in history.requests if r.kind == "read" and r.error == nbd.ENOSPC]
         require(not unreadable, f"{len(unreadable)} reads failed for lack of space: {unreadable[:2]}")
         longest = max((history.longest_seconds(*span) for span in self.prompt_spans), default=None)
