@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use super::harms_nobody;
 use super::hypervisor::{AVAILABLE, DATA, HEADER, Hypervisor, PAGE, QUEUE_SIZE, USED, bytes, descriptors};
+use crate::nbd::raw::await_hang_up;
 use crate::nbd::small_cluster;
 use crate::rig::until;
 
@@ -83,6 +84,43 @@ fn a_large_request_is_served_in_parts_and_keeps_every_byte() {
 
     assert!(rig.client("vm").read(3 * 512, data.len().try_into().unwrap()).unwrap() == data);
     assert_eq!(rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="write"}"#), 5);
+}
+
+#[test]
+fn writes_that_are_half_done_when_their_memory_is_lost_store_nothing_that_the_guest_did_not_give() {
+    const WRITES: u16 = 6;
+    const WRITE_BYTES: usize = 4 << 20;
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "workers = 1");
+    rig.run("disk create vm 32M");
+    let old = vec![b'o'; usize::from(WRITES) * WRITE_BYTES];
+    rig.client("vm").write(0, &old).unwrap();
+    let mut guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    guest.memory.write_all_at(&vec![b'n'; WRITE_BYTES], DATA).unwrap();
+
+    // The first halves are answered while the gateway is paused, so that it finds all the answers at once.
+    let nodes = ["n1", "n2", "n3"];
+    rig.pause(&nodes).unwrap();
+    for number in 0..WRITES {
+        let (head, place) = (3 * number, u64::from(number));
+        let header = HEADER + 32 * place;
+        let chain = descriptors(head, header, DATA, WRITE_BYTES, true);
+        guest.memory.write_all_at(&chain, 16 * u64::from(head)).unwrap();
+        guest.put(header, &[WRITE, place * WRITE_BYTES as u64 / 512]);
+        guest.memory.write_all_at(&head.to_le_bytes(), AVAILABLE + 4 + 2 * place).unwrap();
+    }
+    guest.offer(0, WRITES);
+    let held_bytes = || rig.metric("g1", r#"paddock_gateway_held_bytes{worker="0"}"#);
+    until("every write has begun", || held_bytes() >= u64::from(WRITES) * (2 << 20));
+    guest.memory.set_len(DATA).unwrap();
+    rig.pause(&["g1"]).unwrap();
+    rig.resume(&nodes).unwrap();
+    rig.run("disk create other 1M");
+    rig.resume(&["g1"]).unwrap();
+    await_hang_up(&mut guest.stream);
+
+    let found = rig.client("vm").read(0, old.len().try_into().unwrap()).unwrap();
+    assert!(!found.contains(&0), "the disk has zeroes that nobody wrote");
 }
 
 #[test]
