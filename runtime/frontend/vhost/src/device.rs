@@ -68,9 +68,16 @@ impl Device {
         let mapping = mapping::map(file, region.mmap_offset, region.memory_size).map_err(unusable)?;
         let mapped = GuestRegionMmap::with_arc(mapping, GuestAddress(region.guest_phys_addr));
         let mapped = Arc::new(mapped.ok_or(Error::InvalidParam)?);
-        self.memory = Arc::new(self.memory.insert_region(mapped).map_err(unusable)?);
+        self.set_memory(Arc::new(self.memory.insert_region(mapped).map_err(unusable)?));
         self.regions.push(*region);
         Ok(())
+    }
+
+    fn set_memory(&mut self, memory: Memory) {
+        for queue in &mut self.queues {
+            queue.ring.follow_memory(&memory);
+        }
+        self.memory = memory;
     }
 
     fn guest_address(&self, hypervisor_address: u64) -> Result<GuestAddress> {
@@ -185,7 +192,8 @@ impl VhostUserBackendReqHandlerMut for Device {
         files: Vec<File>,
         _: Option<bool>,
     ) -> Result<Option<Vec<VhostUserMemoryRegionBase>>> {
-        (self.memory, self.regions) = Default::default();
+        self.set_memory(Memory::default());
+        self.regions.clear();
         for (region, file) in regions.iter().zip(files) {
             self.map(region, file)?;
         }
@@ -208,8 +216,9 @@ impl VhostUserBackendReqHandlerMut for Device {
     /// Requests in flight keep the mapping alive until they are answered.
     fn remove_mem_region(&mut self, region: &VhostUserSingleMemoryRegion) -> Result<()> {
         let start = region.guest_phys_addr;
-        self.memory =
-            Arc::new(self.memory.remove_region(GuestAddress(start), region.memory_size).map_err(unusable)?.0);
+        let (rest, _) =
+            self.memory.remove_region(GuestAddress(start), region.memory_size).map_err(unusable)?;
+        self.set_memory(Arc::new(rest));
         self.regions.retain(|other| other.guest_phys_addr != start);
         Ok(())
     }
