@@ -93,7 +93,8 @@ fn a_write_left_over_from_a_dead_connection_never_lands_on_newer_data() {
     until("the write is held back", || rig.metric("g1", HELD_BYTES) >= 16 << 20);
     old.shutdown(Shutdown::Write).unwrap();
 
-    let mut new = rig.client("vm");
+    let mut new =
+        paddock_load::Client::open(&format!("nbd://{address}/vm").parse().unwrap(), WAIT_TIMEOUT).unwrap();
     new.write(0, b"new").unwrap();
     raw::await_hang_up(&mut old);
     assert_eq!(new.read(0, 3).unwrap(), b"new");
@@ -105,7 +106,7 @@ fn a_write_left_over_in_tcp_never_lands_on_newer_data_though_the_close_is_stuck_
     let address = format!("{}:10809", rig.process("g1").address);
     reconfigure(&rig, &format!("listen = '{address}'"));
     rig.run("disk create vm 64M");
-    let mut old = TcpStream::connect(address).unwrap();
+    let mut old = TcpStream::connect(&address).unwrap();
     old.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     old.write_all(&raw::export_name("vm")).unwrap();
     raw::await_export(&mut old);

@@ -25,18 +25,18 @@ fn a_write_left_over_from_another_host_never_lands_on_newer_data_though_the_clos
     old.args(["-c", "aio_write -q -P 1 0 4k"].repeat(16)).args(["-c", "length", "-c", "sleep 600000"]);
     let mut old = Reaped(old.stdout(Stdio::piped()).spawn().unwrap());
     BufReader::new(old.0.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
-    succeed(&mut host.tool("ip link set cable down"));
+    let filter = "add table ip lossy; add chain ip lossy out { type filter hook output priority 0; }; \
+                  add rule ip lossy out tcp flags & (fin | rst) != 0 drop";
+    succeed(host.tool("nft").arg(filter));
     drop(old);
 
-    let mut new = rig.client("vm");
-    new.write(0, &[2; 4096]).unwrap();
-    for _ in 0..10 {
-        assert!(new.read(0, 4096).unwrap() == [2; 4096], "an old write has landed");
-    }
+    // The old connection is still served, so the new one may be hung up on too.
+    let mut new = host.tool(&format!("qemu-io {disk},reconnect-delay=60"));
+    succeed(new.args(["-c", "write -P 2 0 4k"]).args(["-c", "read -P 2 0 4k"].repeat(10)));
 
-    succeed(&mut host.tool("ip link set cable up"));
-    until("the old connection is dropped", || rig.metric("g1", CLIENTS) == 1);
-    assert_eq!(new.read(0, 4096).unwrap(), [2; 4096]);
+    succeed(&mut host.tool("nft delete table ip lossy"));
+    until("the old connection is dropped", || rig.metric("g1", CLIENTS) == 0);
+    assert_eq!(rig.client("vm").read(0, 4096).unwrap(), [2; 4096]);
 }
 
 #[test]
