@@ -1,0 +1,21 @@
+# A client that ended while its gateway was down left its disk held
+
+## How it showed
+
+After a host's reboot its disks stayed held, and the next open elsewhere barred the host.
+
+## Cause
+
+A gateway ignored the end of a process that it had never seen running, in case that was a proxy.
+
+## Fix
+
+The end of a listed process always counts as its close.
+
+## Cost
+
+A proxy that ends with the gateway releases its VM's disk, as its close always did.
+
+## Test
+
+`a_guest_that_ends_while_its_gateway_is_down_releases_its_disk_and_bars_nobody`.

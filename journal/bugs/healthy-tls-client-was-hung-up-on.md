@@ -1,0 +1,21 @@
+# Over TLS, the gateway hung up on a healthy client with many connections
+
+## How it showed
+
+`nbdcopy -C 8` from another host failed in about half of its runs.
+
+## Cause
+
+Each new connection voided the others' probes, and a connection had only three between two replies.
+
+## Fix
+
+There are no probes any more: see [the rule for late writes](late-write-through-a-proxy.md).
+
+## Cost
+
+See that rule.
+
+## Test
+
+`a_client_on_another_host_that_would_use_many_connections_is_not_hung_up_on`.

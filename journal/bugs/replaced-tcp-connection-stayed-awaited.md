@@ -1,0 +1,21 @@
+# A TCP client that reconnected before the gateway saw the break stayed awaited
+
+## How it showed
+
+The client wrote on its new connection and closed it. The disk stayed held, and the next open elsewhere barred the host.
+
+## Cause
+
+The old connection's end put the address back among the awaited, and only a connection's first write took it out.
+
+## Fix
+
+A connection is not awaited if a newer one has written since its last request. And after any connection has ended, the next write of another counts as the comeback.
+
+## Cost
+
+None.
+
+## Test
+
+The story `a_client_that_reconnects_before_its_gateway_sees_the_break_releases_its_disk_as_it_closes`, with a mutant.

@@ -1,0 +1,21 @@
+# vhost-user-blk wrote zeroes to the disk when a hypervisor's memory was lost
+
+## How it showed
+
+The memory was truncated under six large writes, and megabytes of the disk became zeroes.
+
+## Cause
+
+The loss is reported once. Other requests that completed in the same turn read the zeroes that had replaced the memory, and submitted them.
+
+## Fix
+
+After a fault the connection touches no guest memory, submits nothing and publishes no answer.
+
+## Cost
+
+None.
+
+## Test
+
+`writes_that_are_half_done_when_their_memory_is_lost_store_nothing_that_the_guest_did_not_give`.

@@ -1,0 +1,17 @@
+# Changed tests: clients and owners
+
+| Test | Why it changed | What is as strict now |
+| --- | --- | --- |
+| The two unit tests of the TLS prober | The prober is gone. | The tests in `nbd/late_writes.rs`. |
+| `nbdinfo_finds_every_feature_and_lists_every_disk` | It required `can_multi_conn` of a writable disk. | It requires its absence there, and its presence on a snapshot. |
+| `a_write_left_over_in_tcp_*`, `a_write_left_over_from_another_host_*` | The newer write came from a second client, on the Unix socket, which may now only read. | It comes from the old connection's address, as a reconnection does. In the second, a filter loses the close, where the link used to be down. |
+| `a_guest_migrates_there_and_back_*`, `a_guest_on_vhost_user_blk_migrates_*` | The straggler is a second process, so its write is refused before it is fenced. | Its read must get `EIO`, and its write must fail. `a_migration_s_source_cannot_reconnect_and_write_*` has a source that could write. |
+| `a_migration_moves_the_attachment_and_a_take_over_ends_it` | It let the migration's source back in by `attach`, which was the bug. | The source must be refused until it has closed. |
+| `after_the_hold_a_writer_on_the_guest_s_own_host_replaces_it_and_an_inspection_does_not`; the story `a_new_guest_on_the_same_host_after_the_hold_bars_*` | They required an idle guest to lose its disk. | `an_idle_guest_keeps_its_disk_*`, and `a_client_that_opens_after_the_hold_bars_an_unreachable_one_*`. |
+| The stories `a_new_guest_is_not_barred_by_its_own_first_write_*` and `a_disk_is_released_if_a_new_guest_closes_while_*`, with their mutants | No write waits for a bar any more. | The last story above also has the newcomer reconnect, close and release the disk. |
+| `a_gateway_that_keeps_restarting_gets_no_new_hold_until_a_client_reconnects`; one case of `a_disk_in_use_is_refused_by_its_owner_s_name_*` | They required a hold to expire under a running gateway. | `a_hold_runs_only_while_the_gateway_is_absent_and_then_begins_anew`; the case reports the gateway gone first. |
+| `two_connections_to_a_disk_on_a_host_with_several_workers_*` | Its two writers were two processes. | They are connections of one process, and both earlier ones must read the later write. |
+| `Cluster::open` in every story | A new guest after a gateway's crash wrote beside an old process that still ran. | It ends those processes first. Stories about a guest that still runs use `try_open`. |
+| The simulator's last guest | A disk had to come free with no take-over. | It still must, unless its clients share an address and ended with no connection. |
+| The simulator's virtual machines and snapshot load | A second client of a host now gets a read-only export. | It gives up, as QEMU does. A guest that reconnects and may not write fails the run. |
+| The audit's guests | Their threads overwrote each other over up to ten connections. | They send the same requests over one. A single client has a process of its own, or borrows its guest's in order to write beside it. A destination's readers end before its guest starts. |
