@@ -30,8 +30,8 @@ fn a_cluster_warns_while_writes_still_fit_and_a_discard_returns_the_space() {
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 64 * MIB, ..options() });
     let warns = || rig.run("status").contains("NEAR_FULL");
     rig.run("disk create vm 1G");
-    let mut guest = rig.client("vm");
-    let mut fill = |from, to| {
+    let fill = |from, to| {
+        let mut guest = rig.client("vm");
         for at in from..to {
             guest.write(at * MIB, &vec![1; 1 << 20]).unwrap();
         }

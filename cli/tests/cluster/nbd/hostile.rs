@@ -93,8 +93,7 @@ fn a_write_left_over_from_a_dead_connection_never_lands_on_newer_data() {
     until("the write is held back", || rig.metric("g1", HELD_BYTES) >= 16 << 20);
     old.shutdown(Shutdown::Write).unwrap();
 
-    let mut new =
-        paddock_load::Client::open(&format!("nbd://{address}/vm").parse().unwrap(), WAIT_TIMEOUT).unwrap();
+    let mut new = rig.client("vm");
     new.write(0, b"new").unwrap();
     raw::await_hang_up(&mut old);
     assert_eq!(new.read(0, 3).unwrap(), b"new");
@@ -122,7 +121,8 @@ fn a_write_left_over_in_tcp_never_lands_on_newer_data_though_the_close_is_stuck_
     old.set_nonblocking(false).unwrap();
     old.shutdown(Shutdown::Write).unwrap();
 
-    let mut new = rig.client("vm");
+    let mut new =
+        paddock_load::Client::open(&format!("nbd://{address}/vm").parse().unwrap(), WAIT_TIMEOUT).unwrap();
     new.write(0, b"new").unwrap();
     raw::await_hang_up(&mut old);
     assert_eq!(new.read(0, 3).unwrap(), b"new");
