@@ -15,7 +15,7 @@ and vhost-user-blk hangs up on them. The programs in `[nbd] shared_writers` may 
 
 ## Cost
 
-The state's format changed. A VM fails to start while another program has had its disk open since before it, and a look at a disk whose writer has not written yet takes 0.4 s longer.
+The state's format changed. A VM fails to start while another program has had its disk open since before it, and a look at a disk whose writer has just opened it, and has not written, waits for up to a lease.
 Programs at one TCP address still count as one client.
 
 ## Test

@@ -144,8 +144,9 @@ impl Claimant {
         };
         let rival = claim.writer.filter(|&writer| !self.may_write_beside(writer, connection));
         // A guest must not fail to start because somebody is taking a brief look at its disk.
-        let due = opening.arrived + cx.tuning.open_timeout;
-        if cx.now < due && rival.is_some_and(|rival| !self.has_written(rival)) {
+        if let Some(due) = rival.and_then(|rival| self.may_be_inspecting_until(cx, rival))
+            && cx.now < due
+        {
             return Decision::Wait(Some(due));
         }
         let may_write = snapshot.is_none() && rival.is_none();

@@ -50,6 +50,7 @@ struct Connection {
     id: ClientId,
     identity: ClientIdentity,
     state: ConnectionState,
+    arrived: Time,
     sharing: Sharing,
     /// False once the connection has been admitted only to read, or its client has closed it.
     may_write: bool,
@@ -104,6 +105,7 @@ impl Claimant {
             id,
             identity,
             state,
+            arrived: now,
             sharing,
             may_write: true,
             has_written: false,

@@ -5,6 +5,7 @@
 //! Any other client gets the disk read-only. An inspection then works, and a second VM fails to start.
 
 use paddock_membership::ClientIdentity;
+use paddock_types::Time;
 
 use super::{Claimant, Connection, ConnectionState};
 use crate::Sharing;
@@ -32,9 +33,11 @@ impl Claimant {
         connection.identity == writer || (is_shared(connection) && self.connections_of(writer).any(is_shared))
     }
 
-    /// Whether the writer is known to be more than an inspection that happened to come first.
-    pub(super) fn has_written(&self, writer: ClientIdentity) -> bool {
-        self.connections_of(writer).any(|it| it.has_written)
+    /// Until when the writer may be a mere inspection that happened to come first, and that is about to close.
+    pub(super) fn may_be_inspecting_until(&self, cx: &Context, writer: ClientIdentity) -> Option<Time> {
+        let first_came = self.connections_of(writer).map(|it| it.arrived).min()?;
+        let has_written = self.connections_of(writer).any(|it| it.has_written);
+        (!has_written).then(|| first_came + cx.view.settings().lease)
     }
 
     fn connections_of(&self, client: ClientIdentity) -> impl Iterator<Item = &Connection> {

@@ -394,7 +394,7 @@ fn a_guest_that_starts_during_a_brief_inspection_may_write() {
     cluster.close(first);
     let look = cluster.open(first.gateway, block);
     let guest = cluster.begin_open(first.gateway, block);
-    cluster.run_for(cluster.lease() / 20);
+    cluster.run_for(cluster.lease() / 2);
     cluster.close(look);
     let guest = cluster.finish_open(guest).unwrap();
     cluster.write(guest, block, "tuesday");
