@@ -3,7 +3,8 @@
 //! Memory is budgeted at three levels: client, disk and worker. A request is admitted while all three are
 //! under their limit, whatever its own size. So a limit is exceeded by one request at most, and a stream of
 //! small requests never starves a large one. Every disk also has a small reserve that it may use when the
-//! worker's budget is exhausted, so that no number of stalled disks can block a healthy one.
+//! worker's budget is exhausted, and may then have one request of any size, so that no number of stalled disks
+//! can block a healthy one.
 //!
 //! A disk also has a quota of work for each turn of the worker's loop, however many clients it has, because
 //! the worker's other disks wait for that turn to end.
@@ -78,7 +79,8 @@ impl WorkerBudget {
 
 impl Budgets<'_> {
     pub(crate) fn can_afford(&mut self, cost: RequestCost) -> bool {
-        let fits_reserve = self.disk.held_bytes + cost.memory_bytes <= DISK_RESERVE_BYTES;
+        let fits_reserve =
+            self.disk.held_bytes == 0 || self.disk.held_bytes + cost.memory_bytes <= DISK_RESERVE_BYTES;
         let has_memory = self.client.held_bytes < MAX_CLIENT_BYTES
             && self.disk.held_bytes < MAX_DISK_BYTES
             && (fits_reserve || !self.worker.is_exhausted());
@@ -114,5 +116,30 @@ impl Budgets<'_> {
 
     fn held_bytes(&mut self) -> [&mut usize; 3] {
         [&mut self.worker.held_bytes, &mut self.disk.held_bytes, &mut self.client.held_bytes]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stalled_disks_do_not_block_the_large_requests_of_a_healthy_one() {
+        let (mut worker, large) = (WorkerBudget::default(), RequestCost::of_data(32 << 20));
+        while !worker.is_exhausted() {
+            let (disk, client) = (&mut DiskBudget::default(), &mut ClientBudget::default());
+            Budgets { worker: &mut worker, disk, client }.charge(large);
+        }
+        let (disk, client) = (&mut DiskBudget::default(), &mut ClientBudget::default());
+        let mut healthy = Budgets { worker: &mut worker, disk, client };
+        for _ in 0..2 {
+            assert!(healthy.can_afford(large));
+            healthy.charge(large);
+            healthy.worker.begin_turn();
+            let second_client = &mut ClientBudget::default();
+            let mut same_disk = Budgets { worker: healthy.worker, disk: healthy.disk, client: second_client };
+            assert!(!same_disk.can_afford(large), "only one at a time");
+            healthy.release_all();
+        }
     }
 }

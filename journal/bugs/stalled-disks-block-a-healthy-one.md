@@ -1,0 +1,21 @@
+# Stalled disks block a healthy one
+
+## How it showed
+
+The waiting requests of stalled disks filled a worker's 256 MiB. A healthy disk on that worker then hung at its first request of 2 MiB.
+
+## Cause
+
+While the worker's budget was exhausted, a request had to fit its disk's reserve of 2 MiB, and a larger one never did.
+
+## Fix
+
+A disk that holds no memory may always have one request, of any size.
+
+## Cost
+
+A worker can exceed its budget by one request for each disk, which is 32 MiB at most, where it was 2 MiB.
+
+## Test
+
+`stalled_disks_do_not_block_the_large_requests_of_a_healthy_one`
