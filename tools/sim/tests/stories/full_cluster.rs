@@ -4,7 +4,7 @@ use paddock_gateway::IoError;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
-use crate::{MOMENT, minutes, monday, orphan_tuesday};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 /// A small store holds 64 blocks, two of them as its reserve.
 const SMALL_BYTES: u64 = 256 << 10;
@@ -549,4 +549,26 @@ fn with_one_replica_full_and_one_absent_a_write_is_refused_if_the_slot_is_nearly
             assert!(cluster.stalls(write));
         }
     }
+}
+
+#[test]
+fn an_unclean_disk_is_read_in_a_full_cluster_although_one_rebuild_does_not_fit() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [wiped, others @ ..] = cluster.replicas(block);
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.command(Command::Snapshot { disk: block.disk, name: "first".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@first").is_some());
+    cluster.settle();
+    for node in others {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.settle();
+    }
+    cluster.wipe(wiped);
+    cluster.set_capacity(wiped, SMALL_BYTES);
+    cluster.stop(guest.gateway, Ending::Kill);
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
 }
