@@ -8,3 +8,4 @@
 | `a_maintenance_reservation_extends_grace_until_it_expires` | It expected the expiry to put an absent node out, which was the bug. | `a_maintenance_reservation_does_not_expire_before_the_grace_that_it_gave` |
 | The package's test | It replaced a drive on a host with no admin credential, unchecked. | It expects that to be refused, and then adds `--force`. |
 | The simulator's check of grace | It added absences up. | Each absence must last a whole grace period, which is stricter. |
+| The simulator's check for needless moves | It took every new slot to start at its target. | It lets a slot move if it started elsewhere in an entry that the state marks as such. It was changed with the fix, and had not failed. |

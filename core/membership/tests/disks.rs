@@ -238,3 +238,27 @@ fn status_names_a_disk_that_only_its_gateway_knows_to_be_waiting() {
     let [exception] = &cluster.health().exceptions[..] else { panic!("{:?}", cluster.codes()) };
     assert_eq!((exception.code, &exception.names[..]), (Code::DisksWaiting, &["d2".to_owned()][..]));
 }
+
+#[test]
+fn a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away() {
+    for come_back in [false, true] {
+        let mut cluster = Cluster::new(6, 3);
+        for (name, zone) in [("n7", "z1"), ("n8", "z2")] {
+            cluster.join(name, zone);
+            cluster.stop(name);
+        }
+        cluster.run_for(seconds(30));
+        let mut cluster = cluster.with_disks(8);
+        assert_eq!(cluster.health().slots.stalled, 0);
+
+        if come_back {
+            for name in ["n7", "n8"] {
+                cluster.start(name);
+                cluster.catch_up(name);
+            }
+        } else {
+            cluster.run_for(seconds(600));
+        }
+        cluster.settle();
+    }
+}

@@ -21,6 +21,7 @@ pub(super) struct MovePlanner {
     tuning: Tuning,
     /// The targets for which `phase` holds.
     placement: Arc<Placement>,
+    last_detour: Position,
     phase: Phase,
     /// A batch that takes several polls to put together.
     batch: Option<Batch>,
@@ -42,6 +43,7 @@ impl MovePlanner {
         Self {
             tuning,
             placement: Arc::default(),
+            last_detour: Position(0),
             phase: Phase::Moving(Vec::new()),
             batch: None,
             last_batch_finished: Time::ZERO,
@@ -111,8 +113,8 @@ impl MovePlanner {
     fn follow_targets(&mut self, now: Time, state: &State) {
         // Compare by identity and not by value. If the targets changed and changed back, disks that were
         // created in between are misplaced now.
-        if !Arc::ptr_eq(&self.placement, state.placement()) {
-            self.placement = Arc::clone(state.placement());
+        if !Arc::ptr_eq(&self.placement, state.placement()) || self.last_detour != state.last_detour {
+            (self.placement, self.last_detour) = (Arc::clone(state.placement()), state.last_detour);
             let since = if let Phase::Settling { since, .. } = self.phase { since } else { now };
             let until = (now + self.tuning.settle).min(since + self.tuning.max_settle);
             (self.phase, self.batch) = (Phase::Settling { since, until }, None);

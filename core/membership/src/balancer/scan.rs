@@ -1,7 +1,7 @@
 //! Scans the slots for copies that are not at their target, a slice at a time.
 //!
-//! One scan serves until the targets change, because new slots start at their target, and moves lead only to
-//! it.
+//! One scan serves until the targets change or a new slot starts away from its own, because moves lead only to
+//! the target.
 
 use paddock_types::{NodeId, SlotId};
 

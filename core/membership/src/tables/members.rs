@@ -1,5 +1,6 @@
 //! The members, with the placement and the digest that are derived from them.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::share;
-use crate::Member;
+use crate::{Member, ReplicaSet};
 
 type ById = OrdMap<NodeId, Arc<Member>>;
 
@@ -33,6 +34,17 @@ impl Members {
 
     pub(crate) fn placement(&self) -> &Arc<Placement> {
         self.placement.get_or_init(|| placement_of(&self.by_id))
+    }
+
+    /// The placement among the nodes that are running. If those are in too few zones, absent nodes stand for the
+    /// zones in which none is.
+    pub(crate) fn placement_around_absences(&self) -> Placement {
+        let targets = || self.iter().filter(|(_, member)| member.is_target());
+        let running = targets().filter(|(_, member)| member.state.is_present());
+        let zones = BTreeSet::from_iter(running.map(|(_, member)| &member.zone));
+        let is_needed = |member: &Member| zones.len() < ReplicaSet::COPIES && !zones.contains(&member.zone);
+        let candidates = targets().filter(|(_, member)| member.state.is_present() || is_needed(member));
+        Placement::new(candidates.map(|(node, it)| Candidate { node, zone: &it.zone, weight: it.weight }))
     }
 
     pub(crate) fn digest(&self) -> Digest {

@@ -133,8 +133,11 @@ impl LogCheck {
                 .iter()
                 .flat_map(|entry| &entry.proposals)
                 .any(|proposal| changes_a_member(&proposal.event));
+            // So may a slot that was placed while two nodes of its target were away.
+            let detoured = earlier.last_detour() != self.head.last_detour();
             let new = |&slot: &SlotId| {
-                earlier.slot(slot).is_none() && (!changed_back || is_on_target(&self.head, slot))
+                earlier.slot(slot).is_none()
+                    && (!(changed_back || detoured) || is_on_target(&self.head, slot))
             };
             self.at_rest.extend(self.head.slots_changed_since(earlier).into_iter().filter(new));
         } else {
