@@ -112,6 +112,9 @@ pub struct StoreReport {
 pub struct GatewayReport {
     /// Slots in which a present replica missed a write and has not been told yet.
     pub hints_owed: u32,
+    /// The longest that a recent request took whose answer was useless, because a new epoch had begun meanwhile.
+    /// If epochs follow each other more quickly than this, the gateway's guests make no progress.
+    pub overtaken_round_trip: Duration,
     /// Guest operations completed since the process started.
     pub operations: u64,
     /// `None` while its guests are idle.

@@ -41,6 +41,10 @@ impl Reports {
         let workers = || self.gateway_workers.iter();
         GatewayReport {
             hints_owed: workers().map(|report| report.hints_owed).sum(),
+            overtaken_round_trip: workers()
+                .map(|report| report.overtaken_round_trip)
+                .max()
+                .unwrap_or_default(),
             operations: workers().map(|report| report.operations).sum(),
             traffic: workers().filter_map(|report| report.traffic).reduce(Traffic::plus),
             rolled_back: workers().find_map(|report| report.rolled_back),

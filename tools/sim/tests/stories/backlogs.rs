@@ -88,3 +88,27 @@ fn one_dropped_request_while_a_replica_is_away_does_not_open_the_window_of_a_dis
         assert_eq!(cluster.finish(write), Ok(""));
     }
 }
+
+#[test]
+fn a_guest_on_a_slow_link_makes_progress_while_a_rebalance_makes_epochs() {
+    const ROUND_TRIP: Duration = Duration::from_millis(600);
+    let sim = Sim::new().nodes(4).tune(|it| it.consensus.balancer.max_moves = 1);
+    let (mut cluster, guest, block) = monday(sim);
+    cluster.create_disk_of("large", 1 << 40);
+    cluster.command(Command::SetWeight { node: cluster.id(cluster.nodes()[0]), weight: 1000 });
+    cluster.wait_until(|cluster| cluster.state().moves().next().is_some());
+
+    // Requests and answers are held back in turn, so no answer comes sooner than `ROUND_TRIP`.
+    let mut requests = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+    let (write, first_epoch) = (cluster.begin_write(guest, block, "tuesday"), cluster.state().epoch());
+    for _ in 0..20 {
+        let answers = cluster.intercept(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
+        cluster.release(requests);
+        requests = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
+        cluster.run_for(ROUND_TRIP);
+        cluster.release(answers);
+        cluster.run_for(Duration::from_millis(10));
+    }
+    assert!(cluster.state().epoch().0 > first_epoch.0 + 3, "the rebalance goes on too");
+    assert!(cluster.has_ended(write), "the epochs have starved the write");
+}

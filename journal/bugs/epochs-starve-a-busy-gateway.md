@@ -1,0 +1,21 @@
+# While epochs keep coming, a busy gateway completes no request
+
+## How it showed
+
+Eight guests filled a link of 1 Gbit/s. During a rebalance, which made four epochs a second, none of their writes completed in 20 s.
+
+## Cause
+
+Each epoch restarts every request, and the gaps between epochs were fixed. Once a round trip took longer than the gap, every request arrived stale, and the repeats kept the queue full.
+
+## Fix
+
+A gateway reports the longest round trip that an epoch has wasted lately. The leader leaves twice that before each epoch that can wait, up to 30 s for moves and rebuilds and 4 s for changes to disks. Every request still names its epoch, and a stale one is refused.
+
+## Cost
+
+One slow gateway, or one that lies, slows every move and rebuild to one batch in 30 s at worst. Heartbeats have a new field. The obsolete copies of requests are still sent, within each replica's window.
+
+## Test
+
+`a_guest_on_a_slow_link_makes_progress_while_a_rebalance_makes_epochs`
