@@ -5,6 +5,10 @@
 //! *credit* for the work that it does while it keeps up, spends credit while it does not, and is busy when
 //! none is left.
 //!
+//! No credit is enough for a long stall. So a disk with a backlog is not busy either while it is in *arrears*: while
+//! it has done less than it would have at the rate that it had when it last kept up. It could otherwise be throttled
+//! below that rate, and never work the backlog off.
+//!
 //! A quiet disk gets a backlog too when its neighbours slow it down, which is just when it needs them
 //! throttled. So it stays quiet until it has done a good deal of work with a backlog.
 
@@ -14,9 +18,17 @@ use paddock_types::Time;
 
 use super::Fairness;
 
+/// The weight of the latest period in a disk's usual rate is one in this many.
+const RATE_PERIODS: u64 = 16;
+/// Arrears grow this much faster than the usual rate, so that a backlog shrinks although that is an estimate.
+const ARREARS_PERCENT: u64 = 125;
+
 #[derive(Debug)]
 pub(super) struct LoadClassifier {
     credit: u64,
+    /// Work a second, averaged over the periods in which the disk kept up.
+    usual_rate: u64,
+    arrears: u64,
     /// How much more work the disk may do while it is not in light use, and still count as quiet.
     quiet_allowance: u64,
     period: Period,
@@ -28,6 +40,7 @@ struct Period {
     /// Up to here, time has been counted.
     counted: Time,
     backlogged_for: Duration,
+    has_stalled: bool,
     work: u64,
 }
 
@@ -35,13 +48,15 @@ impl LoadClassifier {
     pub(super) fn new(now: Time, fairness: &Fairness) -> Self {
         Self {
             credit: fairness.initial_credit,
+            usual_rate: 0,
+            arrears: 0,
             quiet_allowance: fairness.quiet_allowance,
             period: Period::new(now),
         }
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.credit == 0
+        self.credit == 0 && self.arrears == 0
     }
 
     pub(super) fn is_quiet(&self) -> bool {
@@ -59,7 +74,7 @@ impl LoadClassifier {
 
     pub(super) fn worked(&mut self, now: Time, weight: u64, fairness: &Fairness) {
         self.period.work += weight;
-        let Period { began, backlogged_for, work, .. } = self.period;
+        let Period { began, backlogged_for, has_stalled, work, .. } = self.period;
         if now < began + fairness.period {
             return;
         }
@@ -71,6 +86,15 @@ impl LoadClassifier {
             true => (self.credit + work).min(fairness.max_credit),
             false => self.credit.saturating_sub(work),
         };
+        let micros = u64::try_from((now - began).as_micros()).unwrap_or(u64::MAX).max(1);
+        if keeps_up && !has_stalled {
+            self.usual_rate =
+                (self.usual_rate * (RATE_PERIODS - 1) + work * 1_000_000 / micros) / RATE_PERIODS;
+            self.arrears = 0;
+        } else {
+            let usual_work = self.usual_rate.saturating_mul(micros) / 1_000_000;
+            self.arrears = (self.arrears + usual_work * ARREARS_PERCENT / 100).saturating_sub(work);
+        }
         self.quiet_allowance = if backlogged_for <= eighth {
             fairness.quiet_allowance
         } else {
@@ -79,7 +103,12 @@ impl LoadClassifier {
         self.period = Period::new(now);
     }
 
-    /// Makes the disk busy at once: it has asked for more work than any hiccup explains.
+    /// A stalled piece is no backlog, but the disk is not working at its usual rate either.
+    pub(super) fn note_stall(&mut self) {
+        self.period.has_stalled = true;
+    }
+
+    /// Takes all of the disk's credit at once: it has asked for more work than any hiccup explains.
     pub(super) fn note_oversized_load(&mut self) {
         (self.credit, self.quiet_allowance) = (0, 0);
     }
@@ -87,7 +116,7 @@ impl LoadClassifier {
 
 impl Period {
     fn new(now: Time) -> Self {
-        Self { began: now, counted: now, backlogged_for: Duration::ZERO, work: 0 }
+        Self { began: now, counted: now, backlogged_for: Duration::ZERO, has_stalled: false, work: 0 }
     }
 }
 
@@ -108,5 +137,24 @@ mod tests {
             classifier.is_busy()
         };
         assert_eq!([10, 7, 4, 7].map(&mut is_busy_after_a_second), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_disk_is_not_busy_until_it_has_worked_off_the_backlog_of_a_stall() {
+        let (fairness, mut now) = (Fairness::default(), Time::ZERO);
+        let mut classifier = LoadClassifier::new(now, &fairness);
+        let mut is_busy_after = |steps, step_millis, is_backlogged, work| {
+            for _ in 0..steps {
+                now += Duration::from_millis(step_millis);
+                classifier.count(now, is_backlogged);
+                classifier.worked(now, work, &fairness);
+            }
+            classifier.is_busy()
+        };
+        assert!(!is_busy_after(10_000, 1, false, 400));
+        // Nothing ends for three seconds, and the backlog then takes two more at the disk's peak.
+        assert!(!is_busy_after(1, 3000, true, 400));
+        assert!(!is_busy_after(2000, 1, true, 1000), "it is throttled before it has caught up");
+        assert!(is_busy_after(2000, 1, true, 1000), "it wants more than the stall explains");
     }
 }

@@ -286,6 +286,7 @@ impl<T> Scheduler<T> {
         self.set_load(now, id, self.flows[id.0].load - weight);
         self.flows[id.0].under_way -= weight;
         self.flows[id.0].stalled += 1;
+        self.flows[id.0].classifier.note_stall();
     }
 
     pub(crate) fn end_stalled(&mut self, id: FlowId) {
