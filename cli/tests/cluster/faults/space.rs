@@ -390,3 +390,41 @@ impl Drop for Started {
         let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
+
+/// Makes every write to a file system hang, until this is dropped.
+struct Frozen<'a>(&'a Mount);
+
+impl<'a> Frozen<'a> {
+    fn new(mount: &'a Mount) -> Self {
+        succeed(Command::new("fsfreeze").arg("--freeze").arg(mount.0.path()));
+        Self(mount)
+    }
+}
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        let _ = Command::new("fsfreeze").arg("--unfreeze").arg(self.0.0.path()).status();
+    }
+}
+
+#[test]
+fn a_voter_whose_event_log_hangs_is_reported_gone_and_keeps_other_zones_from_stopping_as_root() {
+    let mount = Mount::ext4();
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    // The data folder moves to the file system that will hang, and the store stays outside it.
+    rig.stop(&["n2"]).unwrap();
+    let data = rig.manifest().unwrap().node("n2").unwrap().data.clone();
+    let (moved, store) = (mount.0.path().join("data"), paddock_daemon::store_in(&data));
+    fs::rename(&store, rig.dir().join("store-of-n2")).unwrap();
+    succeed(Command::new("mv").arg(&data).arg(&moved));
+    symlink(&moved, &data).unwrap();
+    symlink(rig.dir().join("store-of-n2"), &store).unwrap();
+    rig.start(&["n2"]).unwrap();
+    rig.settle();
+
+    let frozen = Frozen::new(&mount);
+    rig.until_status("n2 is reported gone", |status| status.nodes.away == 1);
+    assert_eq!(rig.attempt("maintenance begin n1").status.code(), Some(3));
+    drop(frozen);
+    rig.settle();
+}

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use paddock_device::{Progress, Timings};
-use paddock_event_loop::{LoopHandle, Mailbox};
+use paddock_event_loop::{LoopHandle, Mailbox, Stopwatch};
 use paddock_net::Accepted;
 use paddock_process::{CLOSE_TIMEOUT, ToReplica};
 use paddock_replica::{Closing, ScrubProgress};
@@ -32,14 +32,21 @@ pub(crate) enum DataInput {
 pub(crate) struct DataPath {
     threads: [OnceLock<Arc<LoopHandle<DataInput>>>; MAX_DATA_THREADS],
     device: Progress,
+    /// Runs while the event log is being written, which may be on another drive.
+    pub(crate) log_write: Stopwatch,
     lease_micros: AtomicU64,
     closed: Notify,
 }
 
 impl DataPath {
     pub(crate) fn new(first: Arc<LoopHandle<DataInput>>, device: Progress) -> Self {
-        let path =
-            Self { threads: Default::default(), device, lease_micros: 0.into(), closed: Notify::new() };
+        let path = Self {
+            threads: Default::default(),
+            device,
+            log_write: Stopwatch::default(),
+            lease_micros: 0.into(),
+            closed: Notify::new(),
+        };
         path.add_thread(FIRST_THREAD, first);
         path
     }
@@ -83,9 +90,9 @@ impl DataPath {
         self.device.timings()
     }
 
-    /// How long the drive, or a data thread, has had work and completed none.
+    /// How long a drive, or a data thread, has had work and completed none.
     pub(crate) fn stalled_for(&self, now: Time) -> Duration {
-        self.device.stalled_for().max(self.longest_turn(now))
+        self.device.stalled_for().max(self.log_write.busy_for(now)).max(self.longest_turn(now))
     }
 
     pub(crate) fn longest_turn(&self, now: Time) -> Duration {
