@@ -10,11 +10,11 @@ Each epoch restarts every request, and the gaps between epochs were fixed. Once 
 
 ## Fix
 
-A gateway reports the longest round trip that an epoch has wasted lately. The leader leaves twice that before each epoch that can wait, up to 30 s for moves and rebuilds and 4 s for changes to disks. Every request still names its epoch, and a stale one is refused.
+A gateway reports the longest round trip that an epoch has wasted lately. The leader leaves twice that before each epoch that can wait, up to two leases for moves and rebuilds and 2 s for changes to disks. The figure may only double with each epoch: a first form took one pause of a replica for a queue, and held recovery up for so long that seeds failed. Every request still names its epoch, and a stale one is refused.
 
 ## Cost
 
-One slow gateway, or one that lies, slows every move and rebuild to one batch in 30 s at worst. Heartbeats have a new field. The obsolete copies of requests are still sent, within each replica's window.
+One slow gateway, or one that lies, slows every move and rebuild to one batch in two leases at worst. A gateway whose round trips take longer than that can still starve. Heartbeats have a new field. The obsolete copies of requests are still sent, within each replica's window.
 
 ## Test
 

@@ -5,23 +5,35 @@
 
 use std::time::Duration;
 
-use paddock_types::Time;
+use paddock_types::{Epoch, Time};
 
 /// A round trip is remembered for this many times its length, which is longer than the gap that it asks for.
 const MEMORY_FACTOR: u32 = 4;
 /// Long enough for a heartbeat to carry it.
 const MIN_MEMORY: Duration = Duration::from_secs(2);
 
+/// With each epoch the figure may double, and grow by this much. One long pause of a replica wastes a long round
+/// trip too, and must not slow recovery down as a queue that lasts does.
+const GROWTH: Duration = Duration::from_millis(200);
+
 #[derive(Debug, Default)]
 pub(super) struct Overtaken {
     longest: Duration,
     until: Time,
+    /// The most that `longest` may become in `epoch`.
+    limit: Duration,
+    epoch: Epoch,
 }
 
 impl Overtaken {
-    pub(super) fn observe(&mut self, now: Time, round_trip: Duration) {
-        if round_trip >= self.longest(now) {
-            *self = Self { longest: round_trip, until: now + (round_trip * MEMORY_FACTOR).max(MIN_MEMORY) };
+    pub(super) fn observe(&mut self, now: Time, epoch: Epoch, round_trip: Duration) {
+        let longest = self.longest(now);
+        if epoch != self.epoch {
+            (self.epoch, self.limit) = (epoch, 2 * longest + GROWTH);
+        }
+        if round_trip >= longest / 2 {
+            self.longest = longest.max(round_trip.min(self.limit));
+            self.until = now + (self.longest * MEMORY_FACTOR).max(MIN_MEMORY);
         }
     }
 
