@@ -117,6 +117,11 @@ impl ProposalQueue {
         }
     }
 
+    pub(crate) fn clear(&mut self) {
+        self.take(|_| true);
+        self.known.clear();
+    }
+
     /// The proposal has been applied, so a later repeat is a new proposal.
     pub(crate) fn ordered(&mut self, id: ProposalId) {
         let of_any_origin = (id, Origin::Nodes)..=(id, Origin::Gateway(GatewayId(u64::MAX)));

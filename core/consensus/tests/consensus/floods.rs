@@ -7,9 +7,9 @@ use paddock_membership::{
     Access, Command, Disk, Event, Format, GatewayReport, Proposal, ProposalId, Rates, Report, Session,
     StoreReport, Traffic,
 };
-use paddock_types::{GatewayId, Peer};
+use paddock_types::{GatewayId, NodeId, Peer};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, creation};
 use crate::{LEASE, millis, seconds};
 
 /// Hands a node a frame of barriers, as from a gateway that does not run in the simulated world.
@@ -18,9 +18,13 @@ fn forge(cluster: &mut Cluster, from: &str, to: usize, ids: Range<u128>) {
     propose_as(cluster, from, to, barriers.collect());
 }
 
-fn propose_as(cluster: &mut Cluster, from: &str, to: usize, proposals: Vec<Proposal>) {
+fn proposals_message(proposals: Vec<Proposal>) -> Message {
     // The version, a request, and the kind of request. The last byte says that no log position follows.
-    let message = Message::decode(&postcard::to_stdvec(&([1_u8, 0, 2], proposals, 0_u8)).unwrap()).unwrap();
+    Message::decode(&postcard::to_stdvec(&([1_u8, 0, 2], proposals, 0_u8)).unwrap()).unwrap()
+}
+
+fn propose_as(cluster: &mut Cluster, from: &str, to: usize, proposals: Vec<Proposal>) {
+    let message = proposals_message(proposals);
     let from = Peer::Gateway(GatewayId::of(from));
     cluster.tell(to, |process, now| process.control.receive(now, from, message));
 }
@@ -214,5 +218,30 @@ fn removing_snapshots_or_growing_disks_one_by_one_makes_epochs_no_faster_than_an
         }
         assert_eq!(cluster.newest.epoch().0 - first.0, 10);
         assert!(cluster.now - began >= 9 * cluster.tuning.epoch_gap);
+    }
+}
+
+#[test]
+fn a_voter_that_is_behind_passes_on_nothing_from_a_node_that_has_been_revoked() {
+    for has_lost_its_leader in [false, true] {
+        let mut cluster = Cluster::of(5, 5);
+        let leader = cluster.leader();
+        let behind = (leader + 1) % 5;
+        cluster.control_cuts.insert((leader, behind));
+        if has_lost_its_leader {
+            cluster.cut_off(&[behind]);
+            cluster.run_for(seconds(3));
+        }
+        let revoke = Command::Revoke { subject: "node/thief".into(), through: 1 };
+        cluster.order(leader, Event::command(revoke, cluster.newest.position()), seconds(1)).unwrap();
+
+        let message = proposals_message(vec![Proposal { id: ProposalId(1), event: creation("loot") }]);
+        let thief = Peer::Node(NodeId::of("thief"));
+        cluster.tell(behind, |process, now| process.control.receive(now, thief, message));
+        cluster.cuts.clear();
+        cluster.control_cuts.clear();
+        cluster.run_for(seconds(5));
+
+        assert!(cluster.newest.disk_named("loot").is_none());
     }
 }

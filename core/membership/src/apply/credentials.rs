@@ -35,9 +35,12 @@ impl Change<'_> {
     }
 
     pub(super) fn revoke(&mut self, subject: &str, through: u64) {
+        if self.state.is_revoked(subject, through) {
+            return;
+        }
         let credentials = &mut self.state.credentials;
-        let highest = credentials.revoked.entry(subject.to_owned()).or_default();
-        *highest = through.max(*highest);
+        credentials.revoked.insert(subject.to_owned(), through);
+        credentials.last_revocation = self.state.position;
         // A node that revokes its predecessors has the next serial itself.
         credentials.highest_serial = credentials.highest_serial.max(through.saturating_add(1));
     }
