@@ -5,13 +5,15 @@ use std::time::Duration;
 use paddock_types::{DiskId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, CopyId, Enrolment, Intent, Limits};
+use crate::{Access, CopyId, Enrolment, Era, Intent, Limits};
 
 /// Who gave a command, and what they knew then (command rule).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provenance {
     /// The state that the caller saw. The command is refused if what it acts on has changed since.
     pub seen: Position,
+    /// The era of that state, if the command may outlive it. A forced quorum gives positions a new meaning.
+    pub era: Option<Era>,
     /// `None` for a node's own command. The command is refused if the caller is revoked before it is applied.
     pub caller: Option<Caller>,
 }

@@ -30,6 +30,12 @@ impl Era {
         (self.0 + 1) << TERM_BITS
     }
 
+    /// Splits what [`State::latest_generation`] was at some moment into that moment's era and position.
+    pub fn and_position(generation: Generation) -> (Self, Position) {
+        let era = Self(generation.0 >> NUMBER_BITS);
+        (era, Position(generation.0 - era.first_number()))
+    }
+
     /// Every generation and id of an earlier era is below this.
     pub(crate) fn first_number(self) -> u64 {
         self.0 << NUMBER_BITS

@@ -21,7 +21,7 @@ pub enum Refusal {
     Overtaken,
     #[error(
         "the request is too old to be carried out, and it is unknown whether it was carried out before\n  \
-         cause: thousands of other commands have been given since it was made\n  \
+         cause: thousands of other commands have been given since it was made, or a quorum was forced\n  \
          next:  look whether it took effect, and if not, repeat the command"
     )]
     Forgotten,

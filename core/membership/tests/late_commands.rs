@@ -3,7 +3,9 @@
 mod cluster;
 
 use cluster::{Cluster, GIB, id, seconds};
-use paddock_membership::{Access, Caller, Command, Event, Intent, Outcome, Proposal, Provenance, Refusal};
+use paddock_membership::{
+    Access, Caller, Command, Entry, Event, Intent, Outcome, Proposal, Provenance, Refusal,
+};
 
 impl Cluster {
     /// A command that is given now, and has not reached the log yet.
@@ -185,9 +187,20 @@ fn a_command_is_refused_if_its_caller_is_revoked_before_it_is_applied() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let caller = Some(Caller { subject: "admin/thief".into(), serial: 7 });
     let removal = Command::RemoveDisk { disk: cluster.disk("d1").id, force: true };
-    let removal = Event::Command(removal, Provenance { seen: cluster.state.position(), caller });
+    let removal = Event::Command(removal, Provenance { seen: cluster.state.position(), era: None, caller });
 
     cluster.command(Command::Revoke { subject: "admin/thief".into(), through: 7 }).unwrap();
 
     assert_eq!(cluster.order(removal), Err(Refusal::Revoked { subject: "admin thief".into() }));
+}
+
+#[test]
+fn a_command_from_before_a_forced_quorum_is_refused_since_its_outcome_may_have_been_lost() {
+    let (mut cluster, roll_back) = with_snapshot();
+    let (seen, era) = (cluster.state.position(), cluster.state.era());
+    let late = cluster.propose(Event::Command(roll_back, Provenance { seen, era: Some(era), caller: None }));
+
+    let entry = Entry { position: seen.next(), term: era.next_term(), proposals: vec![late] };
+
+    assert_eq!(cluster.state.apply(&entry).outcomes[0].1, Err(Refusal::Forgotten));
 }

@@ -71,7 +71,10 @@ async fn admit(shared: &Shared, view: &View, invitation: &Invitation, name: &str
         .map_err(membership::Refusal::Token)
         .and_then(|()| view.check_caller(caller.as_ref()))
         .map_err(|refusal| explain(&refusal, name))?;
-    let event = Event::Command(Command::Enrol(enrolment), Provenance { seen: view.position(), caller });
+    let event = Event::Command(
+        Command::Enrol(enrolment),
+        Provenance { seen: view.position(), era: Some(view.era()), caller },
+    );
     commit(shared, event).await?.map_err(|refusal| explain(&refusal, name))
 }
 

@@ -19,7 +19,7 @@ impl Change<'_> {
         }
         // A revocation names its serials, so it is harmless however late or often it comes.
         if !matches!(command, Command::Revoke { .. }) {
-            self.state.check_remembers(from.seen)?;
+            self.state.check_remembers(from)?;
         }
         if let Some(caller) = &from.caller {
             self.state.credentials.record(&caller.subject, caller.serial);
@@ -67,8 +67,13 @@ impl State {
     }
 
     /// Refuses a command that is so old that it may have been applied, and forgotten since.
-    pub fn check_remembers(&self, seen: Position) -> Outcome {
-        if self.outcomes.is_complete_after(seen) { Ok(()) } else { Err(Refusal::Forgotten) }
+    pub fn check_remembers(&self, from: &Provenance) -> Outcome {
+        let is_of_this_era = from.era.is_none_or(|era| era == self.era());
+        if is_of_this_era && self.outcomes.is_complete_after(from.seen) {
+            Ok(())
+        } else {
+            Err(Refusal::Forgotten)
+        }
     }
 
     fn product_of(&self, command: &Command, before: Option<&Disk>) -> Product {

@@ -11,9 +11,9 @@ use paddock_admin_types::{Kind, Problem, VoterProcess, VoterState};
 use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
 use paddock_daemon::Handle;
 use paddock_membership::{
-    Caller, Command, Disk, Event, Outcome, ProposalId, Provenance, ReceivedReport, Reports, View,
+    Caller, Command, Disk, Era, Event, Outcome, ProposalId, Provenance, ReceivedReport, Reports, View,
 };
-use paddock_types::{NodeId, Position};
+use paddock_types::{Generation, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
@@ -67,8 +67,8 @@ pub(crate) struct Freshness {
 #[derive(Clone, Copy)]
 pub(super) struct IdempotencyKey {
     id: ProposalId,
-    /// The position that the client saw before it made the request, if it says.
-    seen: Option<Position>,
+    /// What `GET /position` told the client before it made the request, if it says.
+    seen: Option<Generation>,
 }
 
 /// How [`IdempotencyKey`] appears in the API's description.
@@ -97,7 +97,7 @@ impl Cluster {
         let view = self.handle.view();
         view.check_caller(self.caller.as_ref())?;
         if self.caller.as_ref().is_some_and(|caller| view.serial_of(&caller.subject) < Some(caller.serial)) {
-            let provenance = Provenance { seen: view.position(), caller: self.caller.clone() };
+            let provenance = self.provenance(None, &view)?;
             let introduction = Event::Command(Command::Introduce, provenance);
             self.commit(ProposalId(rand::random()), introduction).await.ok_or_else(no_quorum)??;
         }
@@ -138,7 +138,7 @@ impl Cluster {
             outcome.clone()?;
             return Ok(Committed { view, id: key.id });
         }
-        view.check_remembers(key.seen_or(&view)?)?;
+        view.check_remembers(&self.provenance(key.seen, &view)?)?;
         let command = match make_command(&view) {
             Ok(command) => command,
             Err(ApiError(problem)) => {
@@ -182,7 +182,7 @@ impl Cluster {
         view: &View,
         command: Command,
     ) -> Result<(), ApiError> {
-        let provenance = Provenance { seen: key.seen_or(view)?, caller: self.caller.clone() };
+        let provenance = self.provenance(key.seen, view)?;
         let event = Event::Command(command, provenance);
         // The voters silently drop an event that is too large or of too new a format, so it is refused here.
         self.handle.view().admits(&event)?;
@@ -195,6 +195,15 @@ impl Cluster {
             .into());
         }
         Ok(self.commit(key.id, event).await.ok_or_else(|| no_quorum().with_unknown_outcome())??)
+    }
+
+    /// A command is judged by the state that the client saw, or else by the current one.
+    fn provenance(&self, seen: Option<Generation>, current: &View) -> Result<Provenance, Problem> {
+        if seen > Some(current.latest_generation()) {
+            return Err(bad_position());
+        }
+        let (era, seen) = Era::and_position(seen.unwrap_or(current.latest_generation()));
+        Ok(Provenance { seen, era: Some(era), caller: self.caller.clone() })
     }
 
     /// `None` if the event was not seen in the log in time. It is then withdrawn, but may be committed all the same.
@@ -277,14 +286,6 @@ impl IdempotencyKey {
     pub(super) fn outcome_in(self, view: &View) -> Option<&Outcome> {
         view.outcome_of(self.id)
     }
-
-    /// The position by which the command is judged: the client's, or else that of a current view.
-    fn seen_or(self, current: &View) -> Result<Position, Problem> {
-        match self.seen {
-            Some(seen) if seen > current.position() => Err(bad_position()),
-            seen => Ok(seen.unwrap_or(current.position())),
-        }
-    }
 }
 
 impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
@@ -294,7 +295,7 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
         let key = parts.headers.get(IDEMPOTENCY_KEY_HEADER);
         let id = ProposalId(key.map_or_else(rand::random, |key| xxh3_128(key.as_bytes())));
         let seen = parts.headers.get(SEEN_HEADER).map(|seen| {
-            seen.to_str().ok().and_then(|seen| seen.parse().ok()).map(Position).ok_or_else(bad_position)
+            seen.to_str().ok().and_then(|seen| seen.parse().ok()).map(Generation).ok_or_else(bad_position)
         });
         let key = Self { id, seen: seen.transpose()? };
         Ok(key.with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query())))

@@ -47,7 +47,7 @@ pub(super) async fn show(
 /// Show how far the cluster's log has come, for the `Paddock-Seen` header of a request
 #[utoipa::path(get, path = "/position", responses((status = OK, body = u64, content_type = "application/json")))]
 pub(super) async fn position(State(cluster): State<Cluster>) -> JsonResult<u64> {
-    Ok(Json(cluster.view().await?.position().0))
+    Ok(Json(cluster.view().await?.latest_generation().0))
 }
 
 /// Show the cluster's settings
