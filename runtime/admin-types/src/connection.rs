@@ -19,6 +19,7 @@ super::json! {
     }
 
     /// A request to restrict a disk to one gateway.
+    #[serde(deny_unknown_fields)]
     pub struct Attachment {
         /// A gateway's name, or a node's.
         pub gateway: String,

@@ -8,6 +8,7 @@ super::json! {
         Admin,
     }
 
+    #[serde(deny_unknown_fields)]
     pub struct NewToken {
         pub role: Role,
         /// The one name that may join with the token, even if that name is in use. If it is absent, any
@@ -29,6 +30,7 @@ super::json! {
     }
 
     /// Shuts out one subject, which is a role and a name.
+    #[serde(deny_unknown_fields)]
     pub struct Revocation {
         pub role: Role,
         pub name: String,

@@ -61,16 +61,19 @@ super::json! {
         pub reconciled: bool,
     }
 
+    #[serde(deny_unknown_fields)]
     pub struct Name {
         pub name: String,
     }
 
+    #[serde(deny_unknown_fields)]
     pub struct MigrationTarget {
         /// The gateway that may take the disk over. Leave it out to cancel a migration.
         pub gateway: Option<String>,
     }
 
     /// A disk's rate limits. A rate that is absent or zero is unlimited.
+    #[serde(deny_unknown_fields)]
     pub struct Limits {
         pub operations_per_second: Option<u64>,
         pub bytes_per_second: Option<u64>,
@@ -79,12 +82,14 @@ super::json! {
         pub burst_seconds: u64,
     }
 
+    #[serde(deny_unknown_fields)]
     pub struct NewDisk {
         pub name: String,
         /// In bytes.
         pub size: u64,
     }
 
+    #[serde(deny_unknown_fields)]
     pub struct DiskSize {
         /// In bytes.
         pub size: u64,

@@ -2,6 +2,7 @@
 //!
 //! Scripts depend on these shapes, so fields are only ever added, and numbers are raw: bytes and seconds, never
 //! text such as "50 GiB". The doc comments here are also the descriptions in the OpenAPI document.
+//! A request's type refuses unknown fields, since a mistyped one would otherwise count as left out.
 
 mod connection;
 mod credential;

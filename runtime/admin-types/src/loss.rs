@@ -20,6 +20,7 @@ super::json! {
     }
 
     /// Accepts a loss, unless it has changed since it was shown.
+    #[serde(deny_unknown_fields)]
     pub struct LossAcceptance {
         /// The nodes for which the loss was shown. Those that are absent are removed.
         pub nodes: Vec<String>,

@@ -11,6 +11,7 @@ super::json! {
         pub waves: Vec<Vec<String>>,
     }
 
+    #[serde(deny_unknown_fields)]
     pub struct Wave {
         pub nodes: Vec<String>,
     }
@@ -18,6 +19,7 @@ super::json! {
     /// Permission to stop some nodes. While it lasts, the cluster refuses any other that would be unsafe
     /// beside it.
     #[derive(Default)]
+    #[serde(deny_unknown_fields)]
     pub struct MaintenanceReservation {
         pub nodes: Vec<String>,
         /// The maintenance reservation expires after this long, not counting the time for which its node is away.

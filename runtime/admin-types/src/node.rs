@@ -64,6 +64,7 @@ super::json! {
     }
 
     /// A node that has not joined yet.
+    #[serde(deny_unknown_fields)]
     pub struct NewNode {
         pub name: String,
         /// If it is absent, the node joins the zone of its host's other nodes, or else is a zone of its own.

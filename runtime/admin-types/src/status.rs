@@ -92,6 +92,7 @@ super::json! {
     }
 
     /// A forced quorum applies only to the processes that the operator has seen.
+    #[serde(deny_unknown_fields)]
     pub struct ForceQuorum {
         /// The `voters` of the status on which the decision rests.
         pub voters: Vec<VoterStatus>,

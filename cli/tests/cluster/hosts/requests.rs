@@ -73,3 +73,46 @@ fn a_removal_that_found_no_disk_is_not_carried_out_when_it_is_repeated_after_one
     assert_eq!(remove(), first);
     site.run("disk info vm");
 }
+
+#[test]
+fn a_mistyped_request_is_refused_and_changes_nothing() {
+    let site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    site.run("disk limit vm --operations 100");
+    let before = site.run("disk info vm --json");
+
+    for (request, body) in [
+        ("PUT /disks/vm/limits", r#"{"iops": 5}"#),
+        ("PUT /disks/vm/migration-target", r#"{"gatewy": "n2"}"#),
+        ("POST /disks/vm/detach?to_anybody=true", ""),
+        ("POST /disks/vm/detach", r#"{"to_anyone": true}"#),
+    ] {
+        let (status, problem) = site.api().call(request, &[], body);
+        assert_eq!(problem["code"].as_str(), Some("bad_request"), "{request} got {status}");
+    }
+
+    assert_eq!(site.run("disk info vm --json"), before);
+}
+
+/// The API refuses a body that is not described, so every test that sends one checks that it is.
+#[test]
+fn every_body_in_the_api_s_description_refuses_unknown_fields() {
+    let description = serde_json::to_value(paddock_admin_server::description()).unwrap();
+    assert!(description["paths"]["/v1/disks"]["post"]["requestBody"].is_object());
+    let operations = description["paths"]
+        .as_object()
+        .unwrap()
+        .values()
+        .flat_map(|path| path.as_object().unwrap().values());
+    for body in operations.filter_map(|operation| operation.get("requestBody")) {
+        let schema = &body["content"]["application/json"]["schema"];
+        let name =
+            schema.get("items").unwrap_or(schema)["$ref"].as_str().unwrap().rsplit('/').next().unwrap();
+        let schema = &description["components"]["schemas"][name];
+        // An enum has one field, which names its variant.
+        assert!(
+            schema["additionalProperties"] == false || schema["oneOf"].is_array(),
+            "{name} drops unknown fields"
+        );
+    }
+}

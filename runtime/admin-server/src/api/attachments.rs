@@ -31,7 +31,7 @@ pub(super) struct DetachOptions {
 
 /// Attach a disk to one gateway until it is detached. No other can open it, or read its snapshots
 #[utoipa::path(
-    post, path = "/disks/{name}/attach", operation_id = "attach_disk",
+    post, path = "/disks/{name}/attach", operation_id = "attach_disk", request_body = Attachment,
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Connection))
 )]
 pub(super) async fn attach(

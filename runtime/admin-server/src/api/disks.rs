@@ -33,7 +33,7 @@ pub(super) async fn list(State(cluster): State<Cluster>) -> JsonResult<Vec<Disk>
 
 /// Create a thin disk
 #[utoipa::path(
-    post, path = "/disks", operation_id = "create_disk",
+    post, path = "/disks", operation_id = "create_disk", request_body = NewDisk,
     params(IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn create(
@@ -46,7 +46,7 @@ pub(super) async fn create(
 
 /// Create up to 1,000 disks. If one is refused, others may have been created
 #[utoipa::path(
-    post, path = "/disk-batches", operation_id = "create_disks",
+    post, path = "/disk-batches", operation_id = "create_disks", request_body = [NewDisk],
     params(IdempotencyKeyHeader), responses((status = OK))
 )]
 pub(super) async fn create_many(
@@ -79,7 +79,7 @@ pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String
 
 /// Make a disk larger
 #[utoipa::path(
-    patch, path = "/disks/{name}", operation_id = "grow_disk",
+    patch, path = "/disks/{name}", operation_id = "grow_disk", request_body = DiskSize,
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn grow(
@@ -95,7 +95,7 @@ pub(super) async fn grow(
 
 /// Replace a disk's limits, also while it is in use
 #[utoipa::path(
-    put, path = "/disks/{name}/limits", operation_id = "limit_disk",
+    put, path = "/disks/{name}/limits", operation_id = "limit_disk", request_body = Limits,
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn limit(

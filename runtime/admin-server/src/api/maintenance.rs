@@ -28,7 +28,10 @@ pub(super) async fn plan(State(cluster): State<Cluster>) -> JsonResult<Maintenan
 }
 
 /// Check that nodes are safe to stop, and reserve them for maintenance, in one step
-#[utoipa::path(post, path = "/maintenance/begin", params(IdempotencyKeyHeader), responses((status = OK)))]
+#[utoipa::path(
+    post, path = "/maintenance/begin", request_body = MaintenanceReservation,
+    params(IdempotencyKeyHeader), responses((status = OK))
+)]
 pub(super) async fn begin(
     State(cluster): State<Cluster>,
     key: IdempotencyKey,
@@ -99,7 +102,10 @@ async fn await_voters_placed(cluster: &Cluster) {
 }
 
 /// End the maintenance reservation of nodes
-#[utoipa::path(post, path = "/maintenance/end", params(IdempotencyKeyHeader), responses((status = OK)))]
+#[utoipa::path(
+    post, path = "/maintenance/end", request_body = Wave,
+    params(IdempotencyKeyHeader), responses((status = OK))
+)]
 pub(super) async fn end(
     State(cluster): State<Cluster>,
     key: IdempotencyKey,

@@ -15,7 +15,9 @@ mod maintenance;
 mod nodes;
 mod snapshots;
 mod status;
+mod strictness;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
@@ -56,6 +58,7 @@ struct Description;
 pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted: Router<Cluster>) {
     let router = Router::from(routes())
         .merge(unlisted)
+        .layer(middleware::from_fn_with_state(Arc::new(description()), strictness::refuse_undescribed))
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
         .layer(middleware::map_response(error::explain_rejection))
         .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header));

@@ -31,7 +31,7 @@ pub(crate) fn nodes_in(report: &ClusterReport) -> Vec<Node> {
 
 /// Drain or remove a node, or change its weight or zone
 #[utoipa::path(
-    patch, path = "/nodes/{name}", operation_id = "change_node",
+    patch, path = "/nodes/{name}", operation_id = "change_node", request_body = NodeChange,
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK))
 )]
 pub(super) async fn change(
@@ -45,7 +45,7 @@ pub(super) async fn change(
 
 /// Show how much a change would move, without making it
 #[utoipa::path(
-    post, path = "/nodes/{name}/previews",
+    post, path = "/nodes/{name}/previews", request_body = NodeChange,
     params(("name" = String, Path)), responses((status = OK, body = Preview))
 )]
 pub(super) async fn preview(

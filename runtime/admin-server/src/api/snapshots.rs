@@ -19,7 +19,7 @@ const SEAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Take a snapshot. If the response shows it as pending, it is taken once the disk is quiesced and clean
 #[utoipa::path(
-    post, path = "/disks/{name}/snapshots", operation_id = "create_snapshot",
+    post, path = "/disks/{name}/snapshots", operation_id = "create_snapshot", request_body = Name,
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn snapshot(
@@ -80,7 +80,7 @@ pub(super) async fn roll_back(
 
 /// Create a thin, writable disk from a snapshot
 #[utoipa::path(
-    post, path = "/disks/{name}/snapshots/{snapshot}/clones", operation_id = "create_clone",
+    post, path = "/disks/{name}/snapshots/{snapshot}/clones", operation_id = "create_clone", request_body = Name,
     params(("name" = String, Path), ("snapshot" = String, Path), IdempotencyKeyHeader),
     responses((status = OK, body = Disk))
 )]
@@ -112,7 +112,7 @@ pub(super) async fn flatten(
 
 /// Name a migration target, which may then open the disk too. Its first write moves the disk
 #[utoipa::path(
-    put, path = "/disks/{name}/migration-target",
+    put, path = "/disks/{name}/migration-target", request_body = MigrationTarget,
     params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
 )]
 pub(super) async fn migrate(

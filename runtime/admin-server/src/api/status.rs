@@ -58,7 +58,7 @@ pub(super) async fn settings(State(cluster): State<Cluster>) -> JsonResult<Setti
 
 /// Change one setting
 #[utoipa::path(
-    patch, path = "/settings",
+    patch, path = "/settings", request_body = SettingsChange,
     params(IdempotencyKeyHeader), responses((status = OK, body = Settings))
 )]
 pub(super) async fn change_settings(
@@ -70,7 +70,10 @@ pub(super) async fn change_settings(
 }
 
 /// Show how much a change would move, without making it. A shorter grace can put absent nodes out
-#[utoipa::path(post, path = "/settings/previews", responses((status = OK, body = Preview)))]
+#[utoipa::path(
+    post, path = "/settings/previews", request_body = SettingsChange,
+    responses((status = OK, body = Preview))
+)]
 pub(super) async fn preview_settings(
     State(cluster): State<Cluster>,
     Json(change): Json<SettingsChange>,
