@@ -43,6 +43,8 @@ pub struct Report {
     pub rates: Rates,
     /// The latest format that the process understands, or a lower one if `hold_format` is set.
     pub format: Format,
+    /// The process's credential expires within a month, by its own clock.
+    pub credential_expires_soon: bool,
 }
 
 impl Report {
@@ -65,6 +67,7 @@ impl Report {
             rates: Rates { operations_per_second: self.rates.operations_per_second, ..Rates::default() },
             // A lie about a future format would make status say that every node is waiting to be upgraded.
             format: self.format.min(Format::NEWEST),
+            credential_expires_soon: self.credential_expires_soon,
         }
     }
 }

@@ -15,6 +15,7 @@ pub struct Reports {
     #[cfg(feature = "node")]
     pub(crate) counters: paddock_replica::Counters,
     gateway_workers: Vec<GatewayReport>,
+    credential_expires_soon: bool,
 }
 
 impl Reports {
@@ -36,6 +37,10 @@ impl Reports {
         self.gateway_workers[worker] = report;
     }
 
+    pub fn set_credential_expires_soon(&mut self, expires_soon: bool) {
+        self.credential_expires_soon = expires_soon;
+    }
+
     /// The cluster sees all workers as one gateway.
     pub fn gateway(&self) -> GatewayReport {
         let workers = || self.gateway_workers.iter();
@@ -53,7 +58,13 @@ impl Reports {
 
     /// The report of the whole process, without rates. `format` is the newest that the process admits to understanding.
     pub fn total(&self, format: Format) -> Report {
-        Report { store: self.store, gateway: self.gateway(), format, rates: Rates::default() }
+        Report {
+            store: self.store,
+            gateway: self.gateway(),
+            format,
+            rates: Rates::default(),
+            credential_expires_soon: self.credential_expires_soon,
+        }
     }
 }
 

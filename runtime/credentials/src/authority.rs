@@ -32,6 +32,8 @@ const MAX_CLOCK_SKEW: Duration = DAY;
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     certificate: CertificateDer<'static>,
+    /// When the credentials that it makes expire, if not after the usual time.
+    expiry: Option<SystemTime>,
 }
 
 /// The SHA-256 of an authority's certificate. It tells clusters apart.
@@ -45,7 +47,7 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let certificate = params.self_signed(&key)?.der().clone();
-        Ok(Self { issuer: Issuer::new(params, key), certificate })
+        Ok(Self { issuer: Issuer::new(params, key), certificate, expiry: None })
     }
 
     pub fn load(path: &Path) -> Result<Self, CredentialError> {
@@ -53,16 +55,23 @@ impl Authority {
         let parse = || {
             let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
             let issuer = Issuer::from_ca_cert_der(&certificate, KeyPair::from_pem(&pem).ok()?).ok()?;
-            issuer
-                .key_usages()
-                .contains(&KeyUsagePurpose::KeyCertSign)
-                .then_some(Self { issuer, certificate })
+            issuer.key_usages().contains(&KeyUsagePurpose::KeyCertSign).then_some(Self {
+                issuer,
+                certificate,
+                expiry: None,
+            })
         };
         parse().ok_or_else(|| CredentialError::Malformed { path: path.to_owned(), expected: "authority" })
     }
 
     pub fn save(&self, path: &Path) -> Result<(), CredentialError> {
         secret::write(path, &secret::to_pem(self.issuer.key().serialized_der(), &[&self.certificate]))
+    }
+
+    /// Makes credentials that expire at this time, so that a test need not wait five years.
+    #[must_use]
+    pub fn granting_until(self, expiry: SystemTime) -> Self {
+        Self { expiry: Some(expiry), ..self }
     }
 
     pub fn fingerprint(&self) -> Fingerprint {
@@ -91,6 +100,9 @@ impl Authority {
     ) -> Result<IssuedCertificate, CredentialError> {
         check_name(name)?;
         let mut params = params_for(name, CREDENTIAL_LIFETIME);
+        if let Some(expiry) = self.expiry {
+            params.not_after = expiry.into();
+        }
         params.distinguished_name.push(DnType::OrganizationalUnitName, role.name());
         // X.509 requires a unique serial number for each certificate, but renewals share their [`Serial`]. So
         // the number is the time of issue followed by that serial.

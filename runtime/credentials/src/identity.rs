@@ -9,6 +9,8 @@ use x509_parser::prelude::{FromDer, X509Certificate};
 
 use crate::CredentialError;
 
+const EXPIRY_WARNING: Duration = Duration::from_secs(31 * 24 * 60 * 60);
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub role: Role,
@@ -51,6 +53,11 @@ impl Identity {
             })
         };
         read().ok_or(CredentialError::NoIdentity)
+    }
+
+    /// Whether it is time to warn that the credential will expire.
+    pub fn expires_soon(&self) -> bool {
+        self.expires < SystemTime::now() + EXPIRY_WARNING
     }
 
     /// The name under which the cluster's state records a revocation.

@@ -1,5 +1,6 @@
 //! Watches the credential's file, and switches to a renewed credential without a restart. It also stops a node
-//! whose credential the others refuse, because another host has taken its name.
+//! whose credential the others refuse, because another host has taken its name, and reports a credential that
+//! is about to expire.
 
 use std::mem;
 use std::os::unix::fs::MetadataExt;
@@ -15,6 +16,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use crate::DaemonError;
+use crate::shared::Shared;
 use crate::shutdown::Spawner;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -30,9 +32,10 @@ pub(crate) async fn stop_if_replaced(endpoint: Arc<Endpoint>, spawner: Spawner) 
     spawner.fail(DaemonError::Stopped(Stop::Exit(Exit::Replaced)));
 }
 
-pub(crate) async fn watch(path: PathBuf, mut current: Arc<Credential>, endpoint: Arc<Endpoint>) {
+pub(crate) async fn watch(path: PathBuf, mut current: Arc<Credential>, shared: Arc<Shared>) {
     let mut seen = None;
     loop {
+        shared.plane.reports().set_credential_expires_soon(current.identity().expires_soon());
         sleep(CHECK_INTERVAL).await;
         // Unlike the modification time, the change time also moves when an operator corrects the file's mode.
         let changed = path.metadata().map(|file| (file.ino(), file.ctime(), file.ctime_nsec())).ok();
@@ -48,7 +51,7 @@ pub(crate) async fn watch(path: PathBuf, mut current: Arc<Credential>, endpoint:
                 warn!("keeping the old credential: the new one is not for {old} of this cluster");
             }
             Ok(new) => {
-                endpoint.renew(&new);
+                shared.plane.endpoint.renew(&new);
                 info!(serial = new.identity().serial.0, "took up a renewed credential");
                 current = Arc::new(new);
             }

@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use paddock_admin_types::Token;
-use paddock_credentials::Credential;
+use paddock_credentials::{Authority, Credential, Role};
 use paddock_load::{Area, Client, Disks};
 
 use super::{Site, free_address, join_gateway, node_arguments};
@@ -165,4 +165,36 @@ fn every_key_is_changed_and_the_old_ones_are_revoked_under_load_without_an_error
     load.stop().assert_clean();
     disks.read_back().unwrap().assert_clean();
     assert_eq!(site.status().epoch, epoch, "no node was missed");
+}
+
+#[test]
+fn status_warns_a_month_before_a_credential_expires_and_the_runbook_replaces_one_that_has() {
+    let site = Site::with_nodes(3);
+    let is_warned =
+        || site.status().exceptions.iter().any(|it| it.code == "CREDENTIALS_EXPIRING" && it.names == ["n2"]);
+    let day = Duration::from_secs(24 * 60 * 60);
+
+    expire_at(&site, "n2", SystemTime::now() + 29 * day);
+    until("status warns", is_warned);
+    site.run("wait --timeout 120s");
+
+    expire_at(&site, "n2", SystemTime::now() - day / 2);
+    assert!(
+        site.refusal("", &format!("credential renew n2/node.pem --issuer {}", site.founder))
+            .contains("Expired")
+    );
+    assert!(
+        include_str!("../../../../docs/operating.md").contains("$ paddock credential issue node n2 n2.pem")
+    );
+    site.run("credential issue node n2 n2.pem --authority n1/authority.pem");
+    fs::rename(site.path("n2.pem"), site.path("n2/node.pem")).unwrap();
+
+    until("the warning is gone", || !is_warned());
+    site.run(&format!("credential renew n2/node.pem --issuer {}", site.founder));
+}
+
+/// Gives the node a credential that ends at that time.
+fn expire_at(site: &Site, node: &str, time: SystemTime) {
+    let authority = Authority::load(&site.path("n1/authority.pem")).unwrap().granting_until(time);
+    authority.issue(Role::Node, node).unwrap().save(&site.path(&format!("{node}/node.pem"))).unwrap();
 }

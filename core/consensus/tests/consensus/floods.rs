@@ -132,6 +132,7 @@ fn the_voters_believe_a_gateway_about_no_store_no_resync_and_no_other_host_s_dis
     cluster.order(0, Event::command(detach, cluster.newest.position()), seconds(1)).unwrap();
     let traffic = Traffic { waiting: [(own, 5), (private, 9)].into_iter().collect(), ..Traffic::default() };
     let lies = Report {
+        credential_expires_soon: false,
         store: Some(StoreReport { used_bytes: u64::MAX, slots_behind: 32, ..StoreReport::default() }),
         gateway: GatewayReport { traffic: Some(traffic), ..GatewayReport::default() },
         rates: Rates { resynced_bytes_per_second: u64::MAX, ..Rates::default() },

@@ -5,14 +5,16 @@
 
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use paddock_admin_types::{
     Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status, VoterState,
     VoterStatus,
 };
+use paddock_credentials::Identity;
 use paddock_membership::words::{list, natural};
 use paddock_membership::{self as membership, Code, Command, Level, View};
+use paddock_types::Peer;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -39,9 +41,13 @@ pub(super) async fn show(
     State(cluster): State<Cluster>,
     Query(freshness): Query<Freshness>,
     Query(waiting): Query<Waiting>,
+    Extension(admin): Extension<Identity>,
 ) -> JsonResult<Status> {
     let report = cluster.report(freshness).await?;
-    Ok(Json(run_blocking(move || status_in(&report, Duration::from_millis(waiting.waited_ms))).await))
+    Ok(Json(
+        run_blocking(move || status_in(&report, Duration::from_millis(waiting.waited_ms), Some(&admin)))
+            .await,
+    ))
 }
 
 /// Show how far the cluster's log has come, for the `Paddock-Seen` header of a request
@@ -103,7 +109,8 @@ fn settings_in(view: &View) -> Settings {
     }
 }
 
-pub(crate) fn status_in(report: &ClusterReport, waited: Duration) -> Status {
+/// `admin` is the one who asks.
+pub(crate) fn status_in(report: &ClusterReport, waited: Duration, admin: Option<&Identity>) -> Status {
     let health = membership::Health::after_waiting(&report.view, &report.reports, waited);
     let status = |node| {
         Some(VoterStatus {
@@ -129,6 +136,9 @@ pub(crate) fn status_in(report: &ClusterReport, waited: Duration) -> Status {
             "The cluster has no quorum, so I/O is waiting. The rest is as last known.".to_owned(),
         )
     };
+    let expiring = expiry_exception(report, admin);
+    let level = if level == Level::Ok && expiring.is_some() { Level::Warning } else { level };
+    exceptions.extend(expiring);
     let membership::NodeCounts { up, away, catching_up, out } = health.nodes;
     let membership::SlotCounts { in_use, degraded, moving, stalled, lost } = health.slots;
     Status {
@@ -159,10 +169,13 @@ pub(crate) fn status_in(report: &ClusterReport, waited: Duration) -> Status {
     }
 }
 
-/// Every exception code that a status can show: those about voters, and those that the membership defines.
+/// Every exception code that a status can show: those about voters and credentials, and those that the membership defines.
 pub fn exception_codes() -> impl Iterator<Item = &'static str> {
     let of_voters = [Exception::NO_QUORUM, Exception::AWAITING_FORCE_QUORUM, Exception::VOTERS_HEALING];
-    of_voters.into_iter().chain(Code::ALL.iter().map(|code| code.name()))
+    of_voters
+        .into_iter()
+        .chain([Exception::CREDENTIALS_EXPIRING])
+        .chain(Code::ALL.iter().map(|code| code.name()))
 }
 
 fn exception(exception: &membership::Exception, health: &membership::Health) -> Exception {
@@ -173,6 +186,23 @@ fn exception(exception: &membership::Exception, health: &membership::Health) -> 
         names: if exception.code == Code::DisksStalled { &health.stalled_disks } else { &exception.names }
             .clone(),
     }
+}
+
+fn expiry_exception(report: &ClusterReport, admin: Option<&Identity>) -> Option<Exception> {
+    let expiring = report.reports.iter().filter(|(_, heard)| heard.report.credential_expires_soon);
+    let hosts = expiring.map(|(&peer, _)| match peer {
+        Peer::Node(node) => report.view.name_of(node),
+        Peer::Gateway(gateway) => report.view.host_name(gateway),
+    });
+    let mut names =
+        Vec::from_iter(hosts.chain(admin.filter(|admin| admin.expires_soon()).map(Identity::to_string)));
+    names.sort_by(|a, b| natural(a).cmp(&natural(b)));
+    (!names.is_empty()).then(|| Exception {
+        code: Exception::CREDENTIALS_EXPIRING.to_owned(),
+        message: format!("the credentials of {} expire within a month", list(&names)),
+        next: "on each host, paddock credential renew".to_owned(),
+        names,
+    })
 }
 
 fn voter_exception(voters: &[VoterStatus], report: &ClusterReport) -> Option<Exception> {
