@@ -47,8 +47,12 @@ pub(super) async fn begin(
             renews: request.renew,
         })
     };
-    await_other_zones(&cluster, &request).await?;
-    cluster.command(key.with(&request), begin).await?;
+    // A refusal goes through the log too, so that a repeat gets the first answer, whichever that was.
+    let verdict = match await_other_zones(&cluster, &request).await {
+        Err(ApiError(problem)) if problem.kind == Kind::Unreachable => return Err(problem.into()),
+        verdict => verdict,
+    };
+    cluster.command(key.with(&request), |view| verdict.and_then(|()| begin(view))).await?;
     // The reservation makes the leader move the voters out of the wave. Stopping the wave is safe before that
     // has happened, but may cost an election.
     let _ = timeout(VOTER_MOVE_TIMEOUT, await_voters_placed(&cluster)).await;
