@@ -10,6 +10,7 @@ use paddock_membership::{Command, Disk, Event, Intent, MemberState, State, View}
 use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
 
 use super::Violation;
+use super::commands::CommandCheck;
 use super::ownership::OwnershipCheck;
 use crate::totals::{Totals, Work};
 use crate::world::World;
@@ -30,6 +31,7 @@ pub(crate) struct LogCheck {
     /// of them may move.
     at_rest: Vec<SlotId>,
     ownership: OwnershipCheck,
+    commands: CommandCheck,
     /// Some clock has not kept true time, so leases and grace may have been short.
     pub(crate) clocks_skewed: bool,
     /// A forced quorum has given up entries, so a store may be ahead of the log.
@@ -46,6 +48,7 @@ impl LogCheck {
             away: BTreeMap::new(),
             at_rest: Vec::new(),
             ownership: OwnershipCheck::default(),
+            commands: CommandCheck::default(),
             clocks_skewed: false,
             has_given_up_entries: false,
         }
@@ -62,6 +65,7 @@ impl LogCheck {
         self.head = Arc::clone(&self.views[&position]);
         self.began.retain(|&epoch, _| epoch <= self.head.epoch());
         (self.ownership, self.has_given_up_entries) = (OwnershipCheck::default(), true);
+        self.commands = CommandCheck::default();
     }
 
     /// When this epoch, or the first later one that anybody installed, was first installed.
@@ -94,6 +98,7 @@ impl LogCheck {
         self.check_grace(now, &earlier)?;
         self.check_moves(&earlier)?;
         check_access(view)?;
+        self.commands.check(&earlier, view)?;
         if let Err((disk, host, cause)) = self.ownership.check(now, &earlier, view, !self.clocks_skewed) {
             return Err(Violation::Ownership { disk, host: view.host_name(host), cause });
         }

@@ -3,6 +3,7 @@
 //! They judge from outside: by what guests are told, what drives hold, and what passes between processes. A core
 //! that is wrong therefore cannot excuse itself.
 
+mod commands;
 mod continuity;
 mod copies;
 mod history;
@@ -86,6 +87,8 @@ pub enum Violation {
     },
     #[error("disk {disk} belongs to a gateway that the operator has not allowed it")]
     ForbiddenOwner { disk: DiskId },
+    #[error("{command} took effect late, and hit a guest that its caller did not know of")]
+    LateCommand { command: String },
     #[error("{cause} (request {tag}, block {block} of {disk})")]
     Discontinuity { disk: String, block: u64, tag: u64, cause: Discontinuity },
     #[error("{host} {cause} (disk {disk})")]

@@ -1,0 +1,51 @@
+//! Checks that a late command hits no guest that its caller did not know of (command rule).
+
+use std::collections::BTreeMap;
+
+use paddock_membership::{Claim, Command, Event, State, View};
+use paddock_types::{DiskId, Position};
+
+use super::Violation;
+
+#[derive(Debug, Default)]
+pub(super) struct CommandCheck {
+    /// The latest state in which a guest had each disk.
+    last_used: BTreeMap<DiskId, Position>,
+}
+
+impl CommandCheck {
+    pub(super) fn check(&mut self, earlier: &State, later: &View) -> Result<(), Violation> {
+        let mut state = earlier.clone();
+        for entry in later.entries_after(earlier.position()) {
+            let before = state.clone();
+            for disk in before.disks().filter(|disk| disk.ownership.claims().any(Claim::protects)) {
+                self.last_used.insert(disk.id, before.position());
+            }
+            for (proposal, (_, outcome)) in entry.proposals.iter().zip(state.apply(&entry).outcomes) {
+                if let Event::Command(command, from) = &proposal.event
+                    && outcome.is_ok()
+                    && before.outcome_of(proposal.id).is_none()
+                    && self.hits_unseen_guest(command, from.seen, &before)
+                {
+                    return Err(Violation::LateCommand { command: format!("{command:?}") });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn hits_unseen_guest(&self, command: &Command, seen: Position, before: &State) -> bool {
+        let mut claims =
+            before.disks().flat_map(|disk| disk.ownership.claims().map(|claim| (disk.id, claim)));
+        match *command {
+            Command::RollBack { disk, .. } | Command::RemoveDisk { disk, force: false } => {
+                self.last_used.get(&disk).is_some_and(|&used| used >= seen)
+            }
+            Command::TakeOver { disk } | Command::RemoveDisk { disk, force: true } => {
+                claims.any(|(id, claim)| id == disk && claim.since > seen)
+            }
+            Command::Evict { host } => claims.any(|(_, claim)| claim.host() == host && claim.since > seen),
+            _ => false,
+        }
+    }
+}

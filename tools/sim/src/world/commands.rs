@@ -1,0 +1,56 @@
+//! The operator's commands. Like real ones, they may be lost with a node, held up, and repeated at another node.
+
+use std::time::Duration;
+
+use paddock_membership::{Command, Event, Proposal, ProposalId, Provenance};
+use paddock_process::ToControl;
+
+use super::{Scheduled, World};
+use crate::host::{HostId, Input};
+use crate::trace::trace;
+
+/// One command in this many has a copy that comes late. Half of those have no other copy.
+const LATE_ONE_IN: u32 = 4;
+const MAX_DELAY: Duration = Duration::from_secs(20);
+
+impl World {
+    /// Proposes an operator's command through a node.
+    pub(crate) fn command(&mut self, through: HostId, command: Command) {
+        trace!(self, Events, "the operator asks {} to {command:?}", self.host(through).name);
+        let from = Provenance { seen: self.head().position(), era: Some(self.head().era()), caller: None };
+        let event = Event::Command(command, from);
+        if !self.delays_commands || !self.rng.one_in(LATE_ONE_IN) {
+            return self.enqueue(through, Input::propose(event));
+        }
+        let proposal = Proposal { id: ProposalId(self.rng.bits().into()), event };
+        if self.rng.one_in(2) {
+            self.submit_command(through, proposal.clone());
+        }
+        let delay = self.rng.up_to(MAX_DELAY) / self.rng.pick(&[1, 4, 32]);
+        self.queue.after(delay, Scheduled::LateCommand(Box::new(proposal)));
+    }
+
+    /// As [`Self::command`], through a random running node.
+    pub(crate) fn command_anywhere(&mut self, command: Command) {
+        if let Some(through) = self.any_serving_node() {
+            self.command(through, command);
+        }
+    }
+
+    pub(super) fn deliver_late(&mut self, proposal: Proposal) {
+        if let Some(through) = self.any_serving_node().filter(|_| self.delays_commands) {
+            trace!(self, Events, "{} gets a late copy of {:?}", self.host(through).name, proposal.event);
+            self.submit_command(through, proposal);
+        }
+    }
+
+    fn submit_command(&mut self, through: HostId, Proposal { id, event }: Proposal) {
+        self.enqueue(through, Input::Control(ToControl::Submit { id, event }));
+    }
+
+    fn any_serving_node(&mut self) -> Option<HostId> {
+        let nodes =
+            Vec::from_iter(self.nodes().map(|(host, _)| host).filter(|&host| self.takes_guests(host)));
+        self.rng.any(nodes)
+    }
+}
