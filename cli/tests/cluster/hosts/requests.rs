@@ -1,5 +1,7 @@
 //! What becomes of requests to the admin API that are delayed, repeated or mistyped.
 
+use paddock_known_issue::expect_failure;
+
 use super::Site;
 use crate::api::Api;
 use crate::rig::until;
@@ -115,4 +117,19 @@ fn every_body_in_the_api_s_description_refuses_unknown_fields() {
             "{name} drops unknown fields"
         );
     }
+}
+
+#[test]
+fn a_roll_back_that_names_no_position_and_is_held_up_spares_what_was_written_since() {
+    expect_failure("the write is gone", || {
+        let site = Site::with_nodes(3);
+        site.run("disk create vm 4M");
+        site.run("disk snapshot vm empty");
+        let held_up = site.api().begin("POST /disks/vm/snapshots/empty/rollback", &[], "{}");
+
+        site.write_and_close("vm", b"monday");
+        held_up.finish();
+
+        assert!(site.client("n2", "vm").read(0, 6).unwrap() == b"monday", "the write is gone");
+    });
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use paddock_admin_client::AdminConfig;
 use paddock_credentials::{Authority, Credential, Role, Serial};
 use paddock_daemon::Config;
+use paddock_known_issue::expect_failure;
 use paddock_net::Lane;
 use rustix::process::{Signal, kill_process};
 use rustls::{ServerConnection, StreamOwned};
@@ -137,6 +138,25 @@ fn a_node_that_is_behind_gives_nothing_to_a_revoked_admin_or_a_withdrawn_token()
 }
 
 #[test]
+fn a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum() {
+    expect_failure("the revoked admin is answered", || {
+        let mut site = Site::with_nodes(3);
+        let thief = site.add_admin("thief");
+        site.stop("n1");
+        site.run("credential revoke admin thief --yes");
+
+        site.signal(&["n2", "n3"], Signal::STOP);
+        site.start("node", "n1");
+        let admin = Api::new(&site.path("n1/admin.pem"), site.founder);
+        until("n1 answers", || {
+            TcpStream::connect(site.founder).is_ok() && admin.call("GET /self/epochs", &[], "").0 == 200
+        });
+
+        assert!(thief.call("GET /status?last_known=true", &[], "").0 != 200, "the revoked admin is answered");
+    });
+}
+
+#[test]
 fn a_revocation_that_matches_nobody_says_so_and_changes_nothing() {
     let mut site = Site::with_nodes(1);
     site.add_gateway("g1");
@@ -199,6 +219,22 @@ fn an_admin_does_not_believe_a_revoked_node_even_one_who_was_away_when_it_was_re
 
     site.set_admins_nodes("n1", &[impostor.address]);
     assert!(site.refusal("", "disk list").contains("Revoked"));
+}
+
+#[test]
+fn an_admin_who_can_reach_only_a_revoked_node_and_never_heard_of_that_does_not_believe_it() {
+    expect_failure("the revoked node is believed", || {
+        let mut site = Site::with_nodes(4);
+        site.add_admin("away");
+        site.stop("n4");
+        site.run("credential revoke node n4 --yes");
+        let impostor = Impostor::of(&site, "n4");
+
+        site.set_admins_nodes("away", &[impostor.address]);
+
+        let listed = site.feed("", "--config away/admin.toml disk list");
+        assert!(!listed.status.success(), "the revoked node is believed");
+    });
 }
 
 #[test]

@@ -1,0 +1,21 @@
+# The API dropped unknown fields, so a mistyped limit removed all limits
+
+## How it showed
+
+`PUT /v1/disks/NAME/limits` with `{"iops": 5}` answered 200.
+
+## Cause
+
+An unknown field, parameter or body was ignored, and what was meant then counted as left out.
+
+## Fix
+
+Requests' types refuse unknown fields. A query parameter or a body that the API's description does not list is refused.
+
+## Cost
+
+`Limits` and `Revocation` are also in answers, so a field can be added to them only once clients know it.
+
+## Test
+
+`a_mistyped_request_is_refused_and_changes_nothing` and `every_body_in_the_api_s_description_refuses_unknown_fields`.

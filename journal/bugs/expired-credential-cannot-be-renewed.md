@@ -1,0 +1,21 @@
+# The runbook for an expired credential could not work, and nothing warned of the expiry
+
+## How it showed
+
+`credential renew` needs a credential that has not expired. A cluster's credentials mostly expire together, and only a metric showed when.
+
+## Cause
+
+The runbook named the wrong command.
+
+## Fix
+
+It names `credential issue`, which needs neither the old credential nor a quorum. Heartbeats say when a credential has less than a month left, and status shows `CREDENTIALS_EXPIRING`.
+
+## Cost
+
+One more byte in a heartbeat.
+
+## Test
+
+`status_warns_a_month_before_a_credential_expires_and_the_runbook_replaces_one_that_has`.

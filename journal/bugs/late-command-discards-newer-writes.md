@@ -1,0 +1,30 @@
+# A command took effect twice, or long after it had failed
+
+## How it showed
+
+A node was cut off after it had proposed a roll-back. The client repeated it elsewhere, or gave up. When the cut healed, the node proposed it
+again, and it discarded what a VM had written since.
+
+## Cause
+
+A node repeated a proposal for ever, only 4,096 outcomes were remembered, and a command named no state.
+
+## Fix
+
+[The command rule](../../docs/design.md#the-command-rule). A command names the position that its caller saw. The client fetches that position, and not the node, because a
+request can also wait in a paused node's socket. The remembered commands are complete back to a known position, and an older command is refused, as is
+one from before a forced quorum. So they also tell which commands have overtaken a late one. A disk records when a client last came and went.
+
+Any change of a disk's ownership would have been a simpler test, but a gateway could then keep its disk by listing the same clients again and again.
+A node withdraws a proposal that nobody waits for. A change that gets no answer says that its outcome is unknown.
+
+## Cost
+
+Each command takes one more barrier. A command is refused if more than 4,096 others pass it, as they may while an operator sits at its prompt, or if over four batches of
+1,000 disks are under way at once. A roll-back or removal is refused if the last client closes after it was given. Of two changes to one setting that cross, one is refused.
+The encodings of commands, disks and the state have changed.
+
+## Test
+
+`core/membership/tests/late_commands.rs`, `a_roll_back_that_reaches_a_node_late_spares_what_was_written_since` and
+`a_change_that_gets_no_answer_says_that_its_outcome_is_unknown`. The simulator delays and repeats commands, and checks whom they hit.

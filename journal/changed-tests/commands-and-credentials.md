@@ -1,0 +1,8 @@
+# Tests that changed with commands and credentials
+
+| Test | Why it was wrong | What is there now |
+| --- | --- | --- |
+| `a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says` | It made tokens without a quorum, which let a revoked admin back in. | It follows the new runbook, with `credential issue` and `join node --credential`. The rest is unchanged. |
+| `access_and_withdrawn_tokens_survive_the_state_s_encoding` | It withdrew a serial that no token had, which is now refused. | It makes the token first. |
+| The consensus tests' `creation` | A command now names a position, and two tests propose 5,000 and 20,000 at once, which is more than the state remembers. | It names the last possible position, so that it is ordered and applied as before. |
+| `a_disk_from_creation_to_removal` | A disk's JSON has an `id` now. | The transcript has that line. |
