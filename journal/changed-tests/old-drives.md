@@ -26,7 +26,7 @@ The mutants of those mechanisms went with them.
 | `a_verifier_with_no_space_to_be_rebuilt_is_heard_*` | The verifier now answers without first being trusted for its stamps. | The same reads. The node must still be neither `Up` nor a source for a backfill. |
 | `a_read_of_a_damaged_block_says_*` | Its restarts were losses of power, so the read named a verifier. | They are clean stops. |
 | `a_read_after_a_drive_has_rolled_back_names_*` | It needed the gateway's evidence. | A drive is really rolled back, and the read must name the replica with the last copy. |
-| `a_cut_off_node_stops_answering_*`, `right_although_the_old_drive_is_from_an_earlier_clean_stop` | A node that sends no heartbeat serves no new link. | Each uses the link once beforehand. |
+| `a_cut_off_node_stops_answering_*` | A node that sends no heartbeat serves no new link. | It uses the link once beforehand. |
 | `no_history_breaks_a_rule_and_every_one_heals` (membership) | Its nodes never reported verified slots. | They do, while the cluster heals. |
 | `every_promise_holds_through_every_kind_of_fault` | It did not fail. | The bound on runs that were cut short applies to runs that lost a write from both drives. |
 | In `cli/tests/cluster/faults/blackouts.rs`, three tests | They killed processes, which is no longer a blackout. | The two with an old drive cut the power, and neither expects `ROLLBACK_SEEN`. The third is named for the kill that it makes. |
@@ -35,3 +35,9 @@ The mutants of those mechanisms went with them.
 
 Five were ignored. `no_wait_when_the_source_has_a_full_file_system` passes unchanged. The other four showed accepted waits, and now require the wait and then the right answer.
 `right_although_the_old_drive_is_from_the_middle_of_a_clean_stop` returned early without checking anything, and became `a_node_acknowledges_nothing_once_it_has_begun_its_goodbye`.
+
+Three stories passed without their fix, as their mutants showed. `right_although_the_old_drive_is_from_an_earlier_clean_stop` and `right_although_a_drive_comes_back_with_an_orphan_write_*` paused
+heartbeats, and now make the voters forget them instead. `a_superseded_drive_is_emptied_*` forced a quorum, and now exchanges the drive while the host keeps its notes.
+
+`every_promise_holds_through_every_kind_of_fault` once had 45 runs that were checked in part, against a bound of 40. The bound stays. The simulator now goes on checking a run
+in which the operator only gave up a verifier.

@@ -210,12 +210,13 @@ impl Cluster {
         self.world.revert_note(node);
     }
 
-    /// As [`Self::restore`], while the host stays up and keeps its note.
+    /// As [`Self::restore`], while the host stays up and keeps its notes.
     #[track_caller]
     pub fn exchange_drive(&mut self, node: HostId, backup: Backup) {
-        let note = self.world.host(node).latest_note();
+        let notes = (self.world.host(node).latest_note(), self.world.host(node).voter_note);
         self.restore(node, backup);
-        self.world.hosts[node.0].note = note;
+        let host = &mut self.world.hosts[node.0];
+        (host.note, host.voter_note) = notes;
     }
 
     /// Reverts the node, with its memory, to its state in `earlier`: a second cluster that has played the same

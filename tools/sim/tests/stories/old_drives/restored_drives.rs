@@ -21,12 +21,9 @@ fn a_superseded_drive_is_emptied_even_while_another_replica_is_out() {
     cluster.stop(absent, Ending::Goodbye);
     cluster.wait_until(|cluster| cluster.member(absent).state == MemberState::Out);
     let only_store = cluster.back_up(replica).with_store_of(first_drive);
-    cluster.restore(replica, only_store);
-    // One of three voters is stopped and a second has lost power, so only the operator can let the node rejoin.
-    cluster.launch(replica);
-    cluster.run_for(minutes(1));
-    cluster.force_quorum(replica);
-    cluster.wait_until(|cluster| cluster.takes_requests(replica));
+    // One of three voters is stopped, so after a loss of power this one could not rejoin.
+    cluster.exchange_drive(replica, only_store);
+    cluster.start(replica);
     cluster.start(absent);
     cluster.settle();
     assert_eq!(cluster.read(guest, block), "monday");
