@@ -12,10 +12,12 @@ The record could not be committed, and every barrier waited for that commit.
 
 No barrier or read waits for a commit that holds only such a record. A record that finds the write-ahead log full as well is dropped, and made again once there is space.
 
+A rejoin does wait for it. At first it did not, and a late record then made an intact drive look older than its own heartbeats.
+
 ## Cost
 
 None
 
 ## Test
 
-`no_wait_when_the_source_has_a_full_file_system`
+`no_wait_when_the_source_has_a_full_file_system`, `a_node_whose_drive_hung_over_the_record_of_an_epoch_is_trusted_when_it_rejoins`

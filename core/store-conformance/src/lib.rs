@@ -62,6 +62,7 @@ suite! {
     operations::what_is_submitted_together_shares_one_commit,
     operations::nobody_hears_of_a_write_before_it_is_durable,
     operations::restarts_and_checkpoints_leave_the_watermark_alone,
+    operations::what_a_store_can_prove_outlasts_restarts_and_checkpoints_until_its_next_boot,
     operations::a_read_through_many_layers_follows_every_change_below_the_top,
     operations::metadata_stays_small_and_complete_however_long_the_store_runs,
     operations::a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it,

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use paddock_store_api::{BlockStore, Device, Done, Identity, MemoryDevice, Op, OpenError, Requester};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{
-    BlockRange, Epoch, GatewayId, LayerId, NodeId, ObjectIndex, Peer, SlotId, StoreId, Time,
+    BlockRange, DriveProof, Epoch, GatewayId, LayerId, Losses, NodeId, ObjectIndex, Peer, SlotId, StoreId,
+    Time,
 };
 
 use crate::Engine;
@@ -48,6 +49,34 @@ pub(crate) fn restarts_and_checkpoints_leave_the_watermark_alone<E: Engine>() {
         assert_eq!(bench.store.watermark(), watermark);
     }
     assert_eq!((watermark.boot, watermark.commits), (Epoch(5), 2));
+}
+
+pub(crate) fn what_a_store_can_prove_outlasts_restarts_and_checkpoints_until_its_next_boot<E: Engine>() {
+    let mut bench = Bench::<E>::new(E::tiny(settings::<E>(64 * MIB)));
+    bench.apply(Op::Boot { epoch: Epoch(5) });
+    bench.apply(Op::RecordEpoch { epoch: Epoch(7) });
+    for sequence in 1..300 {
+        bench.apply(write(object(0, 0, 0), 0..10, version(sequence, Data)));
+    }
+    bench.lose_power();
+    assert_eq!(bench.store.proof(), DriveProof { complete_before: Epoch(7), last: None });
+
+    bench.apply(Op::Close);
+    let closed = DriveProof { complete_before: Epoch(7), last: Some(bench.store.watermark()) };
+    for _ in 0..3 {
+        bench.lose_power();
+        bench.run_until_idle();
+        assert_eq!(bench.store.proof(), closed);
+    }
+
+    bench.apply(Op::LoseEverything);
+    bench.lose_power();
+    assert_eq!(bench.store.lost(), Losses::All);
+
+    bench.apply(Op::Boot { epoch: Epoch(9) });
+    bench.lose_power();
+    assert_eq!(bench.store.proof(), DriveProof { complete_before: Epoch(9), last: None });
+    assert_eq!(bench.store.lost(), Losses::None);
 }
 
 pub(crate) fn a_read_through_many_layers_follows_every_change_below_the_top<E: Engine>() {
