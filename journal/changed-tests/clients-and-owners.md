@@ -16,3 +16,4 @@
 | The simulator's virtual machines and snapshot load | A second client of a host now gets a read-only export. | It gives up, as QEMU does. A guest that reconnects and may not write fails the run. |
 | The audit's guests | Their threads overwrote each other over up to ten connections. | They send the same requests over one. A single client has a process of its own, or borrows its guest's in order to write beside it. A destination's readers end before its guest starts. |
 | `a_cluster_warns_while_writes_still_fit_and_a_discard_returns_the_space` | qemu-io discarded while the test's own client had the disk open. | That client closes between its fills. The checks are the same. |
+| `reads_are_not_sent_again_while_a_slow_replica_refuses_those_of_an_older_epoch` | Its staging took the last read for the whole backlog, but reads end in any order: that one was among the 90 of 500 that had ended. | More than half must be unanswered at the new epoch. The check itself is the same. |

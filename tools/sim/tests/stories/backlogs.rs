@@ -48,7 +48,8 @@ fn reads_are_not_sent_again_while_a_slow_replica_refuses_those_of_an_older_epoch
     let epoch = cluster.state().epoch();
     cluster.command(Command::GrowDisk { disk: cluster.disk(block).id, size: cluster.disk(block).size * 2 });
     cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
-    assert!(!cluster.has_ended(reads[reads.len() - 1]));
+    let unanswered = reads.iter().filter(|&&read| !cluster.has_ended(read)).count();
+    assert!(unanswered > reads.len() / 2, "only {unanswered} reads span the two epochs");
     for read in reads {
         assert_eq!(cluster.finish(read), Ok("tuesday"));
     }
