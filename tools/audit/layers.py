@@ -123,7 +123,7 @@ def live_migration(t):
     """The source is idle and still connected at the switch-over, as QEMU's is. Nobody may see an error."""
     new = "g2"
     for word in ("kill", "pause", "cut", "limp", "lossy", "stop"):
-        idle = [guest.connect() for guest in t.guests]
+        idle = [Client(t.record, guest.socket, guest.disk, beside=guest) for guest in t.guests]
         readers = read_at_destination(t, new)
         with zone_absent(t, word):
             t.serves(1)
