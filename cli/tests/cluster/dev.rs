@@ -207,3 +207,21 @@ fn signal(pid: i32, signal: Signal) {
 fn is_running(pid: i32) -> bool {
     Path::new(&format!("/proc/{pid}/exe")).exists()
 }
+
+#[test]
+fn a_cluster_whose_making_was_interrupted_before_its_manifest_is_made_anew() {
+    let scratch = Scratch::new();
+    let options = paddock_dev::Options { nodes: 3, ..paddock_dev::Options::default() };
+    let up = |program| {
+        paddock_dev::Cluster::launch(scratch.path(), program, &options, paddock_dev::Lifetime::Handle)
+    };
+    // With this program no node ever runs.
+    drop(up("/bin/true").unwrap());
+    let manifest = paddock_dev::Cluster::open(scratch.path()).unwrap().manifest().unwrap();
+    for note in manifest.nodes.iter().flat_map(|node| node.notes.first()) {
+        paddock_daemon::notes::remove(note.parent().unwrap());
+    }
+    std::fs::remove_file(scratch.path().join("cluster.json")).unwrap();
+
+    up(PADDOCK).unwrap().await_service().unwrap();
+}

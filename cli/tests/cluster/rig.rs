@@ -12,6 +12,7 @@ use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Location, Status};
 use paddock_dev::{Cluster, Lifetime, Node, Options, Process};
 use paddock_load::{Area, Client, Disks, Load, Pace, Uri, Workload};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use serde::de::DeserializeOwned;
 
 use crate::cleanup;
@@ -263,6 +264,15 @@ impl Drop for Background {
         _ = self.0.kill();
         _ = self.0.wait();
     }
+}
+
+/// Keeps the process from opening any file or socket meanwhile.
+pub(crate) fn without_descriptors(process: Pid, meanwhile: impl FnOnce()) {
+    let none = Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) };
+    let usual = prlimit(Some(process), Resource::Nofile, none).unwrap();
+    meanwhile();
+    // It may have ended, which the caller will find out.
+    _ = prlimit(Some(process), Resource::Nofile, usual);
 }
 
 /// A blank block device of 1 GiB, on a sparse file. It needs root.

@@ -64,6 +64,11 @@ pub trait Device {
 
     /// The size of a block device. A sparse file has none: it grows, and its holes cost nothing.
     fn fixed_bytes(&self) -> Option<u64>;
+
+    /// The length beyond which its file system lets no file grow.
+    fn max_file_bytes(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 /// What a driver knows about the file system under a store's file.

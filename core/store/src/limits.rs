@@ -12,7 +12,7 @@ use crate::index::Index;
 use crate::layout::{EXTENT_TABLES, MAX_EXTENTS, MAX_OP_PAGES, PAGE, TABLE_PAGES};
 use crate::superblock::Superblock;
 
-/// A file may grow this long. It stays under the 16 TiB that ext4 allows.
+/// A file may grow this long, or to twice the capacity, as far as its file system allows.
 const SPARSE_BYTES: u64 = 15 << 40;
 /// Both copies of an object's records, when the manifest is at its longest.
 const MANIFEST_BYTES_PER_OBJECT: u64 = 800;
@@ -84,10 +84,14 @@ struct Shortage {
 }
 
 impl Limits {
-    pub(crate) fn new(superblock: &Superblock, settings: &Settings) -> Result<Self, OpenError> {
+    pub(crate) fn new(
+        superblock: &Superblock,
+        settings: &Settings,
+        max_file_bytes: u64,
+    ) -> Result<Self, OpenError> {
         let &Settings { capacity_bytes, max_shadows, max_objects, .. } = settings;
-        let device_bytes =
-            superblock.fixed_bytes.unwrap_or(SPARSE_BYTES.max(capacity_bytes.saturating_mul(2)));
+        let file_bytes = SPARSE_BYTES.max(capacity_bytes.saturating_mul(2)).min(max_file_bytes);
+        let device_bytes = superblock.fixed_bytes.unwrap_or(file_bytes);
         let end = u32::try_from(device_bytes / OBJECT_BYTES).unwrap_or(u32::MAX).min(MAX_EXTENTS);
         let max_objects = max_objects.min(u64::from(end) * 8);
         let manifest_bytes =

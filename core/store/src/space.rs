@@ -65,8 +65,9 @@ impl Space {
         extents.extend(table_counts.keys());
         extents.sort_unstable();
         require(extents.is_sorted_by(|a, b| a < b))?;
-        let untouched =
-            extents.last().map_or(limits.extents.start, |last| last.number() + 1)..limits.extents.end;
+        // The end may have been further on when the last extent was taken.
+        let first_untouched = extents.last().map_or(limits.extents.start, |last| last.number() + 1);
+        let untouched = first_untouched..limits.extents.end.max(first_untouched);
         let free_extents =
             missing((limits.extents.start..untouched.start).map(Extent::new), &extents).collect();
         Ok(Self {

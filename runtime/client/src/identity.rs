@@ -25,6 +25,12 @@ static BOOT: LazyLock<Option<u32>> =
 /// PID namespace.
 const UNSEEN_PROCESSES: ClientIdentity = ClientIdentity::Address(0);
 
+/// Reads the boot id before any client comes. Later there may be no descriptor to read it with, and all local
+/// clients would then share one identity for the life of the process.
+pub(crate) fn read_boot_id() {
+    LazyLock::force(&BOOT);
+}
+
 /// The process at the other end of a unix socket.
 pub fn of_unix_peer(socket: &impl AsFd) -> ClientIdentity {
     let peer = getsockopt(socket, sockopt::PeerCredentials).ok();

@@ -63,6 +63,7 @@ impl Settings {
 
 impl WorkerPool {
     pub fn new(environment: Arc<dyn Environment>, settings: Settings) -> Self {
+        crate::identity::read_boot_id();
         let max_workers = settings.max_workers();
         let table = WorkerTable {
             workers: (0..max_workers).map(|_| None).collect(),

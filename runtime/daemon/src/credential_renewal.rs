@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_consensus::Exit;
-use paddock_credentials::Credential;
+use paddock_credentials::{Credential, CredentialError};
+use paddock_event_loop::is_out_of_descriptors;
 use paddock_net::Endpoint;
 use paddock_process::Stop;
 use tokio::time::sleep;
@@ -55,7 +56,12 @@ pub(crate) async fn watch(path: PathBuf, mut current: Arc<Credential>, shared: A
                 info!(serial = new.identity().serial.0, "took up a renewed credential");
                 current = Arc::new(new);
             }
-            Err(error) => warn!("keeping the old credential: {error}"),
+            Err(error) => {
+                warn!("keeping the old credential: {error}");
+                if matches!(&error, CredentialError::Read { source, .. } if is_out_of_descriptors(source)) {
+                    seen = None;
+                }
+            }
         }
     }
 }

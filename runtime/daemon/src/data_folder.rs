@@ -21,7 +21,7 @@ const STORE: &str = "store";
 pub(crate) struct DataFolder {
     path: PathBuf,
     /// The folder stays locked for as long as this is open.
-    _handle: File,
+    handle: File,
 }
 
 /// Founds a cluster, by writing its initial state into its first node's data folder.
@@ -43,6 +43,24 @@ pub fn init(credential: &Credential, node: &NodeConfig, settings: Settings) -> R
         None => paddock_consensus::genesis(settings, founder),
     };
     folder.open_log()?.replace(&genesis).map_err(DaemonError::file(folder.log_path()))
+}
+
+/// Removes what [`init`] has written, unless the node has run since.
+pub fn undo_init(node: &NodeConfig) -> Result<(), DaemonError> {
+    if !node.data.exists() || store_in(&node.data).exists() {
+        return Ok(());
+    }
+    let folder = DataFolder::lock(&node.data)?;
+    let log = folder.open_log()?;
+    let is_genesis = |view: Arc<View>| view.position() == paddock_consensus::GENESIS_NOTE.last.position;
+    let view = paddock_consensus::recorded_view(log.contents());
+    if log.contents().is_empty() || view.is_ok_and(|view| view.is_some_and(is_genesis)) {
+        log.remove().map_err(DaemonError::file(folder.log_path()))?;
+        if let Some(notes) = &node.notes {
+            crate::notes::remove(notes);
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the data folder holds anything of an earlier node, which may have belonged to another cluster.
@@ -89,7 +107,7 @@ impl DataFolder {
         match handle.try_lock() {
             Ok(()) => {
                 forbid_copy_on_write(&handle);
-                Ok(Self { path: path.into(), _handle: handle })
+                Ok(Self { path: path.into(), handle })
             }
             Err(TryLockError::WouldBlock) => Err(DaemonError::FolderInUse(path.into())),
             Err(TryLockError::Error(source)) => Err(DaemonError::File { path: path.into(), source }),
@@ -109,6 +127,13 @@ impl DataFolder {
     /// The log is empty if it has no file yet.
     pub(crate) fn open_log(&self) -> Result<EventLog, DaemonError> {
         EventLog::open(&self.path).map_err(DaemonError::file(self.log_path()))
+    }
+}
+
+impl Drop for DataFolder {
+    /// Closing is not enough while a child that another thread has just forked shares the descriptor.
+    fn drop(&mut self) {
+        _ = self.handle.unlock();
     }
 }
 

@@ -5,16 +5,16 @@ use std::time::Duration;
 use sd_notify::NotifyState;
 use tokio::time::sleep;
 
-/// Each step of the start asks for this much more time. Recovering a large store, or waiting for the other nodes after
-/// a power cut, can outlast the default timeout, and killing the process would not help.
+/// Each step of the start asks for this much more time. Recovering a large store can outlast the default timeout,
+/// and killing the process would not help.
 const START_TIMEOUT_MICROS: u32 = 600_000_000;
 
 pub(crate) fn starting(status: &str) {
     notify(&[NotifyState::Status(status), NotifyState::ExtendTimeoutUsec(START_TIMEOUT_MICROS)]);
 }
 
-pub(crate) fn ready() {
-    notify(&[NotifyState::Ready, NotifyState::Status("serving")]);
+pub(crate) fn ready(status: &str) {
+    notify(&[NotifyState::Ready, NotifyState::Status(status)]);
 }
 
 pub(crate) fn stopping() {

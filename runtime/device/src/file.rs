@@ -316,4 +316,10 @@ impl Device for StoreFile {
     fn fixed_bytes(&self) -> Option<u64> {
         self.fixed_bytes
     }
+
+    /// Found by bisection, since `lseek` refuses an offset beyond it.
+    fn max_file_bytes(&self) -> u64 {
+        let is_allowed = |&offset: &u64| (&self.file).seek(SeekFrom::Start(offset)).is_ok();
+        (0..63).rev().fold(0, |found, bit| Some(found | 1 << bit).filter(is_allowed).unwrap_or(found))
+    }
 }

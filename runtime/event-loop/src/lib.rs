@@ -9,8 +9,15 @@ mod exposition;
 mod mailbox;
 mod views;
 
+use rustix::io::Errno;
+
 pub use clock::Clock;
 pub use event_loop::{EventLoop, LoopHandle, Stopwatch, wait};
 pub use exposition::Exposition;
 pub use mailbox::Mailbox;
 pub use views::{Subscription, Views};
+
+/// Whether the process or the system has no descriptor to spare. That passes, and says nothing about the file.
+pub fn is_out_of_descriptors(error: &std::io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}

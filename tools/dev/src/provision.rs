@@ -108,7 +108,10 @@ pub(crate) fn cluster(
         ..Settings::default()
     };
     let credential = Credential::load(&provisioner.credential_path(Role::Node, &founder.process))?;
-    paddock_daemon::init(&credential, &provisioner.node_config(1, founder), settings)?;
+    let config = provisioner.node_config(1, founder);
+    // An earlier attempt may have been interrupted before it saved the manifest.
+    paddock_daemon::undo_init(&config)?;
+    paddock_daemon::init(&credential, &config, settings)?;
     provisioner.authority.save(&dir.join(AUTHORITY))?;
     admin_config(&manifest).issue(&provisioner.authority, dir)?;
     Ok(manifest)

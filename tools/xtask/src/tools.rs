@@ -23,6 +23,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("qemu-img", "qemu-utils"),
     ("qemu-io", "qemu-utils"),
     ("qemu-system-x86_64", "qemu-system-x86"),
+    ("strace", "strace"),
     ("syslinux", "syslinux"),
     ("systemd-nspawn", "systemd-container"),
     ("virsh", "libvirt-clients"),

@@ -1,5 +1,6 @@
 //! The commands that act on the host where they are typed: setting it up, and running its process.
 
+mod draft;
 mod prepare;
 mod replace_drive;
 mod rooted;

@@ -13,6 +13,7 @@ use paddock_daemon::{Config, GatewayConfig, NodeConfig};
 use paddock_membership::Settings;
 use serde_json::json;
 
+use super::draft::Draft;
 use super::service::Service;
 use super::storage::{Storage, StorageArgs};
 use super::{DEFAULT_FOLDER, absolute};
@@ -131,6 +132,7 @@ impl Init {
         Settings::check_grace(grace, lease)
             .map_err(|refusal| Problem::from_error(Kind::Invalid, "grace_too_short", &refusal))?;
         let NameAndFolder { name, dir } = &host.home;
+        Draft::discard(dir)?;
         let file = host.home.unused_file("node.toml")?;
         // Neither file may be overwritten: it could be an operator's only key to another cluster.
         let authority_file = host.home.unused_file("authority.pem")?;
@@ -141,15 +143,17 @@ impl Init {
             authority.issue_with(Role::Node, name, Serial::FIRST).map_err(failed("credential"))?;
         let node = NodeConfig { authority: Some("authority.pem".into()), ..node };
         let settings = Settings { lease, grace, hold, ..Settings::default() };
+        host.home.save(&credential)?;
+        let draft = Draft::save(&host.config(Role::Node, Vec::new(), Some(node.clone()))?, dir)?;
         paddock_daemon::init(&credential, &node, settings).map_err(failed("cannot_found"))?;
         storage.erase_if_asked()?;
 
         authority.save(&authority_file).map_err(failed("credential"))?;
-        credential.save(&dir.join("node.pem")).map_err(failed("credential"))?;
         let admin = AdminConfig::new(vec![node.address.to_string()], host.socket.clone());
         let admin_file = admin.issue(&authority, dir)?;
         let storage_note = describe_storage(&node);
-        let started = host.configure_and_start(Role::Node, &file, Vec::new(), Some(node))?;
+        draft.finish(&file)?;
+        let started = host.start(Role::Node, &file)?;
 
         let next = if started { "paddock token create".into() } else { run_by_hand(Role::Node, &file) };
         let text = format!(
@@ -231,6 +235,7 @@ impl Host {
         enrol: impl FnOnce(&str) -> Outcome<(Credential, Vec<SocketAddr>)>,
     ) -> Outcome {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
+        Draft::discard(&self.home.dir)?;
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
         let (node, storage) = node.map(|node| node.check(&self.home)).transpose()?.unzip();
         let (credential, contacts) = enrol(name)?;
@@ -239,7 +244,8 @@ impl Host {
             storage.erase_if_asked()?;
         }
         let storage_note = node.as_ref().map(describe_storage).unwrap_or_default();
-        let started = self.configure_and_start(role, &file, contacts, node)?;
+        self.config(role, contacts, node)?.save(&file).map_err(failed("cannot_write"))?;
+        let started = self.start(role, &file)?;
         let text = if started {
             format!("{role} {name} has joined{storage_note}")
         } else {
@@ -252,17 +258,10 @@ impl Host {
         Ok(())
     }
 
-    /// Writes the configuration, and starts the systemd service if there is one. Returns whether it did.
-    fn configure_and_start(
-        &self,
-        role: Role,
-        file: &Path,
-        contacts: Vec<SocketAddr>,
-        node: Option<NodeConfig>,
-    ) -> Outcome<bool> {
+    fn config(&self, role: Role, contacts: Vec<SocketAddr>, node: Option<NodeConfig>) -> Outcome<Config> {
         let on_default_port =
             node.as_ref().map(|node| node.address).filter(|address| address.port() == DEFAULT_PORT);
-        let config = Config {
+        Ok(Config {
             contacts,
             metrics: self
                 .metrics
@@ -270,8 +269,11 @@ impl Host {
             node,
             nbd: GatewayConfig { socket: Some(absolute(&self.socket)?), ..GatewayConfig::default() },
             ..Config::new(format!("{role}.pem").into())
-        };
-        config.save(file).map_err(failed("cannot_write"))?;
+        })
+    }
+
+    /// Starts the systemd service if there is one. Returns whether it did.
+    fn start(&self, role: Role, file: &Path) -> Outcome<bool> {
         let Some(service) = Service::of(role, file).filter(|_| !self.no_start) else { return Ok(false) };
         let _waiting = spinner("starting");
         service.start().map(|()| true)

@@ -68,6 +68,24 @@ fn warns(status: &Status) -> bool {
 }
 
 #[test]
+fn a_store_is_full_before_it_outgrows_the_largest_file_of_its_file_system_as_root() {
+    // A file ends at 16 GiB here, where on an ordinary ext4 it ends at 16 TiB.
+    let options_of_mkfs = ["-q", "-F", "-b", "1024", "-O", "^extent,^64bit"];
+    let mount = Mount::formatted_by(Command::new("mkfs.ext4").args(options_of_mkfs), 1024 * MIB);
+    let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 128 * MIB, ..options() });
+    rig.run("disk create vm 20G");
+    let mut guest = rig.client("vm");
+
+    // Each object takes 4 MiB of the file's length, however little it holds.
+    let refusal = (0..5000).find_map(|object| guest.write(object * 4 * MIB, &[7; 4096]).err());
+    assert!(matches!(refusal, Some(Error::Failed(Errno::NO_SPACE))), "{refusal:?}");
+    rig.until_status("the full nodes warn", warns);
+    rig.stop(&["n1"]).and_then(|()| rig.start(&["n1"])).unwrap();
+    rig.settle();
+    assert_eq!(guest.read(0, 4096).unwrap(), [7; 4096]);
+}
+
+#[test]
 fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root() {
     let mount = Mount::new();
     let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });

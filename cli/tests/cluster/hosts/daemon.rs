@@ -3,14 +3,15 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::os::unix::net::{UnixDatagram, UnixStream};
+use std::process::Command;
 use std::time::Duration;
 
 use paddock_membership::Format;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::{Resource, Rlimit, prlimit};
 
-use super::{Site, free_address, node_arguments};
-use crate::rig::{WAIT_TIMEOUT, until};
+use super::{Site, free_address, join_gateway, node_arguments};
+use crate::rig::{PADDOCK, WAIT_TIMEOUT, until};
 
 #[test]
 fn a_node_tells_systemd_that_it_serves_that_it_lives_and_that_it_stops() {
@@ -32,6 +33,51 @@ fn a_node_tells_systemd_that_it_serves_that_it_lives_and_that_it_stops() {
     }
     assert!(site.stop("n1").success());
     await_word("STOPPING=1");
+}
+
+#[test]
+fn a_gateway_that_cannot_reach_its_cluster_lets_the_boot_go_on_and_feeds_the_watchdog() {
+    let mut site = Site::with_nodes(1);
+    site.run_with(&site.run("token create --role gateway"), &join_gateway("g1"));
+    site.stop("n1");
+    let systemd = UnixDatagram::bind(site.path("notify")).unwrap();
+    systemd.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    let mut shell = Command::new("sh");
+    shell.args(["-c", "WATCHDOG_PID=$$ exec \"$0\" gateway run g1/gateway.toml", PADDOCK]);
+    shell.envs([("NOTIFY_SOCKET", site.path("notify").as_os_str()), ("WATCHDOG_USEC", "1000000".as_ref())]);
+    shell.current_dir(site.path(""));
+    site.start_with("g1", shell);
+
+    for word in ["READY=1", "WATCHDOG=1", "WATCHDOG=1"] {
+        until(word, || {
+            let mut message = [0; 256];
+            systemd.recv(&mut message).is_ok() && message.starts_with(word.as_bytes())
+        });
+    }
+}
+
+#[test]
+fn a_node_stops_at_whichever_moment_of_installing_its_handlers_it_is_told_to() {
+    let mut site = Site::founded();
+    for nth in 1.. {
+        let (trace, injection) =
+            (format!("trace-{nth}"), format!("inject=rt_sigaction:signal=TERM:when={nth}"));
+        let mut strace = Command::new("strace");
+        strace.args(["--daemonize", "-o", &trace, "-e", "trace=rt_sigaction", "-e", &injection]);
+        strace.args([PADDOCK, "node", "run", "n1/node.toml"]).current_dir(site.path(""));
+        let starts = |site: &Site| site.log("n1").matches("has started").count();
+        let earlier_starts = starts(&site);
+        site.start_with("n1", strace);
+
+        let was_told =
+            || fs::read_to_string(site.path(&trace)).is_ok_and(|text| text.contains("--- SIGTERM"));
+        until("it is told, or has all its handlers", || was_told() || starts(&site) > earlier_starts);
+        if !was_told() {
+            assert!(nth > 1, "no signal was sent");
+            break;
+        }
+        site.await_exit("n1");
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod revocation;
 mod rogue;
 mod security;
 mod setup;
+mod shortages;
 mod storage;
 mod voters;
 

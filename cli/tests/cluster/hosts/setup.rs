@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use super::{Site, free_address, node_arguments};
-use crate::rig::{PADDOCK, succeed};
+use crate::rig::{PADDOCK, succeed, until};
 
 #[test]
 fn no_cluster_is_founded_that_could_never_run() {
@@ -87,5 +87,28 @@ fn as_root_prepare_follows_no_link_that_the_service_s_user_can_make() {
         let said = String::from_utf8(site.feed("", prepare).stderr).unwrap();
         assert_eq!([owner("system/data"), owner("system/passwd")], ["root", "root"], "after {attack}");
         assert!(said.contains("link"), "after {attack}: {said}");
+    }
+}
+
+#[test]
+fn an_init_that_is_killed_at_any_of_its_syncs_can_be_repeated() {
+    let mut site = Site::founded();
+    for nth in 1.. {
+        let name = format!("a{nth}");
+        let init = format!("init {}", node_arguments(&name, free_address()));
+        let mut strace = Command::new("strace");
+        strace.args(["-e", "trace=fsync", "-e", &format!("inject=fsync:signal=KILL:when={nth}"), PADDOCK]);
+        let output = strace.args(init.split(' ')).current_dir(site.path("")).output().unwrap();
+        if output.status.success() {
+            assert!(nth > 1, "it was never killed");
+            break;
+        }
+        if !site.path(&format!("{name}/node.toml")).exists() {
+            site.run(&init);
+        }
+        site.start("node", &name);
+        until("the node is up", || site.log(&name).contains("this node is up"));
+        site.run(&format!("--config {name}/admin.toml status"));
+        site.stop(&name);
     }
 }

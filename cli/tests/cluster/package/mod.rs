@@ -80,6 +80,16 @@ fn as_root_a_node_waits_for_its_drive_s_mount_even_under_home() {
 }
 
 #[test]
+fn as_root_an_upgrade_starts_no_node_that_was_stopped_and_a_reinstall_does() {
+    let hosts = with_the_package(1);
+    let host = &hosts.all[0];
+    host.run("paddock init --address 10.0.0.1 --capacity 1G && systemctl stop paddock-node");
+
+    host.run("dpkg --install paddock.deb && ! systemctl is-active paddock-node");
+    host.run("dpkg --remove paddock && dpkg --install paddock.deb && systemctl is-active paddock-node");
+}
+
+#[test]
 fn the_quick_start_reaches_a_vm_in_six_distinct_commands() {
     let (to_the_vm, _) = QUICK_START.split_once("## Look around").unwrap();
     let lines = blocks(to_the_vm, "sh").flat_map(str::lines).filter(|line| !line.starts_with('#'));

@@ -4,17 +4,19 @@ mod bridge;
 mod guests;
 mod hypervisor;
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 pub(crate) use self::bridge::bridge;
+use rustix::process::Pid;
+
 use self::hypervisor::Hypervisor;
 use crate::nbd::raw::await_hang_up;
 use crate::nbd::{reconfigure_gateway, small_cluster};
-use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, steady, until};
+use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, steady, until, without_descriptors};
 
 #[test]
 fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
@@ -31,6 +33,22 @@ fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
         log.read_exact_at(&mut bits, 0).unwrap();
         u64::from_le_bytes(bits) == 1 << 0 | 1 << 2 | 1 << 16
     });
+}
+
+#[test]
+fn a_socket_that_is_asked_for_while_the_gateway_is_out_of_descriptors_appears_afterwards() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.vhost_socket("g1", "earlier");
+    let gateway = rig.process("g1");
+
+    without_descriptors(Pid::from_raw(gateway.pid.unwrap().try_into().unwrap()).unwrap(), || {
+        File::create(rig.dir().join("g1.vhost/vm")).unwrap();
+        until("the gateway has failed", || {
+            fs::read_to_string(&gateway.log).unwrap().contains("g1.vhost: Too many open files")
+        });
+    });
+    rig.vhost_socket("g1", "vm");
 }
 
 #[test]

@@ -26,7 +26,7 @@ impl Store {
     /// Recovers or formats the device. See [`BlockStore::open`].
     pub(super) fn recover(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
         let (superblock, mut recovered) = find(device, &settings)?;
-        let limits = Limits::new(&superblock, &settings)?;
+        let limits = Limits::new(&superblock, &settings, device.max_file_bytes())?;
         let repairs = std::mem::take(&mut recovered.repairs);
         let mut store = Self::new(superblock, settings, limits, recovered)?;
         for (page, bytes) in repairs {

@@ -51,6 +51,11 @@ impl Cluster {
         !self.world.interceptors[&interception.0].held.is_empty()
     }
 
+    /// How many messages have been intercepted.
+    pub fn intercepted(&self, interception: Interception) -> usize {
+        self.world.interceptors[&interception.0].held.len()
+    }
+
     /// Ends the interception, and delivers the intercepted messages.
     pub fn release(&mut self, interception: Interception) {
         let interceptor = self.world.interceptors.remove(&interception.0).expect("it is still held");

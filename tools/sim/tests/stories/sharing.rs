@@ -85,3 +85,28 @@ fn requests_that_wait_for_capacity_on_a_link_are_sent_oldest_first() {
     cluster.wait_until(|cluster| cluster.has_ended(writes[19]));
     assert!(writes[..10].iter().all(|&write| cluster.has_ended(write)));
 }
+
+#[test]
+fn the_writes_that_wait_for_a_slow_zone_take_a_few_windows_and_not_one_for_each_node() {
+    const WINDOW_BLOCKS: usize = 8;
+    let sim = Sim::new().nodes(36).tune(|it| {
+        it.gateway.window_bytes = WINDOW_BLOCKS * 4096;
+        // A slow node answers now and then, and so is never taken for down.
+        it.gateway.silence = Duration::from_secs(60);
+    });
+    let mut cluster = sim.start();
+    let block = cluster.create_disk_of("web-1", 1 << 30);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let zone = cluster.member(cluster.nodes()[0]).zone.clone();
+    let slow = Vec::from_iter(cluster.nodes().into_iter().filter(|&node| cluster.member(node).zone == zone));
+
+    let queues = cluster.intercept(Traffic::Writes, &[cluster.gateway(1)], &slow);
+    for object in 0..200 {
+        cluster.write(guest, block.plus(object * 1024), "tuesday");
+    }
+
+    let queued = cluster.intercepted(queues);
+    assert!(queued <= 4 * WINDOW_BLOCKS + slow.len(), "{queued} writes wait for {} nodes", slow.len());
+    cluster.release(queues);
+    cluster.settle();
+}

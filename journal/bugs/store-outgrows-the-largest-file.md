@@ -1,0 +1,22 @@
+# A store outgrew its file system's largest file, and its node never started again
+
+## How it showed
+
+On an ext4 whose files end at 16 GiB, small writes to 4,100 objects stopped every node with `EFBIG`, also at each later start. An ordinary ext4
+has that limit at 16 TiB, which a capacity above 8 TiB could pass.
+
+## Cause
+
+The file could grow to twice the capacity, whatever the file system allowed.
+
+## Fix
+
+Each start finds the largest file by `lseek`, and the extents end there. Status and `NEAR_FULL` already cover the extents.
+
+## Cost
+
+On ext4 a store holds about 4.1 million objects with data, however large its capacity.
+
+## Test
+
+`a_store_is_full_before_it_outgrows_the_largest_file_of_its_file_system_as_root`
