@@ -51,6 +51,8 @@ A count of 10 or 20 means that it depends on the zone.
 | One zone is off, and a second reboots cleanly | 30 → 30 | **10 → 20** | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 |
 | Two zones are shut down together, and one returns | **22, 17 → 30** | **2 → 20** | 7 → 0 | 0 → 0 | **0 → 3** | **0 → 2** |
 
+- The five waits at 9 and 30 nodes in the last row each had seven voters. They were being moved away from the nodes that said goodbye, and the quorum ended between two steps.
+  Four of seven are a bare majority. In the one wait after a shutdown in turn, five of eight voters ran. They were being moved too, and an unfinished change to nine would explain it, but that was not confirmed.
 - One crash, one wipe or one reboot never needs an operator. Every wait has two or more hosts down together.
 - A clean shutdown cannot do better with three voters. If A and B may go on without C, then A and C may have gone on without B, and A's drive may be a copy from the shutdown.
 - The first node needs `force-quorum` if its host reboots while it is the only voter, or before its first start. It has no disks then.

@@ -18,6 +18,9 @@ Attestation is gone, a killed process now keeps its note, and voters are even in
 | consensus `a_corrupt_or_torn_file_counts_as_an_old_drive` | Its nodes have no replica, and so never caught up. Such nodes now take no new disks. | They report that they have caught up after each round. |
 | consensus, every test that forces a quorum | The command now names the processes that the operator saw. | They ask for the status first, as the command line does. |
 | simulator, `needs_forced_quorum` | 28 of 4,000 seeds stalled with a sole founder that had lost power. | The operator may force a quorum in that case too. |
+| simulator, `needs_forced_quorum` | In one seed of 1,500 the founder made a node a voter that had lost power before it had a whole log. A second of the three voters then lost power. That is the accepted wait for a blackout beside an empty drive, but no fault had taken the log. | The operator may also force while a node that was made a voter in its absence has not caught up, by the simulator's own record. |
+| simulator, the check that an intact drive is trusted | A store that is ahead of a forced log is rightly distrusted. | It is off only after a story has given entries up. No seed does that. |
+| consensus `a_host_that_was_replaced_does_not_vote_by_its_note` | It passed, but no longer failed without the revocation, since a voter now remembers a newcomer's survey. | That voter restarts first. |
 
 ## Gone with attestation
 

@@ -40,10 +40,31 @@ struct Mutant {
     name: String,
     /// What the broken code does wrong, and which rule forbids that.
     breaks: String,
-    /// The test in `tests/stories` that must fail.
+    /// The test that must fail.
     story: String,
+    #[serde(default)]
+    suite: Suite,
     /// A file under `core/`, the code to find, and what to put in its place.
     edits: Vec<[String; 3]>,
+}
+
+/// Where a mutant's story is.
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Suite {
+    #[default]
+    Stories,
+    /// These tests can stage what the simulator cannot, such as two hosts of one name.
+    Consensus,
+}
+
+impl Suite {
+    fn cargo_arguments(self) -> [&'static str; 4] {
+        match self {
+            Self::Stories => ["--package", "paddock-sim", "--test", "stories"],
+            Self::Consensus => ["--package", "paddock-consensus", "--test", "consensus"],
+        }
+    }
 }
 
 fn main() -> Result<ExitCode> {
@@ -57,7 +78,9 @@ fn main() -> Result<ExitCode> {
     shell.set_var("CARGO_PROFILE_SIM_LTO", "off");
     shell.set_var("CARGO_PROFILE_SIM_DEBUG", "false");
     shell.set_var("CARGO_PROFILE_SIM_INCREMENTAL", "true");
-    if let (Some(failure), _) | (_, Some(failure)) = (failed_story(&shell, "")?, failed_seed(&shell, 100)?) {
+    if let (Some(failure), _) | (_, Some(failure)) =
+        (failed_story(&shell, Suite::Stories, "")?, failed_seed(&shell, 100)?)
+    {
         return Err(format!("the code fails before it is broken: {failure}").into());
     }
 
@@ -68,7 +91,7 @@ fn main() -> Result<ExitCode> {
         .filter(|mutant| arguments.names.is_empty() || arguments.names.contains(&mutant.name))
     {
         let (story, seed) = mutant.applied(&shell, || {
-            Ok((failed_story(&shell, &mutant.story)?, failed_seed(&shell, arguments.seeds)?))
+            Ok((failed_story(&shell, mutant.suite, &mutant.story)?, failed_seed(&shell, arguments.seeds)?))
         })?;
         survivors += usize::from(story.is_none());
         let (story, seed) =
@@ -97,10 +120,15 @@ fn copy_sources(shell: &Shell, scratch: &str) -> Result<()> {
 }
 
 /// Builds the copy, and runs the stories whose names contain `filter`. Returns the first panic message, if any.
-fn failed_story(shell: &Shell, filter: &str) -> Result<Option<String>> {
-    let profile = ["--quiet", "--profile", "sim", "--package", "paddock-sim", "--test", "stories"];
-    cmd!(shell, "cargo build {profile...} --bin paddock-sim").quiet().run()?;
-    let report = cmd!(shell, "cargo test {profile...} -- {filter}").ignore_status().ignore_stderr().read()?;
+fn failed_story(shell: &Shell, suite: Suite, filter: &str) -> Result<Option<String>> {
+    let (profile, suite) = (["--quiet", "--profile", "sim"], suite.cargo_arguments());
+    cmd!(shell, "cargo build {profile...} --package paddock-sim --test stories --bin paddock-sim")
+        .quiet()
+        .run()?;
+    let report = cmd!(shell, "cargo test {profile...} {suite...} -- {filter}")
+        .ignore_status()
+        .ignore_stderr()
+        .read()?;
     Ok(report.lines().skip_while(|line| !line.contains(" panicked at ")).nth(1).map(str::to_owned))
 }
 
@@ -168,7 +196,8 @@ fn every_mutant_still_fits_the_code() {
 #[test]
 fn every_mutant_names_a_story_that_exists() {
     let shell = Shell::new().unwrap();
-    let (mut paths, mut code) = (vec![Path::new(ROOT).join("tools/sim/tests/stories")], String::new());
+    let suites = ["tools/sim/tests/stories", "core/consensus/tests/consensus"];
+    let (mut paths, mut code) = (Vec::from(suites.map(|suite| Path::new(ROOT).join(suite))), String::new());
     while let Some(path) = paths.pop() {
         if path.is_dir() {
             paths.extend(shell.read_dir(path).unwrap());

@@ -1,0 +1,22 @@
+# A node's note was believed, whoever had written it
+
+## How it showed
+
+In the first form of the notes, a local user could put back a stale note, forge one, or have the node write through a link. A full tmpfs stopped the node.
+A process with another environment or user left the last note to go stale.
+
+## Cause
+
+The notes lay in a folder that anybody could write, which each process chose anew.
+
+## Fix
+
+[One private folder](../voter-recovery.md#the-notes), which the configuration names, and which is checked and locked at each start.
+
+## Cost
+
+`node.toml` has the key `notes`. A configuration without it makes every crash count as a loss of power.
+
+## Test
+
+The tests in `runtime/daemon/src/notes/tests.rs`.
