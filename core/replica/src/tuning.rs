@@ -34,7 +34,7 @@ pub struct Tuning {
     pub late_after: Duration,
     /// How long a source is avoided after it has failed.
     pub retry_delay: Duration,
-    /// When an unanswered query, or a report that has had no effect, is sent again.
+    /// When an unanswered query is overdue, and a report that has had no effect is sent again.
     pub resend_interval: Duration,
     /// How fast background work may go while guests are being served, and when they are not.
     pub busy_bytes_per_second: u64,

@@ -1,7 +1,10 @@
 //! The simulated network, which decides whether, when and how often a message arrives. It never looks inside a
 //! message.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use paddock_types::Time;
 
 use crate::host::HostId;
 use crate::rng::Rng;
@@ -10,6 +13,24 @@ use crate::rng::Rng;
 pub(crate) struct Network {
     pub(crate) conditions: Conditions,
     pub(crate) link_faults: Vec<LinkFault>,
+    /// The links into the hosts whose resyncs have a limited rate.
+    pub(crate) bottlenecks: BTreeMap<HostId, Bottleneck>,
+}
+
+/// A link that carries one message after another, and queues the rest.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bottleneck {
+    pub(crate) bytes_per_second: u64,
+    pub(crate) free_at: Time,
+}
+
+impl Bottleneck {
+    /// Queues a message, and returns how long it takes to get through.
+    pub(crate) fn carry(&mut self, now: Time, bytes: usize) -> Duration {
+        let sending = Duration::from_micros(bytes as u64 * 1_000_000 / self.bytes_per_second);
+        self.free_at = self.free_at.max(now) + sending;
+        self.free_at - now
+    }
 }
 
 /// The background conditions that apply to every message. Each probability is given as one in so many, and 0 means
@@ -92,7 +113,7 @@ impl Network {
     pub(crate) fn heal(&mut self) {
         *self = Self {
             conditions: Conditions { latency: self.conditions.latency, ..Conditions::default() },
-            link_faults: vec![],
+            ..Self::default()
         };
     }
 }

@@ -9,7 +9,7 @@ use paddock_types::{NodeId, SlotId, Time};
 
 use crate::context::Context;
 
-const SLOTS_PER_VISIT: usize = 1024;
+pub(super) const SLOTS_PER_VISIT: usize = 1024;
 
 #[derive(Debug)]
 pub(super) struct AntiEntropy {

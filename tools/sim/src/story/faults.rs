@@ -5,6 +5,7 @@ use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
 use crate::host::{Input, Media, ToReplica, locate};
+use crate::network::Bottleneck;
 use crate::totals::Fault;
 use crate::world::Interceptor;
 
@@ -65,6 +66,12 @@ impl Cluster {
     /// Ends the interception, and drops the intercepted messages.
     pub fn lose(&mut self, interception: Interception) {
         self.world.interceptors.remove(&interception.0);
+    }
+
+    /// The answers to the node's resyncs share one link of this rate from now on.
+    pub fn limit_resyncs_to(&mut self, node: HostId, bytes_per_second: u64) {
+        let bottleneck = Bottleneck { bytes_per_second, free_at: self.world.now() };
+        self.world.network.bottlenecks.insert(node, bottleneck);
     }
 
     pub fn pause(&mut self, host: HostId, threads: &[Thread]) {

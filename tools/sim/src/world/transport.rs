@@ -69,7 +69,13 @@ impl World {
                 delay
             }
         };
-        let due = self.now() + delay;
+        let now = self.now();
+        let due = match (&packet, self.network.bottlenecks.get_mut(&to)) {
+            (Packet::Reply(link, reply), Some(bottleneck)) if link.lane == Lane::Resync => {
+                now + bottleneck.carry(now, reply.frame_bytes())
+            }
+            _ => now + delay,
+        };
         if self.last_due.insert((from, to), due).is_some_and(|last| due < last) {
             self.totals.add_fault(Fault::MessageReordered);
         }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use paddock_membership::MemberState;
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
-use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
+use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, seven_nodes};
 
@@ -180,4 +181,35 @@ fn an_anti_entropy_pass_that_never_rests_does_not_hold_up_a_rebuild() {
 
     let is_rebuilt = |cluster: &Cluster| cluster.state().distrusted_slots(node).next().is_none();
     assert!(cluster.comes_within(cluster.lease() * 5, is_rebuilt));
+}
+
+#[test]
+fn a_catch_up_over_a_slow_link_stores_nearly_all_that_the_link_carries() {
+    const OBJECTS: u64 = 16;
+    const BLOCKS: u64 = 256;
+    for bytes_per_second in [64 << 10, 512 << 10, 4 << 20] {
+        let mut cluster = Sim::new().nodes(3).auditing_one_write_in(1000).start();
+        let first = cluster.create_disk_of("web-1", OBJECTS * OBJECT_BYTES);
+        let guest = cluster.open(cluster.gateway(1), first);
+        let [slow, ..] = cluster.replicas(first);
+        cluster.stop(slow, Ending::Goodbye);
+        for object in 0..OBJECTS {
+            let write = cluster.begin_long_write(
+                guest,
+                first.plus(object * u64::from(OBJECT_BLOCKS)),
+                BLOCKS,
+                "monday",
+            );
+            cluster.finish(write).unwrap();
+        }
+        cluster.limit_resyncs_to(slow, bytes_per_second);
+        cluster.start(slow);
+
+        let at_full_rate = Duration::from_secs(OBJECTS * BLOCKS * BLOCK_BYTES as u64 / bytes_per_second);
+        let has_caught_up = |cluster: &Cluster| cluster.member(slow).state == MemberState::Up;
+        assert!(
+            cluster.comes_within(at_full_rate * 5 / 4, has_caught_up),
+            "at {bytes_per_second} bytes a second"
+        );
+    }
 }
