@@ -265,6 +265,44 @@ fn a_loss_is_accepted_although_the_names_of_its_disks_would_not_fit_in_a_request
     assert_eq!(rig.status().slots.lost, 0);
 }
 
+/// That takes seconds if the work is in proportion to the slots, and many minutes if it is their square.
+#[test]
+fn a_node_with_a_hundred_thousand_slots_catches_up() {
+    let rig = Rig::with(&Options { nodes: 3, ..Options::default() });
+    for number in 0..10 {
+        rig.run(&format!("disk create empty-{number} 64T"));
+    }
+    rig.stop(&["n3"]).unwrap();
+    rig.start(&["n3"]).unwrap();
+    rig.until_status("the node is up", |status| status.nodes.up == 3);
+}
+
+#[test]
+fn a_lost_last_block_can_be_overwritten_although_the_disk_ends_within_it() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let (last, tail) = (1 << 20, [7; 1024]);
+    rig.run(&format!("disk create vm {}", last + 1024));
+    rig.client("vm").write(last, &tail).unwrap();
+    rig.settle();
+    // A scrub moves the block out of the write-ahead log, where damage would look like a torn write.
+    rig.run("scrub");
+    let manifest = rig.manifest().unwrap();
+    rig.stop(&rig.nodes()).unwrap();
+    let mut inspect = rig.command("inspect --json --disk vm --offset 1M");
+    let copies = succeed(inspect.args(manifest.nodes.iter().map(|node| &node.data)));
+    for copy in serde_json::from_str::<Vec<Value>>(&copies).unwrap() {
+        let store = paddock_daemon::store_in(&manifest.node(copy["node"].as_str().unwrap()).unwrap().data);
+        let store = File::options().write(true).open(store).unwrap();
+        store.write_all_at(b"rot", copy["file_offset"].as_u64().unwrap()).unwrap();
+    }
+    rig.start(&rig.nodes()).unwrap();
+
+    let mut client = rig.client("vm");
+    assert!(client.read(last, 1024).is_err() && client.write(last, &tail[..512]).is_err());
+    client.write(last, &tail).unwrap();
+    assert_eq!(client.read(last, 1024).unwrap(), tail);
+}
+
 #[test]
 fn a_shorter_grace_says_what_it_will_move_and_can_be_followed_until_it_has() {
     let rig = Rig::new();
