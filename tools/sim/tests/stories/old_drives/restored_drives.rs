@@ -1,5 +1,6 @@
 //! Drives that are put back after they were replaced.
 
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Intent, MemberState};
 use paddock_sim::story::{Ending, Sim, Traffic};
 
@@ -47,4 +48,50 @@ fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_co
     cluster.lose(resyncs);
     cluster.accept_loss();
     cluster.wait_for_copy(behind, block, "tuesday");
+}
+
+/// The nodes start once with empty data folders, as when their file systems were not mounted.
+#[test]
+fn two_drives_that_are_put_back_intact_need_no_operator() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, replaced @ ..] = cluster.replicas(block);
+    cluster.stop_all(&replaced, Ending::Goodbye);
+    let drives = replaced.map(|node| (node, cluster.back_up(node)));
+    for node in replaced {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    for (node, drive) in drives {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.restore(node, drive);
+        cluster.start(node);
+    }
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(minutes(1));
+    expect_failure("the intact drives are not trusted", || {
+        assert!(cluster.has_ended(read), "the intact drives are not trusted");
+    });
+}
+
+/// This is why a drive that is put back cannot simply be trusted again.
+#[test]
+fn a_write_that_only_two_replacement_drives_had_is_not_lost_silently_when_the_first_ones_are_put_back() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, replaced @ ..] = cluster.replicas(block);
+    cluster.stop_all(&replaced, Ending::Goodbye);
+    let drives = replaced.map(|node| (node, cluster.back_up(node)));
+    for node in replaced {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    let repairs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&replaced, guest, block, "tuesday");
+    for (node, drive) in drives {
+        cluster.restore(node, drive);
+        cluster.start(node);
+    }
+    cluster.lose(repairs);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(minutes(1));
+    assert!(!cluster.has_ended(read));
 }
