@@ -14,10 +14,11 @@ not what was missing in them, so one that arrived late also covered whatever had
 
 The mark goes when any replica loses data or goes `Out`. The command carries a fingerprint of the loss that was shown, and is refused if that has changed.
 A sibling: a replica that was given up, and that no node could replace, brought its writes back under the readers of snapshots. It now gets a new assignment, and returns empty.
+A late report of a rebuild could vouch for such an empty copy, so a report now names the epoch as of which it speaks.
 
 ## Cost
 
-The operator may be asked twice. The command and `POST /loss/accept` have new shapes.
+The operator may be asked twice. The event `Rebuilt`, the command and `POST /loss/accept` have new shapes.
 
 ## Test
 

@@ -8,3 +8,5 @@
 | The simulator's check of grace | It knew one command that removes a node. | It knows `accept-loss --node` too. |
 
 Every story that built the command by hand now calls `Cluster::accept_loss`.
+
+The check that an intact drive is trusted no longer counts a slot that an acceptance gives to a node in the entry of its rejoin (seed 235).

@@ -92,7 +92,12 @@ impl History {
         Some(match roll {
             ..32 => self.cluster.departure(name),
             32..50 => Event::CaughtUp { node, rejoin_epoch },
-            50..62 => Event::Rebuilt { node, rejoin_epoch, slots: state.distrusted_slots(node).collect() },
+            50..62 => Event::Rebuilt {
+                node,
+                rejoin_epoch,
+                as_of: state.epoch(),
+                slots: state.distrusted_slots(node).collect(),
+            },
             62..72 => {
                 let steps = state.slots().map(|(slot, replicas)| PlannedMove {
                     slot,

@@ -127,3 +127,39 @@ fn a_loss_in_an_image_changes_its_snapshots_and_their_clones_to_any_depth() {
     assert!(cluster.disk("grandchild").unclean && !cluster.disk("d2").unclean);
     assert_eq!(cluster.state.changes_since("child", "clean"), None, "stamps do not show what a loss changed");
 }
+
+#[test]
+fn a_late_report_of_a_rebuild_does_not_vouch_for_a_copy_that_was_given_up() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    replace_drives(&mut cluster, &["n1"]);
+    let (node, rejoin_epoch, slots) =
+        (id("n1"), cluster.member("n1").rejoin_epoch, cluster.disk("d1").slots());
+    let late = Event::Rebuilt { node, rejoin_epoch, as_of: cluster.state.epoch(), slots };
+    cluster.stop("n1");
+    replace_drives(&mut cluster, &["n2"]);
+    cluster.command(cluster.state.plan_loss(&[node]).unwrap().command()).unwrap();
+    assert_eq!(cluster.order(late), Err(Refusal::Stale));
+}
+
+/// A store lists the slots whose stamps it has lost at every start, until it has recorded a rejoin.
+#[test]
+fn lost_stamps_that_are_reported_again_after_a_restart_of_every_node_are_not_lost_data() {
+    for has_lost_power in [false, true] {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        let losses = Losses::Slots([cluster.disk("d1").slots()[0]].into());
+        cluster.stop("n3");
+        let first = Arrival { losses: losses.clone(), ..cluster.arrival("n2", "") };
+        cluster.arrive(first).unwrap();
+        let recorded = cluster.state.epoch();
+        for (name, losses) in [("n1", Losses::None), ("n2", losses), ("n3", Losses::None)] {
+            let arrival = cluster.arrival(name, "");
+            let complete_before = if name == "n3" { Epoch(1) } else { recorded };
+            let proof = DriveProof { complete_before, last: arrival.proof.last.filter(|_| !has_lost_power) };
+            cluster.arrive(Arrival { losses, proof, ..arrival }).unwrap();
+        }
+
+        // After a blackout, the second report could also mean that the store has lost a later write.
+        let plan = cluster.state.plan_loss(&[]).unwrap();
+        assert_eq!((plan.lost_slots.len(), plan.unverified_slots.len()), (0, has_lost_power.into()));
+    }
+}

@@ -212,7 +212,12 @@ fn distrust_outlives_restarts_and_ends_only_by_an_event_of_the_latest_rejoin() {
     let (node, rejoin_epoch) = (id("n1"), cluster.state.epoch());
     cluster.start("n1");
     cluster.catch_up("n1");
-    let late = Event::Rebuilt { node, rejoin_epoch, slots: cluster.disk("d1").slots() };
+    let late = Event::Rebuilt {
+        node,
+        rejoin_epoch,
+        as_of: cluster.state.epoch(),
+        slots: cluster.disk("d1").slots(),
+    };
     assert_eq!(cluster.order(late), Err(Refusal::Stale));
     assert_eq!(cluster.codes(), [Code::Rebuilding]);
     cluster.rebuild("n1").unwrap();

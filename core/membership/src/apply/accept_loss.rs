@@ -4,6 +4,7 @@
 use paddock_types::{NodeId, SlotId};
 
 use super::{Change, Outcome};
+use crate::tables::Role;
 use crate::{AssignedReplica, Intent, LossPlan, PlannedMove, Refusal, ReplicaSet};
 
 impl Change<'_> {
@@ -40,17 +41,13 @@ impl Change<'_> {
         }
     }
 
-    /// Stops waiting for the verifiers that are out. One that has lost data goes on verifying with what it has
+    /// Stops waiting for a verifier that is out. One that has lost data goes on verifying with what it has
     /// left, because the write that another drive lacks may be among that.
     fn give_up_verifiers(&mut self, slot: SlotId) {
-        for node in self.state.slots.nodes(slot).into_iter().flatten() {
-            for verifier in Vec::from_iter(self.state.verifiers(node, slot)) {
-                self.state.lost_verifiers.remove(&(slot, verifier, node));
-                if self.state.is_out(verifier) {
-                    self.state.unverified.remove(&(node, slot, verifier));
-                }
-            }
-        }
+        let out = self.state.slots.nodes(slot).into_iter().flatten().find(|&node| self.state.is_out(node));
+        self.state.update_verifiers(slot, |_, by, role| {
+            if role == Role::None || Some(by) == out { Role::None } else { Role::Verifier }
+        });
         self.state.accepted_losses.insert(slot, self.epoch);
         self.causes.count("slot", "taken without a verifier");
     }
@@ -58,9 +55,7 @@ impl Change<'_> {
     /// Replaces the replicas that are out, and lets each untrusted one rebuild from all that are not.
     fn rebuild_from_what_is_left(&mut self, slot: SlotId) {
         // At most one copy is trusted, so every read hears a rebuilt one, which has what any verifier had.
-        for node in self.state.slots.nodes(slot).into_iter().flatten() {
-            self.state.forget_verifiers(node, slot);
-        }
+        self.state.update_verifiers(slot, |_, _, _| Role::None);
         self.call_off(slot);
         while let Some(PlannedMove { outgoing_replica, incoming_replica, .. }) = self.replacement(slot) {
             self.assign_empty(slot, outgoing_replica, incoming_replica);

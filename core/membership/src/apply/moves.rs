@@ -87,16 +87,11 @@ impl Change<'_> {
         outgoing_replica: NodeId,
         incoming_replica: AssignedReplica,
     ) {
-        self.state.slots.replace(slot, outgoing_replica, incoming_replica);
         self.state.distrusted.remove(&(outgoing_replica, slot));
         self.state.forget_verifiers(outgoing_replica, slot);
-        // The incoming replica takes over as a verifier. It was backfilled from two verified copies, so it
-        // has every write that the outgoing replica acknowledged.
-        for node in self.state.slots.nodes(slot).into_iter().flatten() {
-            if self.state.unverified.remove(&(node, slot, outgoing_replica)).is_some() {
-                self.state.unverified.insert((node, slot, incoming_replica.node));
-            }
-        }
+        // With the place, the incoming replica takes over as a verifier. It was backfilled from two verified
+        // copies, so it has every write that the outgoing replica acknowledged.
+        self.state.slots.replace(slot, outgoing_replica, incoming_replica);
         if self.state.zone_conflicts.contains(&slot) && !self.state.has_zone_conflict(slot) {
             self.state.zone_conflicts.remove(&slot);
         }

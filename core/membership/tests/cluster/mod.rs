@@ -157,7 +157,7 @@ impl Cluster {
     pub fn rebuild(&mut self, name: &str) -> Outcome {
         let (node, rejoin_epoch) = (id(name), self.member(name).rejoin_epoch);
         let slots = self.state.slots_of(node).filter(|&slot| !self.state.is_verified_source(node, slot));
-        self.order(Event::Rebuilt { node, rejoin_epoch, slots: slots.collect() })
+        self.order(Event::Rebuilt { node, rejoin_epoch, as_of: self.state.epoch(), slots: slots.collect() })
     }
 
     /// A `Backfilled` event from each incoming replica, for all its moves.

@@ -179,7 +179,11 @@ fn a_rebuild_that_has_only_its_stamps_goes_on_when_a_dead_verifier_is_given_up()
     cluster.wait_until(|cluster| !cluster.member(dead).state.is_present());
     cluster.accept_loss_of(&[dead]);
 
-    cluster.set_capacity(small, 1 << 30);
+    // A restart would begin the resync anew, so the guest makes the space.
+    for number in 1..=90 {
+        let discard = cluster.begin_zero(guest, block.plus(number));
+        cluster.finish(discard).unwrap();
+    }
     cluster.wait_until(|cluster| !cluster.replicas(block).contains(&dead));
     assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
 }
