@@ -1,5 +1,7 @@
 # Witnesses: being sure of another seat's disk
 
+Attestation has since been removed: [voter-recovery.md](voter-recovery.md) says why.
+
 *4 January 2027. It changes R3, and sharpens R2 and R10. Tests named here are in `core/group/tests`.*
 
 ## The problem

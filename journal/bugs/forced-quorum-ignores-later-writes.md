@@ -19,6 +19,7 @@ Nothing noticed a store that was ahead of the log. The command looked only at wh
 - `force-quorum` says that it is not safe unless the whole logs meet every majority. It names the processes that the operator saw, each of which first hears those logs.
 
 What is left: if the entries that are given up included a forced quorum themselves, and no surviving voter has even heard its term, the era is used twice.
+That is a known issue. Its cure would be for each store to record the era under which it serves, and for the forced voters to skip past it. There was no time for that change of the store's format.
 A store that dropped a slot in the abandoned history, and recorded no later epoch, is not recognised as ahead.
 
 ## Cost

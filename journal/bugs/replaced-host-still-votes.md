@@ -12,7 +12,7 @@ Raft knows voters only by name, and a process that saw a later rejoin of its nam
 
 - A member with no claim first has the older credentials of its name revoked, and votes only after a later entry. The former host is then refused with an alert of its own, and stops.
 - A forced newcomer votes before that. But it has first heard from the voters with whole logs, and those ignore lower serials of its name from then on. They forget that if they
-  restart before the revocation is committed, which is why the runbook still says to keep lost hosts off.
+  restart before the revocation is committed, which is why the runbook still says to keep lost hosts off. That is a known issue; writing those serials into the log's frames would cure it.
 - A process stops when it installs a later rejoin of its name by another process.
 
 A copy of a running host has the same credential. Once the copy has rejoined, the original stops at the first entries that it gets. Until then both can vote.

@@ -22,6 +22,9 @@ Attestation is gone, a killed process now keeps its note, and voters are even in
 | simulator, the check that an intact drive is trusted | A store that is ahead of a forced log is rightly distrusted. | It is off only after a story has given entries up. No seed does that. |
 | consensus `a_host_that_was_replaced_does_not_vote_by_its_note` | It passed, but no longer failed without the revocation, since a voter now remembers a newcomer's survey. | That voter restarts first. |
 
+Two outside reproductions were ported. The one for voters at new addresses issues credentials from the authority's file, since tokens now need a quorum. The one for a forced quorum
+accepts the loss if drives are unverified, which they are without notes, and then goes on to its write and read.
+
 ## Gone with attestation
 
 | Test | In its place |

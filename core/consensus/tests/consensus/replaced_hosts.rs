@@ -32,6 +32,21 @@ fn a_process_stops_once_a_copy_of_its_host_has_rejoined() {
 
 #[test]
 fn a_host_does_not_vote_beside_a_replacement_that_was_forced() {
+    force_a_replacement_and_start_the_first_host(|_| ());
+}
+
+#[test]
+fn a_host_does_not_vote_beside_a_forced_replacement_although_a_voter_restarts_before_the_revocation() {
+    expect_failure("two entries were installed at one position", || {
+        force_a_replacement_and_start_the_first_host(|cluster| {
+            cluster.kill([1]);
+            cluster.start([1]);
+        });
+    });
+}
+
+/// Voter 1 is cut off just after the quorum is forced, and so misses the revocation.
+fn force_a_replacement_and_start_the_first_host(meanwhile: fn(&mut Cluster)) {
     let mut cluster = Cluster::of(3, 3);
     cluster.run_for(seconds(1));
     cluster.kill([2]);
@@ -48,6 +63,7 @@ fn a_host_does_not_vote_beside_a_replacement_that_was_forced() {
     cluster.power_off([0, 2]);
     cluster.run_for(seconds(1));
 
+    meanwhile(&mut cluster);
     let host = &mut cluster.hosts[2];
     (host.file, host.note, host.serial) = first_host;
     cluster.cuts.clear();

@@ -1,5 +1,6 @@
 //! A forced quorum that gives entries up, beside stores that were written under those (voter-recovery rule).
 
+use paddock_known_issue::expect_failure;
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
 
 use crate::{minutes, monday};
@@ -91,4 +92,30 @@ fn after_a_forced_quorum_an_unproven_drive_waits_even_for_a_replica_that_left_lo
     cluster.start(unproven);
     let mut verifiers = cluster.state().verifiers(cluster.id(unproven), cluster.slot_id(block));
     assert!(verifiers.any(|verifier| verifier == cluster.id(absent)));
+}
+
+#[test]
+fn a_write_outranks_those_that_were_given_up_although_they_followed_a_forced_quorum_themselves() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.close(guest);
+    let [_, first, second] = cluster.replicas(block);
+    lose_the_entries_of(&mut cluster, block, |cluster, _| {
+        cluster.stop_all(&[first, second], Ending::PowerLoss);
+        cluster.launch(first);
+        cluster.launch(second);
+        cluster.run_for(minutes(1));
+        cluster.force_quorum(first);
+        cluster.wait_until(|cluster| cluster.takes_requests(first) && cluster.takes_requests(second));
+        create_disks(cluster, "given-up");
+        let guest = cluster.open(cluster.gateway(1), block);
+        cluster.write(guest, block, "tuesday");
+    });
+    cluster.accept_loss();
+
+    expect_failure("acknowledged after a later generation had passed over it", move || {
+        let guest = cluster.open(cluster.gateway(1), block);
+        cluster.write(guest, block, "wednesday");
+        create_disks(&mut cluster, "later");
+        assert_eq!(cluster.read(guest, block), "wednesday");
+    });
 }
