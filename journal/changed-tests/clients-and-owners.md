@@ -14,6 +14,6 @@
 | `Cluster::open` in every story | A new guest after a gateway's crash wrote beside an old process that still ran. | It ends those processes first. Stories about a guest that still runs use `try_open`. |
 | The simulator's last guest | A disk had to come free with no take-over. | It still must, unless its clients share an address and ended with no connection. |
 | The simulator's virtual machines and snapshot load | A second client of a host now gets a read-only export. | It gives up, as QEMU does. A guest that reconnects and may not write fails the run. |
-| The audit's guests | Their threads overwrote each other over up to ten connections. | They send the same requests over one. A single client has a process of its own, or borrows its guest's in order to write beside it. A destination's readers end before its guest starts. |
+| The audit's guests | Their threads overwrote each other over up to ten connections. | They send the same requests over one. A single client has a process of its own, or borrows its guest's in order to write beside it. A destination's readers end before its guest starts. In `cloned_gateway` the clone's guests have the originals' processes. |
 | `a_cluster_warns_while_writes_still_fit_and_a_discard_returns_the_space` | qemu-io discarded while the test's own client had the disk open. | That client closes between its fills. The checks are the same. |
 | `reads_are_not_sent_again_while_a_slow_replica_refuses_those_of_an_older_epoch` | Its staging took the last read for the whole backlog, but reads end in any order: that one was among the 90 of 500 that had ended. | More than half must be unanswered at the new epoch. The check itself is the same. |

@@ -11,7 +11,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-import nbd
+from record import Guest
 from scenarios import scenario
 
 
@@ -93,10 +93,12 @@ def cloned_gateway(t):
         original = t.guests
         t.may_fail(original)
         with clone_of(t, "g1") as folder:
-            t.load("g1", endpoint=folder / "nbd.sock")
+            # The VMs are cloned too, and keep their process ids. Any other process could only read.
+            t.former_guests += original
+            t.guests = [Guest(t.record, folder / "nbd.sock", guest.disk, process=guest.process) for guest in original]
             t.serves(4)
             t.await_failure_of(original)
-        # To the cluster both are one host, whose clients may share a disk. So nothing can bar the guests of just one.
+        # To the cluster both are one host, with the same clients. So nothing can bar the guests of just one.
         t.unload()
         with t.down("kill", ["g1"]):
             t.load("g1")

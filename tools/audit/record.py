@@ -219,10 +219,10 @@ class Guest:
     whatever has become of its disk, and keeps a connection that has given it an error.
     """
 
-    def __init__(self, record, socket, disk, copy=None, how="open"):
+    def __init__(self, record, socket, disk, copy=None, how="open", process=None):
         """A `copy` takes the disk's place, and goes on with its history."""
         self.record, self.socket, self.disk, self.shape = record, socket, disk, shape_of(disk)
-        self.copy, self.how, self.number, self.process = copy, how, next(record.numbers), Process()
+        self.copy, self.how, self.number, self.process = copy, how, next(record.numbers), process or Process()
         self.running, self.writes = True, how == "open"
         self.answers = self.acknowledged = 0
         # How often each client's thread was refused or got EIO, and the words of the last refusal.
