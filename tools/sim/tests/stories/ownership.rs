@@ -1,6 +1,7 @@
 //! A disk belongs to a host: guests that reconnect, holds, bars and migrations.
 
 use paddock_gateway::{IoError, OpenError};
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Access, Command, Hold, Ownership};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
@@ -439,4 +440,33 @@ fn a_client_that_opens_as_the_last_one_closes_does_not_wait_for_the_voters_once_
     cluster.intercept_all(Traffic::Events);
     let read = cluster.begin_read(next, block);
     assert!(!cluster.stalls(read));
+}
+
+#[test]
+fn a_replaced_guest_over_tcp_stays_out_when_its_host_is_readmitted() {
+    expect_failure("the replaced guest was let in", || {
+        let (mut cluster, old, block) = monday_over_tcp();
+        order(&mut cluster, Command::TakeOver { disk: block.disk });
+        cluster.readmit(old.gateway, block);
+        assert!(restart_and_reconnect(&mut cluster, old).is_err(), "the replaced guest was let in");
+    });
+}
+
+#[test]
+fn a_second_program_at_a_guest_s_address_does_not_write_its_disk() {
+    expect_failure("the second program has written", || {
+        let (mut cluster, guest, block) = monday_over_tcp();
+        let second = cluster.open_from(1, guest.gateway, "web-1").unwrap();
+        let write = cluster.begin_write(second, block, "tuesday");
+        assert!(cluster.finish(write).is_err(), "the second program has written");
+    });
+}
+
+#[test]
+fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
+    expect_failure("another host has got the disk", || {
+        let (mut cluster, proxy, block) = monday(Sim::new());
+        cluster.disconnect(proxy);
+        assert!(cluster.try_open(cluster.gateway(2), block).is_err(), "another host has got the disk");
+    });
 }
