@@ -27,4 +27,4 @@ The encodings of commands, disks and the state have changed.
 ## Test
 
 `core/membership/tests/late_commands.rs`, `a_roll_back_that_reaches_a_node_late_spares_what_was_written_since` and
-`a_change_that_gets_no_answer_says_that_its_outcome_is_unknown`. The simulator delays and repeats commands, and checks whom they hit.
+`a_change_that_gets_no_answer_says_that_its_outcome_is_unknown`. `a_proposal_that_was_withdrawn_during_a_partition_is_not_sent_again_when_it_heals` checks the withdrawal. The simulator delays and repeats commands, and checks whom they hit.

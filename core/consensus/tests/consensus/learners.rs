@@ -220,3 +220,23 @@ fn six_hundred_nodes_agree_and_only_the_voters_traffic_grows() {
     large.start(large.all());
     large.settle(seconds(3));
 }
+
+#[test]
+fn a_proposal_that_was_withdrawn_during_a_partition_is_not_sent_again_when_it_heals() {
+    let mut cluster = Cluster::of(3, 3);
+    let proposer = (cluster.leader() + 1) % 3;
+    cluster.cut_off(&[proposer]);
+    let [withdrawn, _] = ["withdrawn", "wanted"]
+        .map(|name| cluster.tell(proposer, |process, now| process.control.propose(now, creation(name))));
+    cluster.run_for(seconds(8));
+
+    cluster.tell(proposer, |process, _| process.control.withdraw(withdrawn));
+    // A voter keeps what it cannot forward for two seconds.
+    cluster.run_for(seconds(3));
+    cluster.cuts.clear();
+    cluster
+        .wait(seconds(10), "the other is ordered", |cluster| cluster.newest.disk_named("wanted").is_some());
+    cluster.run_for(seconds(2));
+
+    assert!(cluster.newest.disk_named("withdrawn").is_none());
+}
