@@ -42,7 +42,7 @@ fn a_socket_that_is_asked_for_while_the_gateway_is_out_of_descriptors_appears_af
     rig.vhost_socket("g1", "earlier");
     let gateway = rig.process("g1");
 
-    without_descriptors(Pid::from_raw(gateway.pid.unwrap().try_into().unwrap()).unwrap(), || {
+    without_descriptors(Pid::from_raw(gateway.pid.unwrap()).unwrap(), || {
         File::create(rig.dir().join("g1.vhost/vm")).unwrap();
         until("the gateway has failed", || {
             fs::read_to_string(&gateway.log).unwrap().contains("g1.vhost: Too many open files")

@@ -193,7 +193,7 @@ fn cut_power(rig: &Rig, drives: &mut [Drive], rng: &mut StdRng) {
     // The drives hang first, so that no node lives to see an error.
     let media: Vec<_> = drives.iter().map(Drive::medium).collect();
     for pid in pids {
-        kill_process(Pid::from_raw(pid.try_into().unwrap()).unwrap(), Signal::KILL).unwrap();
+        kill_process(Pid::from_raw(pid).unwrap(), Signal::KILL).unwrap();
     }
     for mut medium in media {
         medium.cut_power(rng);
