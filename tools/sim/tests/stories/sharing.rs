@@ -88,8 +88,8 @@ fn requests_that_wait_for_capacity_on_a_link_are_sent_oldest_first() {
 
 #[test]
 fn the_writes_that_wait_for_a_slow_zone_take_a_few_windows_and_not_one_for_each_node() {
-    const WINDOW_BLOCKS: usize = 8;
-    let sim = Sim::new().nodes(36).tune(|it| {
+    const WINDOW_BLOCKS: usize = 16;
+    let sim = Sim::new().nodes(36).zones(3).tune(|it| {
         it.gateway.window_bytes = WINDOW_BLOCKS * 4096;
         // A slow node answers now and then, and so is never taken for down.
         it.gateway.silence = Duration::from_secs(60);
@@ -100,13 +100,14 @@ fn the_writes_that_wait_for_a_slow_zone_take_a_few_windows_and_not_one_for_each_
     let zone = cluster.member(cluster.nodes()[0]).zone.clone();
     let slow = Vec::from_iter(cluster.nodes().into_iter().filter(|&node| cluster.member(node).zone == zone));
 
-    let queues = cluster.intercept(Traffic::Writes, &[cluster.gateway(1)], &slow);
-    for object in 0..200 {
-        cluster.write(guest, block.plus(object * 1024), "tuesday");
+    let queues = cluster.intercept(Traffic::Io, &[cluster.gateway(1)], &slow);
+    for nth in 0..400 {
+        cluster.write(guest, block.plus(nth * 512), "tuesday");
     }
 
     let queued = cluster.intercepted(queues);
-    assert!(queued <= 4 * WINDOW_BLOCKS + slow.len(), "{queued} writes wait for {} nodes", slow.len());
+    // Beside the windows, each node may have one write and a few small requests, such as a ping.
+    assert!(queued <= 4 * WINDOW_BLOCKS + 4 * slow.len(), "{queued} requests wait for {} nodes", slow.len());
     cluster.release(queues);
     cluster.settle();
 }
