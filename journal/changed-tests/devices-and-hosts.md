@@ -4,3 +4,6 @@
 | --- | --- | --- |
 | `a_data_folder_that_is_in_use_or_another_s_is_refused_untouched` | Another cluster's node is now refused by the log, before it reaches the store. | It expects that refusal, and then takes the log away and expects the store's, as before. |
 | `a_file_of_a_newer_format_is_refused` | The error has a new type. | `a_file_of_another_format_is_refused` checks the later format, and the earlier one too. |
+| The unit tests of `event_log.rs` | The log is now opened by its folder. | Their assertions are the same. |
+| `as_root_a_bad_sector_under_data_in_the_write_ahead_log_costs_no_commit`, which is new | Its first form had fifty bad sectors at once, and a store now refuses to start with more than one under logged data. | It tries seven sectors, one at a time, and fails without direct I/O. |
+| The outside script for a node that can start no thread | It runs the nodes as other users, who could not use the notes that root had made. | A copy hands over the notes' folder too, and still shows the bug in the old program. |
