@@ -150,14 +150,22 @@ fn an_import_that_loses_its_terminal_or_its_gateway_leaves_nothing_in_the_way_of
     assert!(!import.wait().unwrap().success());
     assert!(rig.json::<Vec<Disk>>("disk list").is_empty());
 
-    let mut import = begin_import(&rig, import_command(&rig));
-    signal(&import, Signal::STOP);
-    rig.stop(&["g1"]).unwrap();
-    signal(&import, Signal::CONT);
-    assert!(!import.wait().unwrap().success());
-    rig.start(&["g1"]).unwrap();
-    rig.await_service().unwrap();
-    assert!(import_command(&rig).output().unwrap().status.success());
+    for ending in ["stop", "kill"] {
+        let mut import = begin_import(&rig, import_command(&rig));
+        signal(&import, Signal::STOP);
+        rig.run(&format!("dev {ending} --dir {} g1", rig.dir().display()));
+        until("the gateway is reported gone", || !rig.admin().gateway("g1").unwrap().running);
+        signal(&import, Signal::CONT);
+        assert!(!import.wait().unwrap().success());
+        rig.start(&["g1"]).unwrap();
+        rig.await_service().unwrap();
+        assert!(
+            import_command(&rig).output().unwrap().status.success(),
+            "the next import failed after a {ending}"
+        );
+        until("the import has closed", || !info(&rig, "vm").in_use);
+        rig.run("disk remove vm --yes");
+    }
 }
 
 #[test]
