@@ -21,6 +21,9 @@ Attestation is gone, a killed process now keeps its note, and voters are even in
 | simulator, `needs_forced_quorum` | In one seed of 1,500 the founder made a node a voter that had lost power before it had a whole log. A second of the three voters then lost power. That is the accepted wait for a blackout beside an empty drive, but no fault had taken the log. | The operator may also force while a node that was made a voter in its absence has not caught up, by the simulator's own record. |
 | simulator, the check that an intact drive is trusted | A store that is ahead of a forced log is rightly distrusted. | It is off only after a story has given entries up. No seed does that. |
 | consensus `a_host_that_was_replaced_does_not_vote_by_its_note` | It passed, but no longer failed without the revocation, since a voter now remembers a newcomer's survey. | That voter restarts first. |
+| audit `forcing_a_quorum_of_sound_drives_loses_nothing` | It demanded that some cold start of nine nodes needs the operator, and none does now. | Three nodes lose power, and every round must need the operator. Everything is read back once the third has returned. |
+| audit `two_voters_of_three_are_replaced` | Its new hosts kept the old ones' notes, and so need no operator. | They lose power first. |
+| audit `cloned_node` | The clone would share the original's notes, and not start. | It has notes of its own. |
 
 Two outside reproductions were ported. The one for voters at new addresses issues credentials from the authority's file, since tokens now need a quorum. The one for a forced quorum
 accepts the loss if drives are unverified, which they are without notes, and then goes on to its write and read.

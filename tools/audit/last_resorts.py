@@ -16,23 +16,20 @@ def says(t, code):
     return code in [exception["code"] for exception in json.loads(t.attempt("status", "--json").stdout).get("exceptions", [])]
 
 
-@scenario("--nodes 9 --lease 2s")
+@scenario("--nodes 3 --lease 2s")
 def forcing_a_quorum_of_sound_drives_loses_nothing(t):
-    """After a cold start one zone stays off. The others may need the operator, and the zone must still fit in later."""
+    """After a blackout one zone stays off. The other two need the operator, and the zone must still fit in later."""
     t.allowed_errors.add("hangup")
-    forced = 0
     for zone in ZONES * 2:
         t.crash(t.everybody())
+        t.dev("power-off", *t.everybody())
         t.dev("start", *t.everybody(but=t.nodes(zone)))
-        until("there is a quorum, or status names the way to one", lambda: says(t, "AWAITING_FORCE_QUORUM") or says(t, "NODES_AWAY"))
-        if says(t, "AWAITING_FORCE_QUORUM"):
-            forced += t.attempt("force-quorum", "--yes").returncode == 0
+        until("status names the way to a quorum", lambda: says(t, "AWAITING_FORCE_QUORUM"))
+        until("the operator has forced a quorum", lambda: t.attempt("force-quorum", "--yes").returncode == 0)
+        t.dev("start", *t.nodes(zone))
         t.serves(1)
         t.read_everything()
-        t.dev("start", *t.nodes(zone))
         t.settle()
-    t.say("forced a quorum", forced, "times")
-    require(forced, "no cold start needed the operator")
 
 
 def accept_loss(t, gateway_is_down=False):
@@ -100,7 +97,7 @@ def two_voters_of_three_are_replaced(t):
         time.sleep(3)
         t.settle()
         lost = [name for name in t.nodes() if name != last]
-        t.dev("kill", *lost)
+        t.dev("power-off", *lost)
         t.dev("wipe", *lost)
         t.dev("start", *lost)
         t.load("g1")

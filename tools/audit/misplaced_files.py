@@ -72,6 +72,7 @@ def clone_of(t, name):
     subprocess.run(["cp", "-a", "--sparse=always", t.dir / name, folder], check=True)
     configuration = folder / Path(original["command"][-1]).name
     text = configuration.read_text().replace(f"{t.dir / name}/", f"{folder}/")
+    text = text.replace("/paddock-notes-", "/paddock-notes-of-clone-")  # It is on another host.
     address = original["address"].rsplit(".", 1)[0] + ".200"
     configuration.write_text(text.replace(f'= "{original["address"]}', f'= "{address}'))
     t.say("clone of", name)
@@ -83,6 +84,8 @@ def clone_of(t, name):
         clone.kill()
         clone.wait()
         shutil.rmtree(folder)
+        for note in original.get("notes", [])[:1]:
+            shutil.rmtree(os.path.dirname(note).replace("/paddock-notes-", "/paddock-notes-of-clone-"), ignore_errors=True)
 
 
 @scenario("--lease 2s")
