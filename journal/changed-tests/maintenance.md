@@ -9,3 +9,4 @@
 | The package's test | It replaced a drive on a host with no admin credential, unchecked. | It expects that to be refused, and then adds `--force`. |
 | The simulator's check of grace | It added absences up. | Each absence must last a whole grace period, which is stricter. |
 | The simulator's check for needless moves | It took every new slot to start at its target. | It lets a slot move if it started elsewhere in an entry that the state marks as such. It was changed with the fix, and had not failed. |
+| `a_removed_node_hands_over_everything_before_it_goes_and_stays_gone` | It expected a wiped node to join again by itself, which was the bug. | That is refused, and the node joins with a later credential. |

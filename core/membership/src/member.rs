@@ -22,6 +22,8 @@ pub struct Member {
     pub watermark: Watermark,
     /// The process that made that join or rejoin.
     pub session: Session,
+    /// The serial of that process's credential.
+    pub serial: u64,
     /// Credentials of its name with a lower serial belong to hosts that it has replaced.
     pub first_serial: u64,
     pub intent: Intent,

@@ -51,7 +51,9 @@ pub enum Refusal {
     BadWeight,
     #[error("{name} cannot join: its name has the same hash as {other}\n  next:  give it another name")]
     NameCollides { name: String, other: String },
-    #[error("{name} was removed from the cluster\n  next:  empty its data folder to join as a new node")]
+    #[error(
+        "{name} was removed from the cluster\n  next:  to use its host again, empty its folders and join with a new token"
+    )]
     Removed { name: String },
     #[error("a disk named {name} already exists\n  next:  choose another name")]
     DiskExists { name: String },

@@ -249,7 +249,9 @@ fn a_removed_node_hands_over_everything_before_it_goes_and_stays_gone() {
     let again = cluster.arrival("n1", "z1");
     assert_eq!(cluster.arrive(again), Err(Refusal::Removed { name: "n1".into() }));
     cluster.wipe("n1");
-    cluster.join("n1", "z1");
+    let wiped = cluster.arrival("n1", "z1");
+    assert_eq!(cluster.arrive(wiped.clone()), Err(Refusal::Removed { name: "n1".into() }));
+    cluster.arrive(Arrival { serial: wiped.serial + 1, ..wiped }).unwrap();
     assert!(cluster.member("n1").is_target());
 }
 

@@ -402,6 +402,7 @@ pub(crate) fn arrival(
         weight: 1,
         address,
         session,
+        serial: 0,
         previous_rejoin: follows,
         drive_watermark: found,
         heard_watermark: None,

@@ -111,6 +111,7 @@ impl Cluster {
             weight: 1,
             address: format!("{name}:7400"),
             session: Session(self.proposals.try_into().unwrap()),
+            serial: 0,
             previous_rejoin: self.state.member(id(name)).map(|member| member.rejoin_epoch),
             drive_watermark: self.store(name).watermark,
             heard_watermark: None,

@@ -1,0 +1,21 @@
+# A removed node joins again when its drive is emptied
+
+## How it showed
+
+Three nodes were removed "for good". The operator emptied their folders while systemd still restarted them. They joined as new nodes and were given data, and the disk stalled when the hosts were switched off.
+
+## Cause
+
+Another store was all that it took to count as a new node.
+
+## Fix
+
+A removed name is let in again only with a later credential than it last had, which takes a new token.
+
+## Cost
+
+An arrival and the member's record carry the credential's serial.
+
+## Test
+
+`a_removed_node_hands_over_everything_before_it_goes_and_stays_gone`
