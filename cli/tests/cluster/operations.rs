@@ -6,9 +6,12 @@ use std::os::unix::net::UnixStream;
 
 use paddock_admin_types::{NewDisk, NodeState, Status, VoterState};
 use paddock_dev::Options;
+use paddock_load::Client;
 use serde_json::Value;
 
-use crate::rig::{self, MOVED_BYTES, PADDOCK, Rig, USED_BYTES, keeps_writing, steady, succeed, until};
+use crate::rig::{
+    self, MOVED_BYTES, PADDOCK, Rig, USED_BYTES, WAIT_TIMEOUT, keeps_writing, steady, succeed, until,
+};
 
 #[test]
 fn a_roll_reboots_every_node_once_even_if_it_is_interrupted() {
@@ -321,4 +324,23 @@ fn a_shorter_grace_says_what_it_will_move_and_can_be_followed_until_it_has() {
     rig.run("recovery grace 3s --wait");
     let status = rig.status();
     assert_eq!((status.nodes.out, status.slots.moving), (1, 0));
+}
+
+#[test]
+fn a_gateway_starts_again_after_all_the_nodes_of_its_configuration_were_replaced() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let mut disks = rig.filled_disks(1);
+    rig.add(3).unwrap();
+    rig.until_status("the new nodes have joined", |status| status.nodes.up == 6);
+    for name in ["n3", "n2", "n1"] {
+        rig.run(&format!("node remove {name} --yes --wait"));
+        rig.settle();
+    }
+    rig.stop(&["n1", "n2", "n3"]).unwrap();
+    disks.read_back().unwrap().assert_clean();
+
+    rig.stop(&["g1"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+    until("the gateway serves", || Client::open(&rig.uri("vm-1"), WAIT_TIMEOUT).is_ok());
+    disks.read_back().unwrap().assert_clean();
 }

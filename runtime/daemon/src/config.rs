@@ -84,7 +84,7 @@ impl Config {
             file["node"]["capacity"] = value(i64::try_from(capacity_bytes).map_err(io::Error::other)?);
             file["node"]["device"] =
                 device.map(|device| value(&*device.to_string_lossy())).unwrap_or_default();
-            if file.get("contacts").and_then(|listed| listed.as_array()).is_none_or(Array::is_empty) {
+            if !contacts.is_empty() {
                 file["contacts"] = value(Array::from_iter(contacts));
             }
             paddock_durable::replace(path, file.to_string())

@@ -1,6 +1,7 @@
-//! The file in which a cluster's first node keeps the voters' addresses, outside its data folder.
+//! The file in which a gateway, or a cluster's first node, keeps the voters' addresses, outside any data folder.
 //!
-//! `paddock_process` decides when the file is read and written, and explains why it is needed.
+//! For the node, `paddock_process` decides when the file is read and written, and explains why it is needed. For a
+//! gateway, `contacts.rs` does.
 
 use std::fs;
 use std::net::SocketAddr;

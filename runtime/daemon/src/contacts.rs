@@ -1,0 +1,39 @@
+//! Keeps the voters' addresses for a gateway's next start.
+//!
+//! A gateway has no log of its own, and finds the cluster through its contacts. Those in its configuration are the
+//! nodes of the day on which it joined, which may all have been replaced since.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use paddock_event_loop::Views;
+use paddock_types::Position;
+use tokio::time::sleep;
+
+use crate::seed_peers::SeedPeersFile;
+
+/// Entries can come by the thousand each second, and hardly any changes the voters.
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The configured contacts, and then the saved ones.
+pub(crate) fn with_saved(configured: &[SocketAddr], file: &SeedPeersFile) -> Vec<SocketAddr> {
+    let saved = file.load().into_iter().filter_map(|address| address.parse().ok());
+    configured.iter().copied().chain(saved.filter(|address| !configured.contains(address))).collect()
+}
+
+/// Saves the voters' addresses whenever they change.
+pub(crate) async fn follow(views: Arc<Views>, file: SeedPeersFile) {
+    let (mut position, mut saved) = (Position(0), file.load());
+    loop {
+        let view = views.reach(position).await;
+        position = view.position().next();
+        let voters = view.voters().filter_map(|voter| view.member(voter));
+        let addresses = Vec::from_iter(voters.map(|member| member.address.clone()));
+        if !addresses.is_empty() && addresses != saved {
+            file.save(&addresses);
+            saved = addresses;
+        }
+        sleep(MIN_INTERVAL).await;
+    }
+}
