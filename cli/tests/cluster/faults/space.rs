@@ -10,13 +10,14 @@ use std::thread;
 use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
-use paddock_admin_types::Status;
+use paddock_admin_types::{NodeState, Status};
 use paddock_dev::Options;
+use paddock_known_issue::expect_failure;
 use paddock_load::nbd::{Errno, Error};
 use rustix::fs::FallocateFlags;
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::rig::{Rig, options, succeed, until};
+use crate::rig::{Background, LoopDevice, PADDOCK, Rig, options, succeed, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -445,4 +446,63 @@ fn a_voter_whose_event_log_hangs_is_reported_gone_and_keeps_other_zones_from_sto
     assert_eq!(rig.attempt("maintenance begin n1").status.code(), Some(3));
     drop(frozen);
     rig.settle();
+}
+
+#[test]
+fn a_node_starts_again_on_a_full_file_system_that_cannot_overwrite_in_place_as_root() {
+    let mount = Mount::btrfs();
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
+    let (data, folder) = (rig.manifest().unwrap().nodes[0].data.clone(), mount.0.path().join("n1"));
+    rig.wipe(&["n1"]).unwrap();
+    _ = fs::remove_dir(&data);
+    fs::create_dir(&folder).unwrap();
+    symlink(&folder, data).unwrap();
+    rig.start(&["n1"]).unwrap();
+    rig.filled_disks(1);
+    rig.settle();
+
+    // Every page that a snapshot shares is copied when it is overwritten, as on ZFS.
+    rig.kill(&["n1"]).unwrap();
+    succeed(
+        Command::new("btrfs")
+            .args(["subvolume", "snapshot"])
+            .arg(mount.0.path())
+            .arg(mount.0.path().join("old")),
+    );
+    let mut filler = File::create(mount.0.path().join("filler")).unwrap();
+    for bytes in [1 << 20, 4096] {
+        while filler.write_all(&vec![1; bytes]).and_then(|()| filler.sync_all()).is_ok() {}
+    }
+    let session = rig.member("n1").session;
+    let mut node = Command::new(PADDOCK);
+    let mut node = Background::spawn(node.args(&rig.process("n1").command[1..]).stderr(Stdio::null()));
+    let has_rejoined = || rig.member("n1").session != session && rig.member("n1").state == NodeState::Up;
+    expect_failure("the process has ended", || {
+        until("n1 has rejoined", || {
+            assert!(node.is_running(), "the process has ended before n1 has rejoined");
+            has_rejoined()
+        });
+    });
+}
+
+#[test]
+fn small_writes_take_little_of_a_whole_device_as_root() {
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    let (device, file) =
+        (LoopDevice::new(rig.dir()), PathBuf::from(rig.process("n1").command.last().unwrap()));
+    rig.stop(&["n1"]).unwrap();
+    let mut config = paddock_daemon::Config::load(&file).unwrap();
+    config.node.as_mut().unwrap().device = Some(device.path.clone().into());
+    config.save(&file).unwrap();
+    rig.start(&["n1"]).unwrap();
+    rig.settle();
+
+    rig.run("disk create vm 1G");
+    let mut guest = rig.client("vm");
+    for object in 0..64 {
+        guest.write(object * 4 * MIB, &[7; 4096]).unwrap();
+    }
+    rig.settle();
+    let percent = rig.metric("n1", r#"paddock_store_utilization_percent{limit="extents"}"#);
+    expect_failure("256 KiB took", || assert!(percent < 10, "256 KiB took {percent}% of a device of 1 GiB"));
 }

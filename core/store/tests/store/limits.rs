@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use paddock_known_issue::expect_failure;
 use paddock_store::Settings;
 use paddock_store_api::{BlockStore, FileSystemSpace, Op, OpError};
 use paddock_store_conformance::bench::{FIRST, MIB, version, write};
@@ -87,4 +88,19 @@ fn overwrites_in_order_that_began_before_the_file_system_filled_do_not_use_up_th
             bench.store.poll_done().unwrap().1.unwrap();
         }
     }
+}
+
+#[test]
+fn a_store_that_is_low_on_space_still_refills_what_it_has_deleted_after_a_restart() {
+    let mut bench = Bench::new(Settings { backlog_bytes: 64 * MIB, ..settings(1024 * MIB) });
+    let whole = |index| write(object(0, 0, index), 0..1024, version(1, Data));
+    let low = FileSystemSpace { free_bytes: 64 * MIB, overflow_bytes: 16 * MIB };
+    (0..4).for_each(|index| bench.apply(whole(index)));
+    bench.store.set_file_system_space(low);
+    bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
+
+    bench.lose_power();
+    bench.store.set_file_system_space(low);
+    let outcome = bench.attempt(whole(4));
+    expect_failure("has forgotten", || assert!(outcome.is_ok(), "the store has forgotten what it deleted"));
 }

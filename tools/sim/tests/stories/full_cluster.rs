@@ -7,7 +7,7 @@ use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 /// A small store holds 64 blocks, two of them as its reserve.
-const SMALL_BYTES: u64 = 256 << 10;
+pub(crate) const SMALL_BYTES: u64 = 256 << 10;
 
 /// As [`monday`], but only the first of the replicas has much space.
 fn two_small_replicas(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
@@ -30,7 +30,7 @@ fn without_warning() -> Sim {
 }
 
 /// Writes "tuesday" to the blocks after this one, and returns the first that is refused.
-fn fill(cluster: &mut Cluster, guest: Guest, block: Block) -> Block {
+pub(crate) fn fill(cluster: &mut Cluster, guest: Guest, block: Block) -> Block {
     let is_refused = |&block: &Block| {
         let write = cluster.begin_write(guest, block, "tuesday");
         cluster.finish(write) == Err(IoError::NoSpace)

@@ -1,0 +1,159 @@
+//! Bugs of waiting and of space that are still open. Each story asserts the right behaviour, and is expected to fail.
+
+use std::time::Duration;
+
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Command, Intent};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+
+use crate::full_cluster::{SMALL_BYTES, fill};
+use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
+
+fn write_blocks(cluster: &mut Cluster, guest: Guest, first: Block, blocks: u64) {
+    let write = cluster.begin_long_write(guest, first, blocks, "tuesday");
+    assert_eq!(cluster.finish(write), Ok(""));
+    cluster.settle();
+}
+
+fn snapshot(cluster: &mut Cluster, block: Block) {
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.settle();
+}
+
+/// As [`monday`], on three stores of 64 blocks.
+fn small_cluster() -> (Cluster, Guest, Block) {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.settle();
+    }
+    (cluster, guest, block)
+}
+
+#[test]
+fn a_cluster_is_not_settled_while_a_write_of_a_gateway_that_has_died_has_two_copies() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [first, second, third] = cluster.replicas(block);
+    // This stands for the many minutes that anti-entropy takes to reach a slot in a large cluster.
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[third]);
+    cluster.write_to(&[first, second], guest, block, "tuesday");
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.run_for(cluster.lease() * 2);
+
+    let is_settled = cluster.health(first).is_settled(Duration::MAX);
+    let has_third_copy = cluster.copy_on(third, block) == Some("tuesday");
+    expect_failure("settled with two copies", || {
+        assert!(has_third_copy || !is_settled, "settled with two copies")
+    });
+}
+
+#[test]
+fn a_node_that_reboots_while_a_gateway_crashes_does_not_fetch_what_guests_only_read() {
+    const BLOCKS: u64 = 64;
+    let (mut cluster, guest, block) = monday(Sim::new());
+    write_blocks(&mut cluster, guest, block, BLOCKS);
+    let [.., rebooting] = cluster.replicas(block);
+    cluster.stop(rebooting, Ending::Goodbye);
+    cluster.stop(guest.gateway, Ending::Kill);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    for number in 0..BLOCKS {
+        assert_eq!(cluster.read(guest, block.plus(number)), "tuesday");
+    }
+    cluster.start(rebooting);
+    cluster.settle();
+
+    let fetched = cluster.counters(rebooting).resync_received_bytes.total();
+    expect_failure("missed no write", || {
+        assert!(fetched < BLOCKS * 4096 / 4, "it missed no write, and fetched {fetched}")
+    });
+}
+
+#[test]
+fn moves_fill_no_node_beyond_nine_tenths_although_one_slot_is_larger_than_the_mean() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(4));
+    let replicas = cluster.replicas(block);
+    let small = cluster.nodes_but(&replicas)[0];
+    cluster.set_capacity(small, SMALL_BYTES);
+    cluster.create_disk_of("empty", 1 << 30);
+    write_blocks(&mut cluster, guest, block, 60);
+
+    set_intent(&mut cluster, replicas[0], Intent::Drain);
+    let is_filled =
+        cluster.comes_within(minutes(1), |cluster| cluster.copy_on(small, block.plus(59)) == Some("tuesday"));
+    expect_failure("a move took", || assert!(!is_filled, "a move took 60 of the node's 64 blocks"));
+}
+
+#[test]
+fn removing_a_snapshot_frees_its_space_in_a_full_cluster() {
+    let (mut cluster, guest, block) = small_cluster();
+    write_blocks(&mut cluster, guest, block, 30);
+    snapshot(&mut cluster, block);
+    // The guest overwrites half of what the snapshot has, and then writes new blocks.
+    let refused = fill(&mut cluster, guest, block.plus(14));
+
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_none());
+    cluster.run_for(minutes(1));
+    let write = cluster.begin_write(guest, refused, "wednesday");
+    let outcome = cluster.finish(write);
+    expect_failure("freed nothing", || assert_eq!(outcome, Ok(""), "the removal freed nothing"));
+}
+
+#[test]
+fn reads_need_no_space_while_a_node_is_away_and_a_gateway_has_crashed() {
+    const BLOCKS: u64 = 20;
+    let (mut cluster, guest, block) = small_cluster();
+    write_blocks(&mut cluster, guest, block, BLOCKS);
+    snapshot(&mut cluster, block);
+    fill(&mut cluster, guest, block.plus(BLOCKS));
+    cluster.settle();
+    cluster.stop(cluster.replicas(block)[2], Ending::Goodbye);
+    cluster.stop(guest.gateway, Ending::Kill);
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let waits = (0..BLOCKS).any(|number| {
+        let read = cluster.begin_read(guest, block.plus(number));
+        cluster.stalls(read)
+    });
+    expect_failure("waits for space", || assert!(!waits, "a read waits for space"));
+}
+
+#[test]
+fn a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, absent @ ..] = cluster.replicas(block);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &absent);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+
+    cluster.close(guest);
+    let is_released = cluster.comes_within(minutes(1), |cluster| cluster.disk(block).attachment.is_none());
+    expect_failure("holds up the release", || assert!(is_released, "the read holds up the release"));
+}
+
+#[test]
+fn a_snapshot_is_taken_although_its_disk_s_gateway_stays_reported_gone() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let owner = cluster.gateway_id(guest.gateway);
+    cluster.intercept(Traffic::Heartbeats, &[guest.gateway], &cluster.everyone());
+    cluster.wait_until(|cluster| !cluster.state().gateway(owner).unwrap().live);
+
+    // Consistency checks get through once in five leases, and the guest writes four times in each.
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    let mut checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    for _ in 0..10 {
+        for _ in 0..20 {
+            cluster.run_for(cluster.lease() / 4);
+            cluster.write(guest, block, "wednesday");
+        }
+        cluster.release(checks);
+        cluster.run_for(MOMENT);
+        checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    }
+    let is_taken = cluster.state().snapshot_named("web-1@daily").is_some();
+    expect_failure("still pending", || assert!(is_taken, "the snapshot is still pending"));
+}
