@@ -10,3 +10,6 @@
 Every story that built the command by hand now calls `Cluster::accept_loss`.
 
 The check that an intact drive is trusted no longer counts a slot that an acceptance gives to a node in the entry of its rejoin (seed 235).
+
+Two outside reproductions were ported, and both still show their bugs with the old program. The one with 40,000 disks never got past waiting for exactly two voters to report that they are waiting.
+It now waits for status to ask for the operator. The one about the last copy required a second `accept-loss` to succeed, but the slot may heal by itself just before that. Its read is unchanged.
