@@ -7,7 +7,7 @@ use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
-use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
+use crate::{minutes, monday, set_intent, seven_nodes};
 
 fn write_blocks(cluster: &mut Cluster, guest: Guest, first: Block, blocks: u64) {
     let write = cluster.begin_long_write(guest, first, blocks, "tuesday");
@@ -142,17 +142,22 @@ fn a_snapshot_is_taken_although_its_disk_s_gateway_stays_reported_gone() {
     cluster.intercept(Traffic::Heartbeats, &[guest.gateway], &cluster.everyone());
     cluster.wait_until(|cluster| !cluster.state().gateway(owner).unwrap().live);
 
-    // Consistency checks get through once in five leases, and the guest writes four times in each.
+    // A consistency check takes five leases here, and begins again with each generation.
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
-    let mut checks = cluster.intercept_all(Traffic::ConsistencyChecks);
-    for _ in 0..10 {
-        for _ in 0..20 {
-            cluster.run_for(cluster.lease() / 4);
-            cluster.write(guest, block, "wednesday");
+    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    let mut began = cluster.age();
+    for _ in 0..50 {
+        cluster.write(guest, block, "tuesday");
+        if cluster.age() - began > cluster.lease() * 5 {
+            cluster.release(checks);
+            cluster.run_for(cluster.lease());
+            break;
         }
-        cluster.release(checks);
-        cluster.run_for(MOMENT);
-        checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+        let generation = cluster.disk(block).generation;
+        cluster.run_for(cluster.lease());
+        if cluster.disk(block).generation != generation {
+            began = cluster.age();
+        }
     }
     let is_taken = cluster.state().snapshot_named("web-1@daily").is_some();
     expect_failure("still pending", || assert!(is_taken, "the snapshot is still pending"));
