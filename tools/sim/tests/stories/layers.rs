@@ -1,6 +1,7 @@
 //! Nodes coalesce and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
 
 use paddock_gateway::WaitReason;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Transfer};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Interception, Sim, Thread, Traffic};
 use paddock_types::{
@@ -239,6 +240,31 @@ fn a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_a
         finish_transfers(&mut cluster);
         assert_eq!(cluster.read(reader, clone), "forged");
     }
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_another_host() {
+    expect_failure("appeared after a read had found that it never happened", || {
+        let mut cluster = Sim::new().start();
+        let block = cluster.create_disk("web-1");
+        let guest = cluster.open(cluster.gateway(1), block);
+        let hider = cluster.replicas(block)[0];
+        assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());
+        cluster.stop(hider, Ending::Goodbye);
+        take_snapshot(&mut cluster, block, "daily");
+        cluster.close(guest);
+        cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+        cluster.command(Command::RollBack { disk: block.disk, snapshot: "daily".into() });
+        cluster.run_for(MOMENT);
+        let reader = cluster.open(cluster.gateway(2), block);
+
+        let first = cluster.begin_read(reader, block);
+        cluster.run_for(MOMENT);
+        cluster.allow_forgeries(block);
+        cluster.start(hider);
+        finish_transfers(&mut cluster);
+        assert_eq!(cluster.finish(first), Ok(cluster.read(reader, block)));
+    });
 }
 
 #[test]
