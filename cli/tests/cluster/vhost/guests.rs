@@ -93,7 +93,7 @@ fn writes_that_are_half_done_when_their_memory_is_lost_store_nothing_that_the_gu
     let rig = small_cluster(1);
     rig.offer_vhost("g1", "workers = 1");
     rig.run("disk create vm 32M");
-    let old = vec![b'o'; usize::from(WRITES) * WRITE_BYTES];
+    let old = vec![b'o'; usize::from(WRITES + 1) * WRITE_BYTES];
     rig.client("vm").write(0, &old).unwrap();
     let mut guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
     guest.memory.write_all_at(&vec![b'n'; WRITE_BYTES], DATA).unwrap();
@@ -101,15 +101,17 @@ fn writes_that_are_half_done_when_their_memory_is_lost_store_nothing_that_the_gu
     // The first halves are answered while the gateway is paused, so that it finds all the answers at once.
     let nodes = ["n1", "n2", "n3"];
     rig.pause(&nodes).unwrap();
-    for number in 0..WRITES {
+    // The first request is a small read, whose answer meets the loss.
+    for number in 0..=WRITES {
+        let (kind, bytes) = if number == 0 { (READ, 512) } else { (WRITE, WRITE_BYTES) };
         let (head, place) = (3 * number, u64::from(number));
         let header = HEADER + 32 * place;
-        let chain = descriptors(head, header, DATA, WRITE_BYTES, true);
+        let chain = descriptors(head, header, DATA, bytes, kind == WRITE);
         guest.memory.write_all_at(&chain, 16 * u64::from(head)).unwrap();
-        guest.put(header, &[WRITE, place * WRITE_BYTES as u64 / 512]);
+        guest.put(header, &[kind, place * WRITE_BYTES as u64 / 512]);
         guest.memory.write_all_at(&head.to_le_bytes(), AVAILABLE + 4 + 2 * place).unwrap();
     }
-    guest.offer(0, WRITES);
+    guest.offer(0, WRITES + 1);
     let held_bytes = || rig.metric("g1", r#"paddock_gateway_held_bytes{worker="0"}"#);
     until("every write has begun", || held_bytes() >= u64::from(WRITES) * (2 << 20));
     guest.memory.set_len(DATA).unwrap();
