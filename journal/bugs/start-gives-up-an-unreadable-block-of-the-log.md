@@ -1,23 +1,24 @@
-# A start gives up a block of the write-ahead log that it cannot read
+# A start gave up a block of the write-ahead log that it could not read
 
 ## How it showed
 
-By reading, and then in a test. One page of logged data cannot be read while a node starts, although the drive reads others. That block is damaged on this node, and stays so even if the page could be read later.
-It is repaired from another replica, so it is lost only if this was its last good copy. A table page that the replay needs and cannot read is given up in the same way, with a listed loss.
+By reading, and then in a test. One page of logged data could not be read while a node started, although the drive read others. That block stayed damaged on this node, even if the page could be read later.
+It was lost if this was its last good copy. The same went for a page of an open shadow.
 
 ## Cause
 
 A start ends with a checkpoint, after which the log's pages are reused. Bytes that cannot be read cannot be moved out first.
 
-## What was tried
+## Fix
 
-The page is read three times, a drive that fails all reads fails the start, and so do two such pages. Refusing to start for one page too would lose nothing, but one bad sector would then take all of a node's
-copies out of service for good, which is worse. The fix that is left is to let a damaged block point into the log, and have commits step around that page until the block is repaired. It has not been built.
+The page is kept, and the checkpoint record names it. Reads of the block go there until a write or a repair replaces it, and each start tries again to move it.
+A spare page at the head of the store stands in for a kept page of the log, and a kept page of a shadow keeps its extent taken. See `core/store/src/stray.rs`.
 
 ## Cost
 
-None.
+The checkpoint record has one more field. A commit that crosses the kept page takes up to three writes. A kept shadow takes 4 MiB until the next start.
+There is one spare page, so a start is refused while two such blocks are unreadable and unrepaired. Pages whose blocks were overwritten later no longer count towards that.
 
 ## Test
 
-`a_block_in_the_log_that_one_start_cannot_read_is_kept_for_later`, which is expected to fail.
+`a_block_in_the_log_that_one_start_cannot_read_is_kept_for_later` and the four tests after it in `core/store/tests/store/read_errors.rs`.

@@ -17,6 +17,7 @@ use crate::manifest::ManifestLocation;
 use crate::pages;
 use crate::shadow::ShadowProgress;
 use crate::space::Space;
+use crate::stray::Kept;
 use crate::superblock::Superblock;
 
 /// The number of requests that a checkpoint keeps in flight when writes are about to wait for it.
@@ -51,6 +52,7 @@ pub(crate) struct CheckpointRecord {
     pub(crate) sequence: u64,
     pub(crate) location: ManifestLocation,
     pub(crate) shadows: Vec<ShadowProgress>,
+    pub(crate) kept: Option<Kept>,
 }
 
 impl CheckpointRecord {
@@ -115,10 +117,15 @@ impl Checkpoint {
         space: &mut Space,
     ) -> Self {
         let (location, freed) = contents.freeze(space);
-        let shadows = contents.shadows.all_progress();
-        let record_frame =
-            CheckpointRecord { segment: marker.segment + 1, sequence: marker.sequence, location, shadows }
-                .encode(superblock);
+        let (shadows, kept) = (contents.shadows.all_progress(), contents.strays.kept());
+        let record_frame = CheckpointRecord {
+            segment: marker.segment + 1,
+            sequence: marker.sequence,
+            location,
+            shadows,
+            kept,
+        }
+        .encode(superblock);
         assert!(
             record_frame.len() <= CHECKPOINT_RECORD_PAGES * PAGE_BYTES,
             "the manifest outgrew the checkpoint record"

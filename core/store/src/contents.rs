@@ -19,6 +19,7 @@ use crate::manifest::{Manifest, ManifestLocation};
 use crate::pages::read_pages;
 use crate::shadow::{Shadow, ShadowProgress, Shadows};
 use crate::space::Space;
+use crate::stray::Strays;
 use crate::superblock::Superblock;
 use crate::table::{self, Entry, Loaded, TablePage};
 use crate::table_cache::{PageState, TableCache};
@@ -41,6 +42,7 @@ pub(crate) struct Contents {
     /// The changed pages of the previous segment, which the running checkpoint has yet to write.
     pub(crate) frozen: BTreeMap<u64, Pending>,
     pub(crate) shadows: Shadows,
+    pub(crate) strays: Strays,
     /// The data of the shadows that have ended in this segment. It counts towards the next checkpoint as if
     /// it were in the write-ahead log.
     pub(crate) shadowed_pages: u64,
@@ -69,6 +71,7 @@ impl Contents {
             dirty,
             frozen,
             shadows: Shadows::default(),
+            strays: Strays::default(),
             shadowed_pages: 0,
             holes: 0,
             freed: Vec::new(),
@@ -78,6 +81,9 @@ impl Contents {
     pub(crate) fn change(&mut self, change: &Change) {
         self.index.apply(change, &mut self.freed);
         self.manifest.record(change, &self.index);
+        self.strays
+            .pages
+            .retain(|&(object, _), _| self.index.get(object).is_some_and(|it| it.extent.is_some()));
         if self.tables.delta_pages.is_in_cycle() {
             self.tables.flush_next();
         }
@@ -104,6 +110,7 @@ impl Contents {
         let is_small = written.blocks().nth(MAX_DELTAS_PER_WRITE).is_none();
         for (block, entry, _) in written.blocks() {
             self.set_entry(object, record, block, entry, is_small);
+            self.strays.pages.remove(&(object, block));
             let Some(page) = record.extent.map(|extent| extent.page(block)) else { continue };
             if !entry.version.has_data() {
                 self.dirty.insert(page, Pending::Hole);
@@ -166,6 +173,11 @@ impl Contents {
         while let Some(shadow) = self.shadows.pop() {
             self.abort_shadow(shadow);
         }
+    }
+
+    /// Makes this segment's checkpoint write a stray's data to its page of the extent.
+    pub(crate) fn move_stray(&mut self, page: u64, bytes: Bytes) {
+        self.dirty.insert(page, Pending::Data(bytes));
     }
 
     pub(crate) fn pending(&self, page: u64) -> Option<&Pending> {

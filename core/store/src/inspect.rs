@@ -86,6 +86,7 @@ impl<D: Device> Inspection<D> {
                 Some(Pending::Data(_)) => pending_pages[&page],
                 Some(Pending::Hole) | None => page,
             });
+            let page = page.map(|page| contents.strays.page_of(object, block).unwrap_or(page));
             let data = page.map(|page| read_pages(&mut self.device, page, 1)).transpose()?;
             let intact = data.is_none_or(|data| entry.matches(contents.block_key, object, block, &data));
             blocks.push(InspectedBlock {

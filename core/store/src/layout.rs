@@ -25,6 +25,8 @@ pub(crate) const SUPERBLOCKS: [u64; 2] = [0, 16];
 pub(crate) const CHECKPOINT_RECORDS: [u64; 2] = [1, 17];
 pub(crate) const CHECKPOINT_RECORD_PAGES: usize = 4;
 pub(crate) const WAL_MARKER: u64 = 8;
+/// Stands in for a page of the write-ahead log that is kept for a [stray](crate::stray).
+pub(crate) const WAL_SPARE: u64 = 25;
 pub(crate) const CHECKPOINT_MARKERS: [u64; 2] = [9, 24];
 
 pub(crate) const EXTENT_PAGES: u64 = OBJECT_BLOCKS as u64;

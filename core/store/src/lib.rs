@@ -9,7 +9,7 @@
 //!
 //! A large write keeps its data out of the write-ahead log if it replaces no data, or if it can go to a
 //! [`shadow`] extent. [`layout`] says where each of these structures lies, and [`recovery`] reads them back.
-//! Every checksum is keyed with one of the store's [`keys`].
+//! A block that it cannot read becomes a [`stray`]. Every checksum is keyed with one of the store's [`keys`].
 
 #![allow(rustdoc::private_intra_doc_links)]
 
@@ -33,6 +33,7 @@ mod settings;
 mod shadow;
 mod space;
 mod store;
+mod stray;
 mod superblock;
 mod table;
 mod table_cache;

@@ -8,6 +8,7 @@ use paddock_store_api::{Action, Device, OpenError, Outcome};
 
 use crate::layout::{PAGE, PAGE_BYTES, SUPERBLOCKS};
 use crate::pages;
+use crate::stray::Remap;
 
 /// How often a page is read again before it counts as unreadable.
 const RETRIES: usize = 2;
@@ -17,11 +18,12 @@ const RETRIES: usize = 2;
 pub(crate) struct Reader<'a> {
     device: &'a mut dyn Device,
     unreadable: BTreeSet<u64>,
+    pub(crate) remap: Remap,
 }
 
 impl<'a> Reader<'a> {
     pub(crate) fn new(device: &'a mut dyn Device) -> Self {
-        Self { device, unreadable: BTreeSet::new() }
+        Self { device, unreadable: BTreeSet::new(), remap: Remap::default() }
     }
 
     pub(crate) fn is_unreadable(&self, page: u64) -> bool {
@@ -51,8 +53,16 @@ impl<'a> Reader<'a> {
 
 impl Device for Reader<'_> {
     fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
+        let &Action::Read { offset, length } = action else { return self.device.perform(action) };
+        if length != PAGE_BYTES {
+            return match self.remap.position(offset / PAGE, length as u64 / PAGE) {
+                // The pages do not lie together. The caller then reads them one by one.
+                Some(_) => Ok(Outcome::Unreadable),
+                None => self.device.perform(action),
+            };
+        }
+        let action = &pages::read(self.remap.page(offset / PAGE), 1);
         let mut outcome = self.device.perform(action)?;
-        let &Action::Read { offset, length: PAGE_BYTES } = action else { return Ok(outcome) };
         for _ in 0..RETRIES {
             if matches!(outcome, Outcome::Unreadable) {
                 self.require_a_working_drive()?;

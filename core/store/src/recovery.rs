@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use paddock_store_api::{Device, OpenError};
+use paddock_store_api::{Action, Device, OpenError};
 use paddock_types::{BlockRange, Losses, ObjectId};
 
 use crate::checkpoint::CheckpointRecord;
@@ -18,13 +18,15 @@ use crate::deltas::{Delta, FoundDeltas};
 use crate::index::{Change, Index, Record};
 use crate::keys::{Key, Kind};
 use crate::layout::{
-    CHECKPOINT_MARKERS, CHECKPOINT_RECORD_PAGES, CHECKPOINT_RECORDS, Extent, PAGE, WAL_MARKER, blocks_of,
+    CHECKPOINT_MARKERS, CHECKPOINT_RECORD_PAGES, CHECKPOINT_RECORDS, Extent, PAGE, Place, WAL_MARKER,
+    blocks_of,
 };
 use crate::manifest::Manifest;
 use crate::pages::read_pages;
 use crate::parity;
 use crate::reader::Reader;
 use crate::shadow::{Shadow, ShadowProgress};
+use crate::stray::{Kept, Remap, Strays};
 use crate::superblock::Superblock;
 use crate::table::{Entry, Loaded, part_of, parts_of};
 use crate::table_cache::PageState;
@@ -36,14 +38,14 @@ pub(crate) struct Recovered {
     /// The last segment that may have commits on the device, and the last commit that counts.
     pub(crate) end: CommitMarker,
     /// Pages to rewrite before anything else is written.
-    pub(crate) repairs: Vec<(u64, Bytes)>,
+    repairs: Vec<(u64, Bytes)>,
+    /// As it was while the replayed segments were written.
+    remap: Remap,
     /// For each page of an extent whose data is still in the write-ahead log or a shadow, the page where that
     /// data is.
     pub(crate) pending_pages: BTreeMap<u64, u64>,
     /// The parts of tables that were read for the replay. Only at its end can they match their records.
     unchecked: BTreeSet<(ObjectId, u8)>,
-    /// The pages of the write-ahead log and of shadows whose data could not be read.
-    unreadable_data: Vec<u64>,
 }
 
 /// The data of one block of a commit.
@@ -80,17 +82,24 @@ impl Recovered {
         repairs: Vec<(u64, Bytes)>,
     ) -> Self {
         let contents = Contents::new(index, manifest, superblock);
-        let (pending_pages, unchecked, unreadable_data) = Default::default();
-        Self { contents, end, repairs, pending_pages, unchecked, unreadable_data }
+        let (remap, pending_pages, unchecked) = Default::default();
+        Self { contents, end, repairs, remap, pending_pages, unchecked }
+    }
+
+    /// The writes to make before anything else is written.
+    pub(crate) fn take_repairs(&mut self) -> Vec<Action> {
+        self.repairs.drain(..).flat_map(|(page, bytes)| self.remap.writes(page, &[bytes])).collect()
     }
 
     /// Never says that a store is unrecoverable if a read has failed, because it may succeed at the next start.
     pub(crate) fn read(device: &mut dyn Device, superblock: &Superblock) -> Result<Self, OpenError> {
         let mut reader = Reader::new(device);
-        match Self::read_with(&mut reader, superblock) {
+        let mut recovered = match Self::read_with(&mut reader, superblock) {
             Err(OpenError::Unrecoverable) => Err(reader.refusal().unwrap_or(OpenError::Unrecoverable)),
             recovered => recovered,
-        }
+        }?;
+        recovered.move_strays(&mut Reader::new(device), superblock)?;
+        Ok(recovered)
     }
 
     fn read_with(reader: &mut Reader, superblock: &Superblock) -> Result<Self, OpenError> {
@@ -102,19 +111,56 @@ impl Recovered {
         let (index, deltas) = manifest.load(reader, &validator, &mut repairs)?;
         let end = CommitMarker { segment: record.segment + 1, sequence: record.sequence };
         let mut recovered = Self::new(superblock, index, manifest, end, repairs);
+        recovered.resume_strays(reader, superblock, record.kept);
         recovered.apply_deltas(reader, deltas)?;
         for progress in record.shadows {
             recovered.read_shadow(reader, progress)?;
         }
         recovered.replay(reader, superblock, &validator, record.segment)?;
-        // The store will reuse these pages. One bad sector must not keep it from starting, but more is not
-        // given up unasked.
-        if let [page, _, ..] = recovered.unreadable_data[..] {
-            return Err(OpenError::Unreadable { offset: page * PAGE });
-        }
         recovered.contents.abort_shadows();
         recovered.check_tables(reader)?;
         Ok(recovered)
+    }
+
+    fn resume_strays(&mut self, reader: &mut Reader, superblock: &Superblock, kept: Option<Kept>) {
+        let strays = Strays::new(kept);
+        self.remap = strays.remap(superblock);
+        reader.remap = self.remap;
+        self.contents.freed.extend(strays.kept_extent(superblock).map(Place::Extent));
+        self.contents.strays = strays;
+    }
+
+    /// Has the first checkpoint move the strays that can be read by now, and keeps the page of one that
+    /// cannot. One bad sector must not keep the store from starting, but there is no spare page for a second.
+    fn move_strays(&mut self, reader: &mut Reader, superblock: &Superblock) -> Result<(), OpenError> {
+        let contents = &mut self.contents;
+        for ((object, block), page) in std::mem::take(&mut contents.strays).pages {
+            // A shadow that has become the object's extent has the block in its place already.
+            let home = contents.index.get(object).and_then(|record| Some(record.extent?.page(block)));
+            let Some(home) = home.filter(|&home| home != page) else { continue };
+            let bytes = read_pages(reader, page, 1)?;
+            if !reader.is_unreadable(page) {
+                contents.move_stray(home, bytes);
+                self.pending_pages.insert(home, page);
+            } else if contents.strays.kept_page.is_none() {
+                contents.strays = Strays::new(Some(Kept { page, stray: Some((object, block)) }));
+            } else {
+                return Err(OpenError::Unreadable { offset: page * PAGE });
+            }
+        }
+        if let Some(kept) = contents.strays.kept_extent(superblock) {
+            contents.freed.retain(|place| place.pages() != kept.pages());
+        }
+        Ok(())
+    }
+
+    /// Notes where the data of a block lies that has just been applied, and is not in its extent.
+    fn found_at(&mut self, reader: &Reader, written: &Written, block: &Block) {
+        let page = self.remap.page(block.page);
+        self.pending_pages.insert(extent_page(written, block.number), page);
+        if reader.is_unreadable(block.page) {
+            self.contents.strays.pages.insert((block.object, block.number), page);
+        }
     }
 
     /// Leaves the pages dirty, so that the first checkpoint writes them. That also repairs a page that a
@@ -156,8 +202,13 @@ impl Recovered {
         shadow.grow(blocks_of(&data));
         self.contents.shadows.insert(shadow);
         self.pending_pages.extend(base.pages().zip(extent.pages()).take(blocks.into()));
-        self.unreadable_data
-            .extend(extent.pages().take(blocks.into()).filter(|&page| reader.is_unreadable(page)));
+        for block in (0..blocks).filter(|&block| reader.is_unreadable(extent.page(block))) {
+            let owner = self.contents.index.objects.iter().find(|(_, record)| record.extent == Some(base));
+            self.contents
+                .strays
+                .pages
+                .extend(owner.map(|(&object, _)| ((object, block), extent.page(block))));
+        }
         Ok(())
     }
 
@@ -281,35 +332,28 @@ impl Recovered {
         extent: Extent,
         blocks: impl Iterator<Item = Block>,
     ) {
-        let mut data = Vec::new();
-        for ((number, ..), block) in data_blocks(written).zip(blocks) {
-            let page = extent_page(written, number);
-            self.pending_pages.insert(page, block.page);
-            if page != block.page && reader.is_unreadable(block.page) {
-                self.unreadable_data.push(block.page);
-            }
-            data.push(block.bytes.expect("a shadow is read"));
-        }
-        if written.record.extent == Some(extent) {
-            // The shadow has become the object's extent, where the bytes of its unreadable pages stay.
-            self.unreadable_data.retain(|page| !extent.pages().contains(page));
-        }
+        let blocks: Vec<_> = blocks.take(data_blocks(written).count()).collect();
+        let data = blocks.iter().map(|block| block.bytes.clone().expect("a shadow is read"));
         self.contents.write_shadowed(written, extent, data);
+        for block in &blocks {
+            self.found_at(reader, written, block);
+        }
     }
 
     fn apply_write(&mut self, reader: &Reader, written: &Written, blocks: impl Iterator<Item = Block>) {
-        let mut data = Vec::new();
-        for ((number, _, in_place), block) in data_blocks(written).zip(blocks) {
+        let (mut data, mut logged) = (Vec::new(), Vec::new());
+        for ((.., in_place), mut block) in data_blocks(written).zip(blocks) {
             // Corrupt data is left out. Its stamp stays, and the first read finds the block damaged.
             let is_used = !in_place && !block.is_bad(self.contents.block_key);
-            if is_used {
-                self.pending_pages.insert(extent_page(written, number), block.page);
-            } else if !in_place && reader.is_unreadable(block.page) {
-                self.unreadable_data.push(block.page);
+            data.push(block.bytes.take().filter(|_| is_used));
+            if !in_place {
+                logged.push(block);
             }
-            data.push(block.bytes.filter(|_| is_used));
         }
         self.contents.write(written, data);
+        for block in &logged {
+            self.found_at(reader, written, block);
+        }
     }
 
     /// Gives up the table pages that were read for the replay and are corrupt or stale, and lists the losses.

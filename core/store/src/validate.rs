@@ -11,7 +11,7 @@ use paddock_types::{Content, OBJECT_BLOCKS, OBJECT_BYTES};
 use crate::checkpoint::CheckpointRecord;
 use crate::commit::{Commit, Item, Verdict, Written};
 use crate::index::{Change, Record};
-use crate::layout::{Extent, MAX_EXTENTS, TABLE_PAGES};
+use crate::layout::{EXTENT_PAGES, Extent, MAX_EXTENTS, TABLE_PAGES};
 use crate::superblock::Superblock;
 use crate::table::{Entry, part_of, parts_of};
 
@@ -40,6 +40,10 @@ impl Validator {
             && record.location.extents.iter().all(|&extent| self.extent(extent))
             && record.shadows.iter().all(|shadow| {
                 self.extent(shadow.base) && self.extent(shadow.extent) && shadow.blocks < OBJECT_BLOCKS
+            })
+            && record.kept.is_none_or(|kept| {
+                kept.page < u64::from(self.extents.end) * EXTENT_PAGES
+                    && kept.stray.is_none_or(|(_, block)| block < OBJECT_BLOCKS)
             })
     }
 

@@ -13,15 +13,17 @@ use smallvec::SmallVec;
 use crate::commit::{self, CommitMarker, Header, Item};
 use crate::frame;
 use crate::keys::{Checksum, Kind};
-use crate::layout::{FULL_COMMIT_PAGES, PAGE, PAGE_BYTES, SECTOR_BYTES, WAL_MARKER, pages_in};
+use crate::layout::{FULL_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, WAL_MARKER, pages_in};
 use crate::pages;
 use crate::parity::{self, Sector};
 use crate::store::Reply;
+use crate::stray::Remap;
 use crate::superblock::Superblock;
 
 #[derive(Debug)]
 pub(crate) struct WriteAheadLog {
     superblock: Superblock,
+    remap: Remap,
     pub(crate) segment: u64,
     /// How many pages the segment's commits take so far.
     segment_pages: u64,
@@ -78,11 +80,18 @@ impl Batch {
 }
 
 impl WriteAheadLog {
-    pub(crate) fn new(superblock: Superblock, segment: u64, sequence: u64, boot: Epoch) -> Self {
+    pub(crate) fn new(
+        superblock: Superblock,
+        remap: Remap,
+        segment: u64,
+        sequence: u64,
+        boot: Epoch,
+    ) -> Self {
         let durable = Durable { sequence, boot, segment };
         let gathering = Batch::default();
         Self {
             superblock,
+            remap,
             segment,
             segment_pages: 0,
             gathering,
@@ -211,12 +220,14 @@ impl WriteAheadLog {
         self.segment_pages += 2 * pages_in(&frame) + batch.data_pages;
         assert!(area.start + self.segment_pages <= area.end, "a commit overran the write-ahead log");
 
-        let parts: SmallVec<_> =
+        let parts: SmallVec<[_; 4]> =
             [frame.clone()].into_iter().chain(batch.data.drain(..)).chain([frame]).collect();
         let in_place = batch.in_place.clone().into_iter().map(|(page, data)| pages::write(page, data));
-        let outcome = Durable { sequence, boot, segment: self.segment };
-        self.in_flight = Some(CommitInFlight { batch, outcome, writes_left: Some(1 + in_place.len()) });
-        Some(in_place.chain([Action::Write { offset: first_page * PAGE, parts }]))
+        let (outcome, logged) =
+            (Durable { sequence, boot, segment: self.segment }, self.remap.writes(first_page, &parts));
+        self.in_flight =
+            Some(CommitInFlight { batch, outcome, writes_left: Some(logged.len() + in_place.len()) });
+        Some(in_place.chain(logged))
     }
 
     /// Notes that one device operation of the commit has finished. Returns the sync once all the writes have.

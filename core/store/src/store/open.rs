@@ -27,10 +27,10 @@ impl Store {
     pub(super) fn recover(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
         let (superblock, mut recovered) = find(device, &settings)?;
         let limits = Limits::new(&superblock, &settings, device.max_file_bytes())?;
-        let repairs = std::mem::take(&mut recovered.repairs);
+        let repairs = recovered.take_repairs();
         let mut store = Self::new(superblock, settings, limits, recovered)?;
-        for (page, bytes) in repairs {
-            device.perform(&pages::write(page, bytes))?;
+        for repair in repairs {
+            device.perform(&repair)?;
         }
         // This syncs, so what a killed process left in the page cache is durable before it is relied on.
         superblock.write(device)?;
@@ -49,12 +49,14 @@ impl Store {
         contents.tables.delta_pages.max_pages =
             (settings.cache_bytes / PAGE * 3 / 4).min(u64::from(superblock.backlog_pages) / 2);
         let in_use = contents.index.objects.values().flat_map(|record| record.places());
-        let manifest = contents.manifest.location.extents.iter().copied().map(Place::Extent);
+        let kept = contents.strays.kept_extent(&superblock);
+        let others = contents.manifest.location.extents.iter().copied().chain(kept).map(Place::Extent);
+        let remap = contents.strays.remap(&superblock);
         Ok(Self {
             superblock,
             settings,
-            space: Space::new(limits, in_use.chain(manifest).chain(contents.freed.iter().copied()))?,
-            wal: WriteAheadLog::new(superblock, end.segment, end.sequence, contents.index.boot),
+            space: Space::new(limits, in_use.chain(others).chain(contents.freed.iter().copied()))?,
+            wal: WriteAheadLog::new(superblock, remap, end.segment, end.sequence, contents.index.boot),
             assignments: contents.index.assignments.clone(),
             contents,
             uncommitted: Uncommitted::default(),

@@ -67,7 +67,8 @@ impl Store {
         let (mut pieces, mut wanted) = (SmallVec::new(), SmallVec::<[Wanted; 1]>::new());
         for (block, winner) in resolved.range.iter().zip(&resolved.winners) {
             let Some(extent) = winner.extent.filter(|_| is_fetched(winner, with_data)) else { continue };
-            let (page, piece) = (extent.page(block), pieces.len());
+            let stray = self.contents.strays.page_of(winner.object, block);
+            let (page, piece) = (stray.unwrap_or(extent.page(block)), pieces.len());
             let in_memory = match self.contents.pending(page) {
                 Some(Pending::Data(bytes)) => Some(bytes.clone()),
                 Some(Pending::Hole) | None => self.wal.in_place(page),

@@ -4,13 +4,13 @@ use std::io;
 
 use paddock_known_issue::expect_failure;
 use paddock_store::Store;
-use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, OpenError, Outcome};
+use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, OpenError, Outcome};
 use paddock_store_conformance::bench::{Dying, MIB, version, write};
-use paddock_store_conformance::model::{build, object};
+use paddock_store_conformance::model::{self, build, object};
 use paddock_types::Content::{Damaged, Data};
-use paddock_types::{BlockRange, Losses};
+use paddock_types::{BlockRange, Epoch, LayerId, Losses, SlotId};
 
-use crate::{Bench, commit, settings};
+use crate::{Bench, commit, first_table_offset, settings};
 
 const WRITTEN: BlockRange = BlockRange { start: 0, end: 4 };
 
@@ -72,12 +72,115 @@ fn one_unreadable_page_in_the_last_commit_costs_at_most_its_own_block() {
 
 #[test]
 fn a_block_in_the_log_that_one_start_cannot_read_is_kept_for_later() {
-    expect_failure("a block is lost", || {
+    let mut bench = with_a_stray();
+    bench.device.restore_reads();
+    bench.reopen();
+    assert_whole(&mut bench);
+}
+
+/// A store that has started although it could not read the first block's page of the log, and still cannot.
+fn with_a_stray() -> Bench {
+    let (mut bench, pages) = with_a_last_commit();
+    bench.device.fail_reads_of(pages[1]);
+    bench.reopen();
+    bench
+}
+
+/// Writes commits over the start of both areas of the log, and checks that each is replayed.
+fn reuse_the_log(bench: &mut Bench) {
+    // Each start takes the other area, so every shape of commit comes twice.
+    for (blocks, follows_another) in [(1, false), (3, false), (1, true)].into_iter().flat_map(|it| [it, it]) {
+        let (other, range) = (object(1, 1, 0), BlockRange::new(0, blocks));
+        let newest = version(bench.store.watermark().commits + 1, Data);
+        if follows_another {
+            commit(bench, Op::Boot { epoch: Epoch(1) });
+        }
+        commit(bench, write(other, 0..blocks, newest));
+        bench.lose_power();
+        assert!(bench.read(other, range) == Ok(build(range, true, |_| newest)), "a commit is lost");
+    }
+}
+
+#[test]
+fn a_page_of_the_log_that_cannot_be_read_outlasts_the_log_s_reuse_and_heals_without_a_restart() {
+    let mut bench = with_a_stray();
+    reuse_the_log(&mut bench);
+    assert!(bench.read(object(0, 0, 0), WRITTEN).unwrap().has_damage());
+
+    bench.device.restore_reads();
+    assert_whole(&mut bench);
+    reuse_the_log(&mut bench);
+    assert_whole(&mut bench);
+}
+
+#[test]
+fn a_repair_replaces_a_block_whose_page_of_the_log_stays_unreadable() {
+    let mut bench = with_a_stray();
+    assert!(bench.read(object(0, 0, 0), WRITTEN).unwrap().has_damage());
+    commit(&mut bench, write(object(0, 0, 0), 0..1, version(1, Data)));
+    assert_whole(&mut bench);
+    bench.lose_power();
+    reuse_the_log(&mut bench);
+    assert_whole(&mut bench);
+}
+
+#[test]
+fn a_start_that_is_cut_short_anywhere_keeps_a_block_that_it_cannot_read_or_is_moving() {
+    for (changes_left, is_moving) in (0..24).flat_map(|changes| [(changes, false), (changes, true)]) {
         let (mut bench, pages) = with_a_last_commit();
         bench.device.fail_reads_of(pages[1]);
+        if is_moving {
+            bench.reopen();
+            bench.device.restore_reads();
+        }
+        let _ = Store::open(&mut Dying { device: &mut bench.device, changes_left }, bench.settings);
+        bench.lose_power();
+        reuse_the_log(&mut bench);
+        bench.device.restore_reads();
+        assert_whole(&mut bench);
+    }
+}
+
+#[test]
+fn a_block_in_a_shadow_that_a_start_cannot_read_is_kept_for_later() {
+    for is_checkpointed in [false, true] {
+        let (mut bench, object) = (Bench::new(settings(1024 * MIB)), object(0, 0, 0));
+        bench.apply(write(object, 0..1024, version(1, Data)));
+        bench.reopen();
+        bench.apply(write(object, 0..64, version(2, Data)));
+        if is_checkpointed {
+            bench.apply(write(model::object(9, 0, 0), 0..1, version(1, Data)));
+            bench.apply(Op::DropLayer { slot: SlotId(9), layer: LayerId(0) });
+        }
+        let in_shadow = bench.offset_of(object);
+        bench.device.fail_reads_of(in_shadow);
+
+        for index in 1..4 {
+            bench.reopen();
+            assert!(bench.read(object, WRITTEN).unwrap().has_damage());
+            bench.apply(write(model::object(0, 0, index), 0..1024, version(3, Data)));
+        }
+        bench.device.restore_reads();
+
+        for _ in 0..3 {
+            assert!(bench.read(object, WRITTEN) == Ok(build(WRITTEN, true, |_| version(2, Data))));
+            bench.reopen();
+        }
+        assert_eq!(bench.device.page(in_shadow)[0], vec![0; 4096], "the shadow's space is not given back");
+    }
+}
+
+#[test]
+fn a_table_page_that_one_start_cannot_read_is_kept_for_later() {
+    expect_failure("the page's stamps are given up", || {
+        let (mut bench, _) = with_a_last_commit();
+        bench.reopen();
+        commit(&mut bench, write(object(0, 0, 0), 9..10, version(2, Data)));
+        bench.device.fail_reads_of(first_table_offset(&bench));
         bench.reopen();
         bench.device.restore_reads();
         bench.reopen();
+        assert!(bench.store.lost() == Losses::None, "the page's stamps are given up");
         assert_whole(&mut bench);
     });
 }
