@@ -1,23 +1,25 @@
-# A coalesce gives up a block that no drive can read at that moment
+# A coalesce gave up a block that no drive could read at that moment
 
 ## How it showed
 
-By reading, and then in the simulator. All three drives fail to read a block while a snapshot below it is removed. When they can read it again, the block stays lost.
+By reading, and then in the simulator. All three drives failed to read a block while a snapshot below it was removed. When they could read it again, the block stayed lost. A flattening and a move did the same.
 
 ## Cause
 
-A coalesce copies a block with no good copy as a damaged stamp, so that it ends, and the source layer is then deleted with the bytes that its stores had kept. By reading, a flattening,
-a reconciliation and a move can leave those bytes behind in the same way.
+A block with no good copy was copied as a damaged stamp, so that the work could end. The source was then deleted, with the bytes that its stores had kept.
 
-## What was tried
+## Fix
 
-A store [keeps a damaged block's bytes](failed-read-destroys-good-blocks.md), and the coalesce's own read tries them on every replica. So the loss needs every copy to fail during that read. Bytes that cannot be read cannot be
-copied, so the fix that is left is to wait. Replicas would have to tell an unreadable block from a corrupt one on the wire, and an operator would need a way to end the wait. It has not been built.
+A store's answer says whether its drive failed to read a block, as opposed to returning wrong bytes. While a copy is unreadable and none is good, a coalesce, a flattening and a consistency check's restamp
+try again and again. So does a backfill, if the unreadable copy is the outgoing replica's. A block that is corrupt everywhere is carried along as before.
 
 ## Cost
 
-None.
+Blocks on the wire have one more byte. That work waits for as long as the drive fails: until it reads the block, or is replaced. Behind a waiting coalesce wait the disk's later reconciliations,
+and with them other hosts' reads of its newer snapshots. Guests' I/O does not wait.
 
 ## Test
 
-`a_block_that_no_drive_could_read_during_a_coalesce_comes_back_too`, which is expected to fail.
+`a_block_that_no_drive_could_read_during_a_coalesce_comes_back_too`, `a_block_that_no_drive_could_read_during_a_flattening_comes_back_too` and
+`a_move_deletes_no_copy_that_its_drive_may_yet_read_while_there_is_no_good_one`. `a_coalesce_that_waits_for_an_unreadable_block_ends_once_the_drive_is_replaced` shows the way out.
+The restamp shares the coalesce's code, and has no test of its own.

@@ -81,9 +81,10 @@ impl<E: Engine> Bench<E> {
         assert_eq!(self.attempt(op), Ok(Done::Ok));
     }
 
+    /// The versions and the data, whatever the cause of any damage.
     pub fn read(&mut self, object: ObjectId, range: BlockRange) -> Result<Blocks, OpError> {
         self.attempt(read(object, range)).map(|done| match done {
-            Done::Blocks(blocks) => blocks,
+            Done::Blocks(blocks) => Blocks { has_unreadable: false, ..blocks },
             Done::Ok => panic!("a read gave no blocks"),
         })
     }

@@ -55,6 +55,7 @@ suite! {
     crashes::no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp,
     crashes::a_crash_and_a_corrupt_page_together_lose_no_stamp_silently,
     read_errors::an_unreadable_page_costs_none_of_the_blocks_that_were_read_with_it,
+    read_errors::a_read_tells_an_unreadable_block_from_a_corrupt_one,
     read_errors::a_damaged_block_is_sound_again_once_its_bytes_can_be_read,
     read_errors::a_drive_that_fails_all_reads_for_an_hour_costs_no_stamp,
     read_errors::reads_that_fail_now_and_then_lose_nothing,

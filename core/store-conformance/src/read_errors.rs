@@ -35,6 +35,20 @@ pub(crate) fn an_unreadable_page_costs_none_of_the_blocks_that_were_read_with_it
     assert!(bench.read(object, WRITTEN) == Ok(build(WRITTEN, true, |_| version(1, Data))));
 }
 
+pub(crate) fn a_read_tells_an_unreadable_block_from_a_corrupt_one<E: Engine>() {
+    let (mut bench, object) = (with_one_object::<E>(), object(0, 0, 0));
+    let has_unreadable = |bench: &mut Bench<E>, range| match bench.attempt(read(object, range)) {
+        Ok(Done::Blocks(blocks)) if blocks.has_damage() => blocks.has_unreadable,
+        other => panic!("no damage was found: {other:?}"),
+    };
+    let offset = bench.offset_of(object);
+    bench.device.damage(offset, &[1]);
+    bench.device.fail_reads_of(offset + PAGE_BYTES as u64);
+    assert!(has_unreadable(&mut bench, WRITTEN) && !has_unreadable(&mut bench, FIRST));
+    bench.device.restore_reads();
+    assert!(!has_unreadable(&mut bench, WRITTEN));
+}
+
 pub(crate) fn a_damaged_block_is_sound_again_once_its_bytes_can_be_read<E: Engine>() {
     for with_data in [true, false] {
         let (mut bench, object) = (with_one_object::<E>(), object(0, 0, 0));

@@ -64,6 +64,9 @@ pub struct Span {
 pub struct Blocks {
     pub start: u16,
     pub spans: SmallVec<[Span; 1]>,
+    /// In a store's answer: its drive failed to read one of the damaged blocks. Unlike a corrupt block, that
+    /// one may come back, so its bytes must not be deleted while there is no good copy.
+    pub has_unreadable: bool,
     /// The blocks that have data, end to end; empty if only versions were asked for.
     /// It travels behind the encoded message, so that it is never copied to be encoded.
     #[serde(skip)]
@@ -72,7 +75,8 @@ pub struct Blocks {
 
 impl Blocks {
     pub fn uniform(range: BlockRange, version: Version, data: Bytes) -> Self {
-        Self { start: range.start, spans: smallvec![Span { count: range.count(), version }], data }
+        let spans = smallvec![Span { count: range.count(), version }];
+        Self { start: range.start, spans, has_unreadable: false, data }
     }
 
     pub fn range(&self) -> BlockRange {
@@ -140,7 +144,8 @@ impl BlocksBuilder {
     }
 
     pub fn finish(self) -> Blocks {
-        let blocks = Blocks { start: self.start, spans: self.spans, data: self.data.freeze() };
+        let blocks =
+            Blocks { start: self.start, spans: self.spans, has_unreadable: false, data: self.data.freeze() };
         assert!(blocks.is_valid(), "built invalid blocks");
         blocks
     }

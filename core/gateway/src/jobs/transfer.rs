@@ -5,7 +5,7 @@
 //!
 //! Blocks keep their stamps, so a copy never changes what any read returns. It needs no lock and no
 //! attachment, and may be given up at any point. A block with no good copy is copied as that: a stamp, marked
-//! as damaged.
+//! as damaged. But the transfer waits while a copy is only unreadable, because its end deletes the source.
 //!
 //! The work goes from coarse to fine, so that its cost follows the data that is stored: it lists the objects
 //! in each slot, finds the written blocks of each object, and copies those.

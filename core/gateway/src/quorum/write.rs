@@ -124,7 +124,7 @@ impl QuorumWrite {
         }
         let ask = |reserve_access| {
             let Write { token, index, ref blocks, cause } = self.write;
-            let versions = Blocks { start: blocks.start, spans: blocks.spans.clone(), data: Bytes::new() };
+            let versions = Blocks { spans: blocks.spans.clone(), data: Bytes::new(), ..*blocks };
             RequestBody::ReserveSpace { token, index, versions, kind: cause.kind(false), reserve_access }
         };
         if is_refused {

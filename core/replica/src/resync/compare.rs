@@ -79,7 +79,7 @@ pub(crate) fn missing(ours: &Blocks, theirs: &Blocks, page_blocks: u16) -> Missi
     for version in newer() {
         without_data.push(if version.has_data() { Version::UNWRITTEN } else { version }, None);
     }
-    let without_data = Some(without_data.finish())
+    let without_data = Some(Blocks { has_unreadable: theirs.has_unreadable, ..without_data.finish() })
         .filter(|without_data| without_data.versions().any(|version| version != Version::UNWRITTEN));
     Missing { to_fetch, without_data }
 }

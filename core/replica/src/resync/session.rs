@@ -35,6 +35,8 @@ pub(super) struct Session {
     /// The source has a damaged block with a higher stamp than the local copy's.
     pub saw_damage: bool,
     pub saw_acknowledged_damage: bool,
+    /// The source's drive may have failed to read such a block.
+    pub saw_unreadable: bool,
     pub copies_damage: CopiedDamage,
     pub is_stamps_only: bool,
 }
@@ -73,6 +75,7 @@ impl Session {
             in_flight: 0,
             saw_damage: false,
             saw_acknowledged_damage: false,
+            saw_unreadable: false,
             copies_damage: CopiedDamage::None,
             is_stamps_only: false,
         };
@@ -250,6 +253,7 @@ impl Session {
     fn store(&mut self, cx: &mut Context<impl BlockStore>, object: ObjectId, mut blocks: Blocks) {
         for span in blocks.spans.iter_mut().filter(|span| span.version.content == Content::Damaged) {
             self.saw_damage = true;
+            self.saw_unreadable |= blocks.has_unreadable;
             let is_acknowledged = cx.view.is_acknowledged(object.layer, span.version.stamp);
             self.saw_acknowledged_damage |= is_acknowledged;
             let is_copied = match self.copies_damage {

@@ -26,6 +26,7 @@ pub(super) struct DataRead {
     /// The data, in order. A piece is empty until the device has given it.
     pieces: SmallVec<[Bytes; 1]>,
     missing: usize,
+    has_unreadable: bool,
 }
 
 /// Consecutive pages on the device that make up one piece of the data, or one page of a piece.
@@ -48,7 +49,8 @@ impl Store {
     ) {
         let (pieces, wanted) = self.gather(&resolved, with_data);
         let (segment, missing) = (self.wal.segment, wanted.len());
-        let data_read = DataRead { token, reader, segment, resolved, with_data, pieces, missing };
+        let data_read =
+            DataRead { token, reader, segment, resolved, with_data, pieces, missing, has_unreadable: false };
         if wanted.is_empty() {
             return self.finish_read(&data_read, false);
         }
@@ -89,9 +91,10 @@ impl Store {
 
     /// A piece that fails is read again page by page, so that one bad page does not cost its neighbours.
     pub(super) fn piece_read(&mut self, key: usize, wanted: Wanted, outcome: Outcome) {
-        let retries =
-            if matches!(outcome, Outcome::Unreadable) && wanted.count > 1 { wanted.count } else { 0 };
+        let has_failed = matches!(outcome, Outcome::Unreadable);
+        let retries = if has_failed && wanted.count > 1 { wanted.count } else { 0 };
         let data_read = &mut self.data_reads[key];
+        data_read.has_unreadable |= has_failed && retries == 0;
         data_read.fill(wanted, pages::from_outcome(outcome, wanted.count));
         data_read.missing = data_read.missing + retries - 1;
         if data_read.missing == 0 {
@@ -123,7 +126,7 @@ impl Store {
             }
             answer.push(Version { content: found, ..entry.version }, None);
         }
-        let mut answer = answer.finish();
+        let mut answer = Blocks { has_unreadable: data_read.has_unreadable, ..answer.finish() };
         if with_data {
             answer.data = if has_damage { sound_data(resolved, &answer, &data) } else { data };
         }

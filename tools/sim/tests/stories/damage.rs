@@ -1,12 +1,11 @@
 //! A block with no good copy reads as an error until it is overwritten, and holds up nothing else (promise 7).
 
 use paddock_gateway::IoError;
-use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, MemberState};
+use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::GatewayId;
 
-use crate::{MOMENT, minutes, monday, orphan_tuesday};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent};
 
 #[test]
 fn a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
@@ -201,22 +200,82 @@ fn a_block_that_no_drive_could_read_for_a_while_comes_back_by_itself() {
 
 #[test]
 fn a_block_that_no_drive_could_read_during_a_coalesce_comes_back_too() {
-    expect_failure("the coalesce has given the block up", || {
-        let (mut cluster, guest, block) = monday(Sim::new());
-        take_snapshot(&mut cluster, block);
-        cluster.write(guest, block, "tuesday");
-        let replicas = lose_to_read_errors(&mut cluster, block);
-        remove_snapshot(&mut cluster, block);
-        cluster.run_for(minutes(1));
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block);
+    cluster.write(guest, block, "tuesday");
+    let replicas = lose_to_read_errors(&mut cluster, block);
+    remove_snapshot(&mut cluster, block);
+    cluster.run_for(minutes(1));
 
-        for node in replicas {
-            cluster.restore_reads(node);
-        }
+    for node in replicas {
+        cluster.restore_reads(node);
+    }
 
-        let is_back = cluster.comes_within(minutes(1), |cluster| lost_blocks(cluster).is_empty());
-        assert!(is_back, "the coalesce has given the block up");
-        assert_eq!(cluster.read(guest, block), "tuesday");
-    });
+    let is_back = cluster.comes_within(minutes(1), |cluster| lost_blocks(cluster).is_empty());
+    assert!(is_back, "the coalesce has given the block up");
+    cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_coalesce_that_waits_for_an_unreadable_block_ends_once_the_drive_is_replaced() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block);
+    cluster.write(guest, block, "tuesday");
+    cluster.settle();
+    let replicas @ [.., failing] = cluster.replicas(block);
+    corrupt(&mut cluster, &replicas, block, |cluster| cluster.fail_reads_of(failing, block));
+    remove_snapshot(&mut cluster, block);
+    assert!(!cluster.comes_within(minutes(1), |cluster| has_no_background_jobs(cluster, block)));
+
+    cluster.wipe(failing);
+    cluster.start(failing);
+
+    cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_block_that_no_drive_could_read_during_a_flattening_comes_back_too() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block);
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let replicas = lose_to_read_errors(&mut cluster, block);
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.run_for(minutes(1));
+
+    for node in replicas {
+        cluster.restore_reads(node);
+    }
+
+    cluster.wait_until(|cluster| has_no_background_jobs(cluster, clone));
+    let guest = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(try_read(&mut cluster, guest, clone), Ok("monday"));
+}
+
+#[test]
+fn a_move_deletes_no_copy_that_its_drive_may_yet_read_while_there_is_no_good_one() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(4));
+    let [outgoing, ..] = lose_to_read_errors(&mut cluster, block);
+    set_intent(&mut cluster, outgoing, Intent::Drain);
+    cluster.run_for(minutes(1));
+
+    cluster.restore_reads(outgoing);
+
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&outgoing));
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+}
+
+#[test]
+fn a_node_with_an_unreadable_block_that_has_a_good_copy_is_drained() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(4));
+    let [outgoing, second, good] = lose_to_read_errors(&mut cluster, block);
+    cluster.restore_reads(good);
+    set_intent(&mut cluster, outgoing, Intent::Drain);
+
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&outgoing));
+    cluster.wait_for_copy(second, block, "monday");
+    assert_eq!(cluster.read(guest, block), "monday");
 }
 
 /// Makes every replica's drive fail to read the block, and waits until it is listed as lost.
