@@ -21,4 +21,4 @@ There is one spare page, so a start is refused while two such blocks are unreada
 
 ## Test
 
-`a_block_in_the_log_that_one_start_cannot_read_is_kept_for_later` and the four tests after it in `core/store/tests/store/read_errors.rs`.
+`a_block_in_the_log_that_one_start_cannot_read_is_kept_for_later` and the five tests after it, in `core/store/tests/store/read_errors.rs`.

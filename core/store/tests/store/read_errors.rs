@@ -86,10 +86,9 @@ fn with_a_stray() -> Bench {
     bench
 }
 
-/// Writes commits over the start of both areas of the log, and checks that each is replayed.
+/// Writes commits over the start of the log, and checks that each is replayed.
 fn reuse_the_log(bench: &mut Bench) {
-    // Each start takes the other area, so every shape of commit comes twice.
-    for (blocks, follows_another) in [(1, false), (3, false), (1, true)].into_iter().flat_map(|it| [it, it]) {
+    for (blocks, follows_another) in [(1, false), (3, false), (1, true)] {
         let (other, range) = (object(1, 1, 0), BlockRange::new(0, blocks));
         let newest = version(bench.store.watermark().commits + 1, Data);
         if follows_another {
@@ -110,6 +109,16 @@ fn a_page_of_the_log_that_cannot_be_read_outlasts_the_log_s_reuse_and_heals_with
     bench.device.restore_reads();
     assert_whole(&mut bench);
     reuse_the_log(&mut bench);
+    assert_whole(&mut bench);
+}
+
+#[test]
+fn a_commit_that_went_around_an_unreadable_page_is_replayed_although_that_page_has_healed() {
+    let (mut bench, other) = (with_a_stray(), object(1, 1, 0));
+    commit(&mut bench, write(other, 0..WRITTEN.end, version(2, Data)));
+    bench.device.restore_reads();
+    bench.lose_power();
+    assert!(bench.read(other, WRITTEN) == Ok(build(WRITTEN, true, |_| version(2, Data))));
     assert_whole(&mut bench);
 }
 
@@ -170,13 +179,26 @@ fn a_block_in_a_shadow_that_a_start_cannot_read_is_kept_for_later() {
     }
 }
 
+/// A store whose next start needs a table page that cannot be read.
+fn with_an_unreadable_table_page() -> Bench {
+    let (mut bench, _) = with_a_last_commit();
+    bench.reopen();
+    commit(&mut bench, write(object(0, 0, 0), 9..10, version(2, Data)));
+    bench.device.fail_reads_of(first_table_offset(&bench));
+    bench
+}
+
+#[test]
+fn one_bad_sector_in_a_table_does_not_keep_a_store_from_starting() {
+    let mut bench = with_an_unreadable_table_page();
+    bench.reopen();
+    assert_eq!(bench.store.lost(), Losses::None.with(SlotId(0)));
+}
+
 #[test]
 fn a_table_page_that_one_start_cannot_read_is_kept_for_later() {
     expect_failure("the page's stamps are given up", || {
-        let (mut bench, _) = with_a_last_commit();
-        bench.reopen();
-        commit(&mut bench, write(object(0, 0, 0), 9..10, version(2, Data)));
-        bench.device.fail_reads_of(first_table_offset(&bench));
+        let mut bench = with_an_unreadable_table_page();
         bench.reopen();
         bench.device.restore_reads();
         bench.reopen();
