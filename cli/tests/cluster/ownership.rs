@@ -210,12 +210,30 @@ fn a_replaced_guest_that_still_runs_writes_nothing_after_its_host_has_been_let_b
 }
 
 #[test]
-fn only_a_forced_readmission_lets_a_process_that_has_lost_a_disk_open_it_again() {
+fn a_program_that_outlives_its_guest_opens_the_disk_again_once_it_is_readmitted_and_not_before() {
+    let rig = two_hosts(LONG_HOLD);
+    // The second round shows that a readmission does not cover a later loss of the disk.
+    for _ in 0..2 {
+        let old_guest = rig.open_at("g1").unwrap();
+        rig.kill(&["g1"]).unwrap();
+        drop(old_guest);
+        rig.run("disk take-over vm --yes");
+        rig.start_gateway("g1");
+        rig.run("disk attach vm --to g1");
+        assert!(rig.refusal_at("g1").contains("paddock gateway readmit g1 --disk vm"));
+
+        rig.run("gateway readmit g1 --disk vm");
+        rig.open_at("g1").unwrap().write(0, &[1]).unwrap();
+    }
+}
+
+#[test]
+fn only_a_forced_readmission_lets_a_process_in_that_still_has_its_old_connection() {
     let rig = two_hosts(LONG_HOLD);
     let _old_connection = rig.open_at("g1").unwrap();
     rig.run("disk take-over vm --yes");
     rig.run("gateway readmit g1");
-    assert!(rig.refusal_at("g1").contains("paddock gateway readmit g1 --disk vm --force"));
+    assert!(rig.refusal_at("g1").contains("--force"));
     rig.run("gateway readmit g1 --disk vm --force");
     rig.open_at("g1").unwrap().write(0, &[1]).unwrap();
 }

@@ -20,14 +20,17 @@ pub enum Ending {
     Broken,
 }
 
-/// Whether a client means to write a disk beside others.
+/// What sort of program a client is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Sharing {
-    /// A guest, or any program that is not known to be otherwise.
-    Exclusive,
+pub enum ClientKind {
+    /// A virtual machine's own process, or any client that is not known to be otherwise. If it lost a disk and
+    /// opens it again, then the old guest still runs, whatever an operator has said.
+    Hypervisor,
+    /// Another program, such as a proxy. It may outlive one guest and open the disk again for the next.
+    Other,
     /// One of several jobs of a program such as fio. They may overwrite each other's data, and never repeat a
     /// write on another connection.
-    Shared,
+    SharedWriter,
 }
 
 /// A disk or snapshot, as a client sees it.
@@ -174,7 +177,7 @@ pub enum OpenError {
     #[error(
         "{name} has moved to another host or was removed since this client opened it, so it may not reconnect; \
          start a new client, or if this one is no VM that had the disk, have an admin let it back in with \
-         `paddock gateway readmit {host} --disk {name} --force`"
+         `paddock gateway readmit {host} --disk {name}`, and `--force` for a hypervisor"
     )]
     ClientBarred { name: String, host: String },
     #[error("this gateway has too many clients to open {name}; close some")]

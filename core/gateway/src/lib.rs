@@ -32,7 +32,7 @@ mod tuning;
 mod wait;
 
 pub use gateway::{Gateway, Output};
-pub use io::{ClientId, Ending, Export, Extent, Io, IoError, OpenError, Outcome, Sharing};
+pub use io::{ClientId, ClientKind, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
 pub use qos::Fairness;
 pub use tuning::Tuning;
 pub use wait::{CallStatus, Need, Wait, WaitReason};

@@ -154,8 +154,9 @@ pub enum Command {
     Evict {
         host: GatewayId,
     },
-    /// Lifts the host's bar on the disk of this name, or all its bars. The processes that lost those disks
-    /// stay barred until they have closed or ended, unless `force` is set.
+    /// Lifts the host's bar on the disk of this name, or all its bars. The operator thereby says that the
+    /// old guests have stopped. A hypervisor that lost one of those disks shows otherwise, and stays barred
+    /// until it has closed or ended, unless `force` is set.
     Readmit {
         host: GatewayId,
         disk: Option<String>,

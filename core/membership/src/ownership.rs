@@ -164,6 +164,9 @@ pub struct Bar {
     /// New clients are refused too, until an operator readmits the host. It was absent when the disk was
     /// taken, or the operator gave it up.
     pub covers_host: bool,
+    /// An operator has said since then that the old guests have stopped. A process that is no hypervisor may
+    /// then open the disk again, as a proxy does for its next guest.
+    pub is_readmitted: bool,
 }
 
 /// The bars on one disk name.

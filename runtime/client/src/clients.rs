@@ -127,7 +127,7 @@ impl Clients {
         }
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
-        core.open(now, id, &name, pending.identity(), pending.sharing());
+        core.open(now, id, &name, pending.identity(), pending.kind());
         core.forget_exited(now, id, identity::has_exited);
         let usage = ClientUsage::new(id, self.disks.add_client(name, key));
         self.clients.insert(Client {

@@ -12,7 +12,7 @@ use mio::{Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::{
-    ClientContext, ClientIdentity, Ending, Export, Io, IoError, OpenError, Outcome, Sharing, Time, View,
+    ClientContext, ClientIdentity, ClientKind, Ending, Export, Io, IoError, OpenError, Outcome, Time, View,
 };
 
 /// Distinguishes a client's secondary token from its primary one.
@@ -33,9 +33,9 @@ pub trait PendingClient: Send {
     /// Must be the same whenever the same client reconnects. See [`identity`](crate::identity).
     fn identity(&self) -> ClientIdentity;
 
-    /// Whether the client is known to be one of several that write the disk together.
-    fn sharing(&self) -> Sharing {
-        Sharing::Exclusive
+    /// The default is the kind that is allowed least.
+    fn kind(&self) -> ClientKind {
+        ClientKind::Hypervisor
     }
 
     /// Called just before [`accept`](Self::accept), with a view that is known to be current for this export,

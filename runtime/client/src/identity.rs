@@ -37,10 +37,15 @@ pub fn of_unix_peer(socket: &impl AsFd) -> ClientIdentity {
     of_process(peer.and_then(|peer| u32::try_from(peer.pid()).ok()))
 }
 
-/// The name of the program that a client's process runs, if the gateway can see it.
-pub fn program_of(client: ClientIdentity) -> Option<String> {
+/// The name of a client's process, and the file name of the program that it was started as, if the gateway can
+/// see them. They differ for a script, and for a process that has renamed itself.
+pub fn names_of(client: ClientIdentity) -> Option<[String; 2]> {
     let ClientIdentity::Process { pid, .. } = client else { return None };
-    Some(fs::read_to_string(format!("/proc/{pid}/comm")).ok()?.trim_end().to_owned())
+    let name = fs::read_to_string(format!("/proc/{pid}/comm")).ok()?.trim_end().to_owned();
+    let arguments = fs::read(format!("/proc/{pid}/cmdline")).ok()?;
+    let path = arguments.split(|&byte| byte == 0).next().filter(|path| !path.is_empty())?;
+    let program = path.rsplit(|&byte| byte == b'/').next()?;
+    Some([name, String::from_utf8_lossy(program).into_owned()])
 }
 
 /// The process that the library runs in.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_gateway::{self as gateway, ClientId, Gateway, Io, IoError, Outcome, Sharing};
+use paddock_gateway::{self as gateway, ClientId, ClientKind, Gateway, Io, IoError, Outcome};
 use paddock_membership::{
     self as membership, Access, Arrival, Attachment, ClientIdentity, Command, Entry, Event, Proposal,
     ProposalId, Session, State, View,
@@ -226,7 +226,7 @@ impl Cluster {
             id,
             name,
             ClientIdentity::Process { boot: 1, pid: 1 },
-            Sharing::Exclusive,
+            ClientKind::Hypervisor,
         );
         self.run_until(WAIT_TIMEOUT, |it| it.opened.contains_key(&id));
         assert_eq!(self.opened.get(&id), Some(&true), "{name} does not open");

@@ -24,7 +24,7 @@ use self::admission::Opening;
 pub(crate) use self::admission::{Admission, ExportId};
 use crate::attachment::proposals::Proposals;
 use crate::context::Context;
-use crate::{ClientId, Ending, Sharing};
+use crate::{ClientId, ClientKind, Ending};
 
 #[derive(Debug)]
 pub(crate) struct Claimant {
@@ -51,7 +51,7 @@ struct Connection {
     identity: ClientIdentity,
     state: ConnectionState,
     arrived: Time,
-    sharing: Sharing,
+    kind: ClientKind,
     /// False once the connection has been admitted only to read, or its client has closed it.
     may_write: bool,
     has_written: bool,
@@ -97,7 +97,7 @@ impl Claimant {
         serial: u64,
         id: ClientId,
         identity: ClientIdentity,
-        sharing: Sharing,
+        kind: ClientKind,
     ) {
         self.serial = serial;
         let state = ConnectionState::Opening(Opening::new(now, serial));
@@ -106,7 +106,7 @@ impl Claimant {
             identity,
             state,
             arrived: now,
-            sharing,
+            kind,
             may_write: true,
             has_written: false,
         });
@@ -334,18 +334,26 @@ impl Claimant {
     }
 
     /// A barred client stays so for as long as it could reconnect, which a client with several connections
-    /// can do while one of them is still open. But if an admin is migrating the disk back here, a process
-    /// that opens it beside its fenced connection is the intended target, as a storage daemon for several VMs
-    /// would be.
+    /// can do while one of them is still open. There are two exceptions, for programs that serve one guest
+    /// after another:
+    ///
+    /// - If an admin is migrating the disk back here, a process that opens it beside its fenced connection is
+    ///   the intended target.
+    /// - If an admin has said that the old guests have stopped, a process that is no hypervisor is not waited
+    ///   for once it opens the disk again. Its old guest may have ended while it had no connection to close.
     fn stays_barred(&self, cx: &Context, client: ClientIdentity) -> bool {
         let is_destination =
             cx.view.disk_named(&self.name).is_some_and(|it| it.ownership.is_destination(cx.me.gateway));
-        let mut states = self.connections.iter().filter(|it| it.identity == client).map(|it| &it.state);
-        let is_fenced = states.clone().any(|state| matches!(state, ConnectionState::Fenced));
-        let opens_anew = is_destination
-            && client.is_process()
-            && states.any(|state| matches!(state, ConnectionState::Opening(_)));
-        self.awaited.contains(&client) || (is_fenced && !opens_anew)
+        let is_readmitted = cx.view.bar(&self.name, cx.me.gateway).is_some_and(|bar| bar.is_readmitted);
+        let is_fenced = self.connections_of(client).any(|it| matches!(it.state, ConnectionState::Fenced));
+        let opening = self.connections_of(client).find(|it| matches!(it.state, ConnectionState::Opening(_)));
+        let opens_anew = is_destination && client.is_process() && opening.is_some();
+        let has_new_guest = is_readmitted && opening.is_some_and(|it| it.kind != ClientKind::Hypervisor);
+        (self.awaited.contains(&client) && !has_new_guest) || (is_fenced && !opens_anew)
+    }
+
+    fn connections_of(&self, client: ClientIdentity) -> impl Iterator<Item = &Connection> {
+        self.connections.iter().filter(move |it| it.identity == client)
     }
 
     /// `may_submit` says whether the gateway takes a connection's requests.

@@ -8,7 +8,7 @@ use paddock_membership::ClientIdentity;
 use paddock_types::Time;
 
 use super::{Claimant, Connection, ConnectionState};
-use crate::Sharing;
+use crate::ClientKind;
 use crate::context::Context;
 
 impl Claimant {
@@ -29,7 +29,7 @@ impl Claimant {
     /// Whether a connection may write a disk that has this writer. Clients that share write only beside
     /// each other.
     pub(super) fn may_write_beside(&self, writer: ClientIdentity, connection: &Connection) -> bool {
-        let is_shared = |it: &Connection| it.sharing == Sharing::Shared;
+        let is_shared = |it: &Connection| it.kind == ClientKind::SharedWriter;
         connection.identity == writer || (is_shared(connection) && self.connections_of(writer).any(is_shared))
     }
 
@@ -38,9 +38,5 @@ impl Claimant {
         let first_came = self.connections_of(writer).map(|it| it.arrived).min()?;
         let has_written = self.connections_of(writer).any(|it| it.has_written);
         (!has_written).then(|| first_came + cx.view.settings().lease)
-    }
-
-    fn connections_of(&self, client: ClientIdentity) -> impl Iterator<Item = &Connection> {
-        self.connections.iter().filter(move |it| it.identity == client)
     }
 }

@@ -7,7 +7,7 @@ use super::reconnection::ReconnectGuard;
 use super::{Gateway, Output, limits_of};
 use crate::attachment::DiskAttachment;
 use crate::claimant::{Admission, Claimant, Demand, ExportId};
-use crate::{ClientId, Ending, Export, OpenError, Sharing};
+use crate::{ClientId, ClientKind, Ending, Export, OpenError};
 
 #[derive(Debug)]
 pub(super) struct Client {
@@ -16,7 +16,7 @@ pub(super) struct Client {
     /// it is fenced.
     pub(super) target: Option<ExportId>,
     pub(super) identity: ClientIdentity,
-    sharing: Sharing,
+    kind: ClientKind,
     pub(super) may_write: bool,
     /// `None` unless the client may write, and may repeat its writes on another connection.
     pub(super) guard: Option<ReconnectGuard>,
@@ -31,23 +31,16 @@ impl Gateway {
         client: ClientId,
         export: &str,
         identity: ClientIdentity,
-        sharing: Sharing,
+        kind: ClientKind,
     ) {
         self.cx.now = now;
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));
         self.clients.insert(
             client,
-            Client {
-                export: export.to_owned(),
-                target: None,
-                identity,
-                sharing,
-                may_write: false,
-                guard: None,
-            },
+            Client { export: export.to_owned(), target: None, identity, kind, may_write: false, guard: None },
         );
         let serial = self.cx.draw_serial();
-        self.claimant(export).connect(now, serial, client, identity, sharing);
+        self.claimant(export).connect(now, serial, client, identity, kind);
         self.review_claim(export);
     }
 
@@ -172,7 +165,7 @@ impl Gateway {
             Export { read_only: !may_write, ..export }
         });
         // A copy never reconnects, and reads on one connection what it then writes on another.
-        if record.may_write && record.sharing == Sharing::Exclusive && !record.identity.is_copy() {
+        if record.may_write && record.kind != ClientKind::SharedWriter && !record.identity.is_copy() {
             self.begin_guarding(client);
         }
         self.cx.out.push_back(Output::Opened { client, result });

@@ -223,15 +223,18 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Lets the host's new clients open one name, or all. An old process stays barred, unless the operator
-    /// insists. An old client at some address cannot be told from a new one, so for those the operator's word
-    /// must do.
+    /// Lets the host's new clients open one name, or all. An old process stays in the bar, unless the
+    /// operator insists: only its gateway can see whether it is a hypervisor. An old client at some address
+    /// cannot be told from a new one, so for those the operator's word must do.
     pub(super) fn readmit(&mut self, host: GatewayId, name: Option<&str>, force: bool) -> Outcome {
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let barred = self.state.bars.iter().filter(|(_, bars)| bars.contains_key(&host));
         let names = barred.map(|(barred, _)| barred).filter(|&barred| name.is_none_or(|name| name == barred));
         for name in Vec::from_iter(names.cloned()) {
             self.narrow_bar(&name, host, false, |client| client.is_process() && !force);
+            if let Some(bar) = self.state.bar(&name, host).cloned() {
+                self.set_bar(&name, host, Some(Bar { is_readmitted: true, ..bar }));
+            }
         }
         Ok(())
     }
@@ -356,6 +359,7 @@ impl Change<'_> {
                 || earlier.is_some_and(|bar| bar.covers_host)
                 || all.len() > Claim::MAX_CLIENTS,
             clients: all.into_iter().copied().collect(),
+            is_readmitted: false,
             since: self.state.position,
             session: listed_by.session,
         };

@@ -19,7 +19,7 @@ use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking
 pub(super) struct Readmission {
     /// Lift only the bar on the disk of this name.
     disk: Option<String>,
-    /// Also let in the processes that lost those disks and still run. An old VM among them would write again.
+    /// Also let in the hypervisors that lost those disks and still run. An old VM among them would write again.
     #[serde(default)]
     force: bool,
 }
@@ -56,7 +56,7 @@ pub(super) async fn evict(
     run_blocking(move || gateway_response(&view, &name)).await
 }
 
-/// Let a host open the disks that were taken from it. Processes that lost them stay barred; clients over TCP must have been stopped
+/// Let a host open the disks that were taken from it. Hypervisors that lost them stay barred; VMs over TCP or behind a proxy must have been stopped
 #[utoipa::path(
     post, path = "/gateways/{name}/readmit", operation_id = "readmit_gateway",
     params(("name" = String, Path), Readmission, IdempotencyKeyHeader), responses((status = OK, body = Gateway))

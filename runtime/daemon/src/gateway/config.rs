@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use paddock_frontend_nbd::Programs;
 use serde::{Deserialize, Serialize};
 
 use super::NbdTls;
@@ -26,6 +27,8 @@ pub struct GatewayConfig {
     /// The programs whose processes may write one disk together through `socket`, by their names in `ps`. By
     /// default only fio. Never name one that reconnects, nor a proxy.
     pub shared_writers: Option<Vec<String>>,
+    /// Words in the names of the programs whose process is one VM, and so stays barred when its host is readmitted.
+    pub hypervisors: Option<Vec<String>>,
     pub tls: Option<NbdTls>,
 }
 
@@ -39,11 +42,15 @@ impl GatewayConfig {
     }
 
     pub(super) fn nbd(&self) -> paddock_frontend_nbd::Config {
+        let usual = Programs::default();
         paddock_frontend_nbd::Config {
             socket: self.socket.clone(),
             listen: self.listen,
             tls: self.tls.clone(),
-            shared_writers: self.shared_writers.clone().unwrap_or_else(|| vec!["fio".to_owned()]),
+            programs: Programs {
+                shared_writers: self.shared_writers.clone().unwrap_or(usual.shared_writers),
+                hypervisors: self.hypervisors.clone().unwrap_or(usual.hypervisors),
+            },
         }
     }
 }

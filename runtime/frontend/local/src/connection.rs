@@ -10,7 +10,7 @@ use mio::event::Event;
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
 use paddock_client::{
-    ClientContext, ClientIdentity, Disconnect, Export, Frontend, Io, IoError, OpenError, Outcome,
+    ClientContext, ClientIdentity, ClientKind, Disconnect, Export, Frontend, Io, IoError, OpenError, Outcome,
     PendingClient, ReceiveStatus, RequestCost, Time, identity, is_ready,
 };
 use rustix::event::PollFlags;
@@ -75,6 +75,11 @@ impl PendingClient for PendingConnection {
 
     fn identity(&self) -> ClientIdentity {
         identity::of_this_process()
+    }
+
+    /// The library never reconnects, so each open is one that the program has asked for.
+    fn kind(&self) -> ClientKind {
+        ClientKind::Other
     }
 
     fn accept(self: Box<Self>, _: &str, export: Export) -> io::Result<Box<dyn Frontend>> {

@@ -11,6 +11,8 @@ use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
+use crate::Programs;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Config {
     /// The path of a unix socket.
@@ -18,8 +20,7 @@ pub struct Config {
     /// A TCP address. It must be a loopback address unless `tls` is set.
     pub listen: Option<SocketAddr>,
     pub tls: Option<Tls>,
-    /// The programs whose processes may write one disk together through the unix socket.
-    pub shared_writers: Vec<String>,
+    pub programs: Programs,
 }
 
 /// Makes every client of the TCP address start TLS and show a certificate. All files are PEM.

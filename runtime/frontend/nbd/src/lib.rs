@@ -8,8 +8,10 @@ mod config;
 mod connection;
 mod listener;
 mod negotiation;
+mod programs;
 mod server;
 mod socket;
 
 pub use config::{Config, StartError, Tls};
+pub use programs::Programs;
 pub use server::{Server, Stopper};

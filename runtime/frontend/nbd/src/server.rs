@@ -40,7 +40,7 @@ pub struct Server {
     tcp: Option<TcpListener>,
     /// Applies to `tcp` only.
     tls: Option<Arc<ServerConfig>>,
-    shared_writers: Vec<String>,
+    programs: crate::Programs,
     pool: Arc<WorkerPool>,
     barrier: ReadBarrier,
     mailbox: Arc<Mailbox<ToServer>>,
@@ -92,7 +92,7 @@ impl Server {
             unix,
             tcp,
             tls,
-            shared_writers: config.shared_writers.clone(),
+            programs: config.programs.clone(),
             barrier: pool.read_barrier(),
             pool,
             negotiations: BTreeMap::new(),
@@ -157,9 +157,9 @@ impl Server {
 
     fn accept(&mut self) {
         for _ in 0..MAX_ACCEPTS_PER_TURN {
-            let Self { unix, tcp, tls, shared_writers, .. } = &*self;
+            let Self { unix, tcp, tls, programs, .. } = &*self;
             let by_path =
-                unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?, shared_writers)?, None)));
+                unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?, programs)?, None)));
             let by_tcp = tcp.as_ref().map(|listener| Ok((Socket::tcp(listener.accept()?.0)?, tls.clone())));
             let mut has_accepted = false;
             for accepted in [by_path, by_tcp].into_iter().flatten() {

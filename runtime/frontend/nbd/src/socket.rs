@@ -10,10 +10,12 @@ use std::time::Duration;
 use mio::event::{Event, Source};
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
-use paddock_client::{ClientIdentity, Sharing, identity, is_ready};
+use paddock_client::{ClientIdentity, ClientKind, identity, is_ready};
 use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
+
+use crate::Programs;
 
 /// With the default size, the reply to a large read would take many wake-ups to send. The kernel may cap this.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
@@ -40,7 +42,7 @@ impl Stream for TcpStream {
 pub(crate) struct Socket {
     stream: Box<dyn Stream>,
     pub(crate) identity: ClientIdentity,
-    pub(crate) sharing: Sharing,
+    pub(crate) kind: ClientKind,
     tls: Option<Box<ServerConnection>>,
     token: Token,
     /// Stays set until a read has emptied the socket, since no further event comes before that.
@@ -54,13 +56,10 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    /// `shared_writers` are the programs whose processes write a disk together.
-    pub(crate) fn unix(stream: UnixStream, shared_writers: &[String]) -> io::Result<Self> {
+    pub(crate) fn unix(stream: UnixStream, programs: &Programs) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
         let mut socket = Self::new(identity::of_unix_peer(&stream), Box::new(stream));
-        if identity::program_of(socket.identity).is_some_and(|program| shared_writers.contains(&program)) {
-            socket.sharing = Sharing::Shared;
-        }
+        socket.kind = programs.kind_of(identity::names_of(socket.identity));
         Ok(socket)
     }
 
@@ -77,7 +76,7 @@ impl Socket {
         Self {
             stream,
             identity,
-            sharing: Sharing::Exclusive,
+            kind: ClientKind::Hypervisor,
             tls: None,
             token,
             readable: true,
