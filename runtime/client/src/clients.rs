@@ -1,6 +1,7 @@
 //! A worker's clients, from their arrival to their removal: whose turn is next, and what becomes of a client
 //! that has stalled or gone.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,9 @@ const MAX_CLIENTS_PER_DISK: usize = 64;
 /// a paused VM looks just the same.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a superseded connection is kept for the answers to its earlier requests. It takes no new ones, so
+/// one that waits for a stalled slot would hold up those for every other.
+const SUPERSEDED_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Clients {
     /// A client's key is also its primary token.
@@ -38,6 +42,8 @@ pub(crate) struct Clients {
     resources: WorkerResources,
     to_receive: RunQueue,
     to_send: RunQueue,
+    /// When to hang up on each superseded client at the latest, the earliest first.
+    to_hang_up: VecDeque<(Time, ClientId)>,
     /// False if every client in `to_receive` was deferred and no capacity has come back since, so that the
     /// worker sleeps instead of spinning on them.
     may_receive: bool,
@@ -70,6 +76,7 @@ impl Clients {
             resources: WorkerResources::new(registry, stats),
             to_receive: RunQueue::default(),
             to_send: RunQueue::default(),
+            to_hang_up: VecDeque::new(),
             may_receive: false,
             stopping: false,
             reconnect_on_growth,
@@ -85,7 +92,12 @@ impl Clients {
         if !self.to_send.is_empty() || (self.may_receive && !self.to_receive.is_empty()) {
             return now;
         }
-        if self.resources.budget.is_exhausted() { now + STALL_CHECK_INTERVAL } else { Time::NEVER }
+        let hang_up_at = self.to_hang_up.front().map_or(Time::NEVER, |&(due, _)| due);
+        if self.resources.budget.is_exhausted() {
+            hang_up_at.min(now + STALL_CHECK_INTERVAL)
+        } else {
+            hang_up_at
+        }
     }
 
     /// Tells the clients of every disk that has grown.
@@ -249,14 +261,15 @@ impl Clients {
         self.to_send.push(key);
     }
 
-    /// Hangs up on a client whose request the core has not started, once its earlier ones have been answered.
-    /// A client that is still there reconnects, and sends the request again.
+    /// Hangs up on a client whose request the core has not started, once its earlier ones have been answered
+    /// or have had their time. A client that is still there reconnects, and sends what is unanswered again.
     pub(crate) fn superseded(&mut self, now: Time, core: &mut Gateway, ticket: u64) {
         let ticket = ticket.try_into().expect("a ticket is a key");
         let key = key_of(self.resources.client_of(ticket));
         self.context(now, core, key).1.withdraw(ticket);
         let client = &mut self.clients[key];
         if !mem::replace(&mut client.is_dismissed, true) {
+            self.to_hang_up.push_back((now + SUPERSEDED_TIMEOUT, client.usage.id));
             tracing::info!(
                 disk = self.disks.by_key[client.usage.disk].name,
                 "hanging up on a connection that writes where another has been at work since it was opened"
@@ -282,6 +295,7 @@ impl Clients {
                 Err(reason) => self.disconnect(now, core, key, &reason),
             }
         }
+        self.disconnect_superseded_clients(now, core);
         if self.resources.budget.is_exhausted() {
             self.disconnect_stalled_clients(now, core);
         }
@@ -330,6 +344,16 @@ impl Clients {
             Stage::Opening(_) => self.disconnect(now, core, key, &Disconnect::Left),
             Stage::Open(_) => self.to_send.push(key),
             Stage::Disconnected(_) => {}
+        }
+    }
+
+    fn disconnect_superseded_clients(&mut self, now: Time, core: &mut Gateway) {
+        while let Some(&(_, id)) = self.to_hang_up.front().filter(|&&(due, _)| due <= now) {
+            self.to_hang_up.pop_front();
+            let client = self.clients.get(key_of(id)).filter(|client| client.usage.id == id);
+            if client.is_some_and(|client| matches!(client.stage, Stage::Open(_))) {
+                self.disconnect(now, core, key_of(id), &Disconnect::Left);
+            }
         }
     }
 

@@ -4,6 +4,8 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use paddock_known_issue::expect_failure;
+
 use super::{raw, reconfigure, small_cluster};
 use crate::rig::{Rig, WAIT_TIMEOUT};
 
@@ -36,6 +38,35 @@ fn a_late_write_never_lands_on_newer_data_after_a_failover_to_a_connection_that_
         let [given_up, other] = connections;
         assert_late_write_is_dropped(given_up, other);
     }
+}
+
+/// It takes no further requests, so until the hang-up those for every other slot wait too.
+#[test]
+fn a_connection_that_may_write_no_more_is_hung_up_on_although_one_of_its_requests_is_stalled() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let (mut first, mut second) = (raw::open(&rig, "vm"), raw::open(&rig, "vm"));
+    write(&mut first, 1);
+    rig.kill(&["n1", "n2"]).unwrap();
+    second.write_all(&raw::request(raw::READ, BLOCK_BYTES.into(), 1)).unwrap();
+
+    send_write(&mut second, 2);
+
+    raw::await_hang_up(&mut second);
+}
+
+/// The bytes are those of a failover through a proxy, so the rule that keeps the late write out hangs up here too.
+#[test]
+fn connections_of_one_client_overwrite_each_other_s_data_and_stay_open() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let (mut first, mut second) = (raw::open(&rig, "vm"), raw::open(&rig, "vm"));
+    write(&mut first, 1);
+
+    send_write(&mut second, 2);
+
+    let is_answered = second.read_exact(&mut [0; 16]).is_ok();
+    expect_failure("the gateway hung up", || assert!(is_answered, "the gateway hung up"));
 }
 
 #[track_caller]
