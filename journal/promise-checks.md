@@ -1,0 +1,34 @@
+# The checks of the promises
+
+Someone who wrote none of the code checks [the list of promises](../docs/promise-list.md) against real processes. libnbd guests with up to three connections record every request
+and answer while nodes and gateways are killed, paused, cut off and given old or empty drives. Each sector's history must be linearizable. The checker is kept outside the project
+and shares no code with it, nor with [the audit](../tools/audit/README.md). It has 34 scenarios, and first shows on 24 planted faults that it can fail. In its second mode, which has
+eight of them, every kill stands for a loss of power.
+
+"Held" says only that these runs did not break a promise. The README's [known issues](../README.md#known-issues) break others too.
+
+## At `cdf07e0`, before the fixes
+
+235 runs with 5.8 million requests broke V2, V3, V5, V6, V7, V8, V23, V24, V29, V34, V36, V37, V40, V48, V49 and V50. That included a stale read after one old drive.
+V13, V44, V45, V54, V55, V57, V61 and V62 were not checked.
+
+## At `9870e01`, "Make the test of lost guest memory meet the loss in every run"
+
+The checker was unchanged. It ran all 34 scenarios with seed 3101, and the eight with loss of power with seed 3201, on 32 cores under a load average of 80 to 190.
+**None of 179,606 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.** 30 runs held, and these 12 did not:
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V27 | `one_slot_stalls` | A stalled slot held up a guest's requests for other slots. | New, and [fixed](bugs/superseded-connection-waits-for-a-stalled-slot.md). |
+| V23 | `mix`, and `mix_with_moves` in both modes | A process whose old guest had ended unseen was refused for good, although `gateway readmit` had succeeded. | New, and [fixed](bugs/attaching-let-a-replaced-vm-write.md#attack). |
+| V17 | `requests` | A client that overwrote its own data over 64 connections was hung up on, and the run ended there. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V32 | `full_stores` | An overwrite met such a hang-up. It succeeded when it was sent again. | The same cost. |
+| V22, V42 | `backups` | `disk export` of a new snapshot waited for a zone that was away. The run was ended by hand after six minutes. | [Broken by a fix's cost](bugs/unreconciled-snapshot-reads-two-ways.md). |
+| V3 | `minority_with_two_replicas` | Two replicas that were cut off stored a write after the next epoch had begun. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| V5 | `reads_while_a_zone_reboots` | A node that had missed no write fetched 33 MB. | [Open](bugs/reads-cause-a-bulk-catch-up.md). |
+| V34 | `moves_into_small_nodes` | Moves filled a node to 97%. | [Open](bugs/moves-fill-a-node.md). |
+| V49 | `old_drive_is_put_back` | `DATA_LOST` stayed. | [Open](bugs/drives-that-are-put-back-are-not-trusted.md). |
+| V50 | `wait_means_three_copies` | Blocks had two copies after `wait` had succeeded. | [Open](bugs/wait-passes-with-two-copies.md). |
+
+With loss of power the checker allows two waits as the price of a right answer, although they break V23, V24 and V29 as they are listed: reads may wait for a node that stays away after a blackout,
+and a bad drive may need the operator. `old_drives` needed `accept-loss` once, and `mix_with_old_drives` needed it twice and `force-quorum` once. No guest got old data or an error for that.
