@@ -22,3 +22,7 @@ that are under way by one retry, which is up to 0.6 s. The message that forwards
 ## Test
 
 `a_node_that_is_behind_gives_nothing_to_a_revoked_admin_or_a_withdrawn_token` and `a_voter_that_is_behind_passes_on_nothing_from_a_node_that_has_been_revoked`.
+
+## Attack
+
+Dropping the queue also dropped the leader's own proposals, which [hid a node's death](revocation-hides-a-death.md). That is fixed. Reading found no way for a revoked node's proposal to pass a voter that is behind.

@@ -30,6 +30,8 @@ pub(crate) struct Waiting {
     pub(crate) since: Time,
     pub(crate) origin: Origin,
     pub(crate) proposal: Proposal,
+    /// This voter made it as the leader, so nobody would send it again.
+    is_own: bool,
 }
 
 pub(crate) struct ProposalQueue {
@@ -62,7 +64,7 @@ impl ProposalQueue {
         {
             return;
         }
-        self.push(now, origin, proposal);
+        self.push(Waiting { since: now, origin, proposal, is_own: false });
     }
 
     /// Adds one of the leader's own proposals, to which no quota applies.
@@ -73,13 +75,14 @@ impl ProposalQueue {
     pub(crate) fn submit_own(&mut self, now: Time, proposal: Proposal) {
         let is_plan = |proposal: &Proposal| matches!(proposal.event, Event::Rebalance(_));
         if is_plan(&proposal)
-            && let Some(old) = self.waiting.iter_mut().find(|waiting| is_plan(&waiting.proposal))
+            && let Some(old) =
+                self.waiting.iter_mut().find(|waiting| waiting.is_own && is_plan(&waiting.proposal))
         {
             self.known.remove(&(old.proposal.id, Origin::Nodes));
             self.known.insert((proposal.id, Origin::Nodes));
             old.proposal = proposal;
         } else {
-            self.push(now, Origin::Nodes, proposal);
+            self.push(Waiting { since: now, origin: Origin::Nodes, proposal, is_own: true });
         }
     }
 
@@ -117,9 +120,10 @@ impl ProposalQueue {
         }
     }
 
-    pub(crate) fn clear(&mut self) {
-        self.take(|_| true);
-        self.known.clear();
+    /// Drops all but the leader's own.
+    pub(crate) fn drop_received(&mut self) {
+        self.take(|waiting| !waiting.is_own);
+        self.forget_taken();
     }
 
     /// The proposal has been applied, so a later repeat is a new proposal.
@@ -140,10 +144,10 @@ impl ProposalQueue {
         assert_eq!(self.counts.values().sum::<usize>(), self.waiting.len(), "the quotas have miscounted");
     }
 
-    fn push(&mut self, since: Time, origin: Origin, proposal: Proposal) {
-        self.known.insert((proposal.id, origin));
-        *self.counts.entry(origin).or_default() += 1;
-        self.waiting.push(Waiting { since, origin, proposal });
+    fn push(&mut self, waiting: Waiting) {
+        self.known.insert((waiting.proposal.id, waiting.origin));
+        *self.counts.entry(waiting.origin).or_default() += 1;
+        self.waiting.push(waiting);
     }
 
     fn charge(&mut self, now: Time, gateway: GatewayId, event: &Event) -> bool {

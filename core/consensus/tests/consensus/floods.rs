@@ -246,3 +246,20 @@ fn a_voter_that_is_behind_passes_on_nothing_from_a_node_that_has_been_revoked() 
         assert!(cluster.newest.disk_named("loot").is_none());
     }
 }
+
+#[test]
+fn a_node_that_dies_while_credentials_are_being_revoked_is_reported_gone() {
+    let mut cluster = Cluster::of(12, 3);
+    let leader = cluster.leader();
+    let victim = cluster.all().find(|host| !cluster.voters().contains(host)).unwrap();
+    cluster.pause([victim]);
+
+    let (end, mut through) = (cluster.now + LEASE * 2, 0);
+    while cluster.now < end {
+        through += 1;
+        let revoke = Command::Revoke { subject: "admin/thief".into(), through };
+        cluster.order(leader, Event::command(revoke, cluster.newest.position()), seconds(2)).unwrap();
+    }
+
+    cluster.wait(LEASE, "it is gone", |cluster| !cluster.newest.is_present(cluster.id(victim)));
+}

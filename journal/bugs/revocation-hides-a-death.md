@@ -1,0 +1,21 @@
+# A node that died while a credential was revoked was never reported gone
+
+## How it showed
+
+By reading, and then in its test. The node stayed `Up` until another voter led, so its grace period never began.
+
+## Cause
+
+[A voter drops the proposals that it holds](node-that-is-behind-obeys-the-revoked.md) when it learns of a revocation. That included the leader's own, and the leader reports each death only once.
+
+## Fix
+
+The leader keeps its own proposals.
+
+## Cost
+
+None.
+
+## Test
+
+`a_node_that_dies_while_credentials_are_being_revoked_is_reported_gone`
