@@ -28,3 +28,9 @@ The encodings of commands, disks and the state have changed.
 
 `core/membership/tests/late_commands.rs`, `a_roll_back_that_reaches_a_node_late_spares_what_was_written_since` and
 `a_change_that_gets_no_answer_says_that_its_outcome_is_unknown`. `a_proposal_that_was_withdrawn_during_a_partition_is_not_sent_again_when_it_heals` checks the withdrawal. The simulator delays and repeats commands, and checks whom they hit.
+
+## Attack
+
+Every command was read against the tables of what voids it, with the rules for holds, bars, migrations and copies. No late command was found that loses a write. Two faults
+[in revocations](revocation-is-kept-out-or-comes-late.md) were found and fixed, and [a gateway can keep its eviction out of date](gateway-keeps-its-eviction-out-of-date.md). The guard that withdraws a
+proposal when its caller hangs up was only read.

@@ -20,3 +20,7 @@ Tokens end when their maker is revoked, also when only an admin's old key is. Th
 ## Test
 
 `nothing_that_an_admin_began_before_its_revocation_gives_it_a_command_a_token_or_a_credential` and `a_command_is_refused_if_its_caller_is_revoked_before_it_is_applied`.
+
+## Attack
+
+Reading found no route that gives a command or a token without the check in the log. But an admin [could keep its revocation out](revocation-is-kept-out-or-comes-late.md), which is fixed.

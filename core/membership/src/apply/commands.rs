@@ -17,10 +17,7 @@ impl Change<'_> {
         if let Some(earlier) = self.state.outcome_of(id) {
             return earlier.clone();
         }
-        // A revocation names its serials, so it is harmless however late or often it comes.
-        if !matches!(command, Command::Revoke { .. }) {
-            self.state.check_remembers(from)?;
-        }
+        self.state.check_remembers(command, from)?;
         if let Some(caller) = &from.caller {
             self.state.credentials.record(&caller.subject, caller.serial);
         }
@@ -67,13 +64,16 @@ impl State {
     }
 
     /// Refuses a command that is so old that it may have been applied, and forgotten since.
-    pub fn check_remembers(&self, from: &Provenance) -> Outcome {
+    fn check_remembers(&self, command: &Command, from: &Provenance) -> Outcome {
         let is_of_this_era = from.era.is_none_or(|era| era == self.era());
-        if is_of_this_era && self.outcomes.is_complete_after(from.seen) {
-            Ok(())
-        } else {
-            Err(Refusal::Forgotten)
-        }
+        let is_safe = match command {
+            // These name their serials, so they are harmless however late or often they come.
+            Command::Revoke { .. } | Command::WithdrawTokens { serial: Some(_) } | Command::Introduce => true,
+            // This has a record of its own. An admin could otherwise keep its revocation out with a flood of commands.
+            Command::RevokeAll { .. } => is_of_this_era,
+            _ => is_of_this_era && self.outcomes.is_complete_after(from.seen),
+        };
+        if is_safe { Ok(()) } else { Err(Refusal::Forgotten) }
     }
 
     fn product_of(&self, command: &Command, before: Option<&Disk>) -> Product {
@@ -93,6 +93,9 @@ impl State {
 
     /// Whether anything has happened after `seen` that voids the command.
     fn has_overtaken(&self, command: &Command, seen: Position) -> bool {
+        if let Command::RevokeAll { subject, .. } = command {
+            return self.credentials.all_revoked_at.get(subject).is_some_and(|&at| at > seen);
+        }
         let mut later = self.outcomes.after(seen).filter_map(|record| record.command.as_ref());
         command.disk().and_then(|disk| self.disk(disk)).is_some_and(|disk| disk.created > seen)
             || self.has_new_users(command, seen)
@@ -151,6 +154,7 @@ impl Command {
             | (SetZone { node, .. }, SetZone { node: other, .. }) => node == other,
             (SetGrace(_), SetGrace(_))
             | (SetHold(_), SetHold(_))
+            | (WithdrawTokens { serial: None }, WithdrawTokens { serial: None })
             | (PauseRecovery(_), PauseRecovery(_))
             | (CapRecovery(_), CapRecovery(_)) => true,
             (EndMaintenance { nodes }, BeginMaintenance { nodes: others, .. }) => {

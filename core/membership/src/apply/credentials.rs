@@ -34,6 +34,11 @@ impl Change<'_> {
         Ok(())
     }
 
+    pub(super) fn revoke_all(&mut self, subject: &str, clock: u64) {
+        self.revoke(subject, clock.max(self.state.highest_serial()));
+        self.state.credentials.all_revoked_at.insert(subject.to_owned(), self.state.position);
+    }
+
     pub(super) fn revoke(&mut self, subject: &str, through: u64) {
         if self.state.is_revoked(subject, through) {
             return;

@@ -138,7 +138,6 @@ impl Cluster {
             outcome.clone()?;
             return Ok(Committed { view, id: key.id });
         }
-        view.check_remembers(&self.provenance(key.seen, &view)?)?;
         let command = match make_command(&view) {
             Ok(command) => command,
             Err(ApiError(problem)) => {
