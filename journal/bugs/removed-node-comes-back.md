@@ -19,3 +19,8 @@ An arrival and the member's record carry the credential's serial.
 ## Test
 
 `a_removed_node_hands_over_everything_before_it_goes_and_stays_gone`
+
+## Attack
+
+A node whose key had been replaced since its last start had a later credential already, and came back. A removal now records the name's highest serial. Test:
+`a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started`.

@@ -354,3 +354,18 @@ fn a_verifier_that_rejoins_wiped_in_one_entry_with_an_unchecked_drive_loses_the_
         assert!(cluster.state.has_lost_verifier(id("n1"), slot, id("n2")), "{order:?}");
     }
 }
+
+#[test]
+fn a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started() {
+    let mut cluster = Cluster::new(4, 4);
+    let (name, subject, serial) = ("n1".into(), "node/n1".into(), 7);
+    let enrolment = Enrolment { role: EnrolledAs::Node, name, subject, serial, is_invited_by_name: true };
+    cluster.command(Command::Enrol(enrolment)).unwrap();
+    cluster.stop("n1");
+    cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Remove }).unwrap();
+
+    cluster.wipe("n1");
+
+    let wiped = Arrival { serial, ..cluster.arrival("n1", "z1") };
+    assert_eq!(cluster.arrive(wiped), Err(Refusal::Removed { name: "n1".into() }));
+}
