@@ -19,3 +19,8 @@ A host with no admin credential needs `--force`. The check is by zone, so a node
 ## Test
 
 `a_stopped_node_s_drive_is_not_replaced_while_another_copy_is_missing_or_nothing_can_be_checked`
+
+## Attack
+
+On a node that the operator had reserved, the heartbeats were not checked, so its drive was replaced while another replica was missing writes. The reservation is now renewed, with the same check. Test:
+`a_reserved_node_s_drive_is_not_replaced_while_another_replica_misses_writes`.

@@ -19,3 +19,8 @@ The command that begins maintenance has a new field.
 ## Test
 
 `resuming_a_roll_neither_ends_the_longer_grace_of_its_wave_nor_reboots_it_again`, `a_maintenance_reservation_does_not_expire_before_the_grace_that_it_gave`
+
+## Attack
+
+A renewal that named no grace, as from a roll that was resumed without `--grace`, still put an absent node out. A renewal now keeps the longer grace. Test:
+`a_renewal_does_not_shorten_the_grace_of_a_node_that_is_away`.

@@ -19,3 +19,7 @@ The progress file has a new form.
 ## Test
 
 `a_roll_goes_on_without_a_node_that_died_in_its_reboot_and_was_removed`
+
+## Attack
+
+The fix was read for siblings and races, and its tests were run again. Nothing was found.

@@ -19,3 +19,10 @@ None.
 ## Test
 
 `a_roll_does_not_take_a_hang_for_a_reboot`
+
+## Attack
+
+A node that restarted while the roll waited for its reservation passed for rebooted, and the next zone was told to reboot at once. The roll now reads the sessions just before it runs the command. Test:
+`a_roll_does_not_take_a_restart_from_before_its_command_for_the_reboot`.
+
+A process that restarts between the command and the host's reboot still passes for that reboot, since the command may be meant to restart only the process.

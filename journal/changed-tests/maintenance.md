@@ -10,3 +10,11 @@
 | The simulator's check of grace | It added absences up. | Each absence must last a whole grace period, which is stricter. |
 | The simulator's check for needless moves | It took every new slot to start at its target. | It lets a slot move if it started elsewhere in an entry that the state marks as such. It was changed with the fix, and had not failed. |
 | `a_removed_node_hands_over_everything_before_it_goes_and_stays_gone` | It expected a wiped node to join again by itself, which was the bug. | That is refused, and the node joins with a later credential. |
+
+## Review
+
+- The two tests of added-up absences, the expiring reservation and the removed node asserted the bugs themselves. Their replacements keep the scenes and pin the new behaviour as closely. The flapping test no longer says by when the
+  slots go, but `a_node_that_keeps_crashing_is_replaced_although_it_is_never_reported_gone` bounds that by 20 rejoins.
+- The test of the longest reading still lets a stopwatch run on from it. The package's test checks more than it did.
+- The simulator's check of grace is stricter. Its check for needless moves exempts only new slots that are off their target, in a stretch of the log with a detour; a slot that starts at its target is checked as before.
+- `maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced` has since had its staging moved into two helpers, unchanged.

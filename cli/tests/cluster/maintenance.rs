@@ -82,8 +82,8 @@ fn a_roll_goes_on_without_a_node_that_died_in_its_reboot_and_was_removed() {
     disks.read_back().unwrap().assert_clean();
 }
 
-#[test]
-fn maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced() {
+/// Three nodes, of which n3 has little space.
+fn with_a_small_node() -> Rig {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     rig.stop(&["n3"]).unwrap();
     let file = rig.process("n3").command.last().unwrap().clone();
@@ -92,12 +92,22 @@ fn maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced() {
     config.save(file.as_ref()).unwrap();
     rig.start(&["n3"]).unwrap();
     rig.settle();
+    rig
+}
+
+fn fill_the_small_node(rig: &Rig) {
     rig.run("disk create vm 1G");
     let mut guest = rig.client("vm");
     for mebibyte in 0..100 {
         guest.write(mebibyte << 20, &vec![7; 1 << 20]).unwrap();
     }
     rig.until_status("n3 misses writes", |status| status.slots.degraded > 0);
+}
+
+#[test]
+fn maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced() {
+    let rig = with_a_small_node();
+    fill_the_small_node(&rig);
 
     let refusal = rig.attempt("maintenance begin n1");
     assert_eq!(refusal.status.code(), Some(3));
@@ -126,4 +136,40 @@ fn a_stopped_node_s_drive_is_not_replaced_while_another_copy_is_missing_or_nothi
     assert_eq!(fs::read(&file).unwrap(), config);
 
     rig.run(&format!("{replace} --force"));
+}
+
+#[test]
+fn a_reserved_node_s_drive_is_not_replaced_while_another_replica_misses_writes() {
+    let rig = with_a_small_node();
+    fill_the_small_node(&rig);
+    rig.run("maintenance begin n1 --force");
+    rig.stop(&["n1"]).unwrap();
+
+    let file = rig.process("n1").command.last().unwrap().clone();
+    let refusal =
+        rig.attempt(&format!("node replace-drive --file {file} --data {}/new --yes", rig.dir().display()));
+
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("n3, in another zone"), "{refusal:?}");
+    assert!(rig.member("n1").maintenance_reservation_left_seconds.is_some());
+}
+
+#[test]
+fn a_roll_does_not_take_a_restart_from_before_its_command_for_the_reboot() {
+    let rig = with_a_small_node();
+    assert_eq!(roll(&rig, "", "false").status().unwrap().code(), Some(1));
+    fill_the_small_node(&rig);
+    let log = rig.dir().join("roll.log");
+    let waiting = Background::spawn(roll(&rig, "", "").stderr(fs::File::create(&log).unwrap()));
+    until("the roll waits for n3", || fs::read_to_string(&log).unwrap().contains("going on"));
+
+    rig.stop(&["n1"]).unwrap();
+    rig.start(&["n1"]).unwrap();
+    until("n1 is back", || rig.member("n1").state == NodeState::Up);
+    rig.run("disk remove vm --force --yes");
+    until("n1 is told to reboot", || asked(&rig).len() > 1);
+    drop(waiting);
+
+    rig.settle();
+    assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
+    assert_eq!(asked(&rig), ["n1", "n1", "n1"], "the next zone was rebooted before n1 was");
 }

@@ -81,7 +81,8 @@ pub enum Command {
         nodes: Vec<NodeId>,
         lasts: Duration,
         grace: Option<Duration>,
-        /// Replaces the reservations that these nodes have, where otherwise those would refuse the command.
+        /// Replaces the reservations that these nodes have, where otherwise those would refuse the command. A longer
+        /// grace period stays.
         renews: bool,
     },
     EndMaintenance {

@@ -126,3 +126,19 @@ fn a_wave_is_refused_while_a_change_of_zone_leaves_two_copies_in_it() {
     cluster.run_for(seconds(30));
     cluster.command(begin(&["n1", "n2", "n3", "n4"])).unwrap();
 }
+
+#[test]
+fn a_renewal_does_not_shorten_the_grace_of_a_node_that_is_away() {
+    let mut cluster = Cluster::new(9, 3).with_disks(4);
+    cluster.command(begin(&["n1", "n2"])).unwrap();
+    cluster.stop("n1");
+    cluster.run_for(seconds(900));
+
+    let nodes = vec![id("n1"), id("n2")];
+    cluster
+        .command(Command::BeginMaintenance { nodes, lasts: seconds(60), grace: None, renews: true })
+        .unwrap();
+    cluster.run_for(seconds(2699));
+
+    assert_eq!(cluster.member("n1").state, MemberState::Away);
+}

@@ -173,17 +173,21 @@ impl Cluster {
     }
 
     /// Runs `work` under a maintenance reservation, which is refused unless the other zones are heard and can take
-    /// every write. A reservation that the operator has made is left as it is.
+    /// every write. A reservation that the operator has made is renewed, since it may be old, and is not ended.
     fn while_reserved(&self, work: impl FnOnce() -> Outcome) -> Outcome {
         self.check_other_copies()?;
-        if self.me.slots == 0 || self.me.maintenance_reservation_left_seconds.is_some() {
+        if self.me.slots == 0 {
             return work();
         }
-        let (nodes, lasts_seconds) = (vec![self.me.name.clone()], RESERVATION_TIME.as_secs());
-        let reservation =
-            MaintenanceReservation { nodes, lasts_seconds, ..MaintenanceReservation::default() };
+        let left = self.me.maintenance_reservation_left_seconds;
+        let reservation = MaintenanceReservation {
+            nodes: vec![self.me.name.clone()],
+            lasts_seconds: RESERVATION_TIME.as_secs().max(left.unwrap_or_default()),
+            renew: left.is_some(),
+            ..MaintenanceReservation::default()
+        };
         self.client.begin_maintenance(&reservation)?;
-        work().and(self.client.end_maintenance(&reservation.nodes))
+        if reservation.renew { work() } else { work().and(self.client.end_maintenance(&reservation.nodes)) }
     }
 
     fn addresses(&self) -> Vec<String> {

@@ -21,7 +21,7 @@ pub(super) struct Progress {
 
 #[derive(Serialize, Deserialize)]
 struct Reboot {
-    /// The process that the node ran before the wave began.
+    /// The process that the node ran just before its command.
     session: String,
     /// Whether the command was started, and is not known to have failed.
     commanded: bool,
@@ -64,7 +64,7 @@ impl Progress {
 
     pub(super) fn set_commanded(&mut self, nodes: &[Node], commanded: bool) -> Outcome {
         for node in nodes {
-            self.wave.get_mut(&node.name).expect("only the wave is rebooted").commanded = commanded;
+            self.wave.insert(node.name.clone(), Reboot { session: node.session.clone(), commanded });
         }
         self.save()
     }

@@ -92,7 +92,7 @@ impl Roll {
             }
             return Err(problem);
         }
-        self.reboot(&nodes, progress)?;
+        self.reboot(client, &nodes, progress)?;
         self.await_wave(client, progress, bar)
     }
 
@@ -108,7 +108,7 @@ impl Roll {
             let renewal =
                 MaintenanceReservation { renew: true, ..self.reservation.for_nodes(&progress.wave()) };
             self.reserve(client, &renewal, Instant::now())?;
-            self.reboot(&left, progress)?;
+            self.reboot(client, &left, progress)?;
         }
         self.await_wave(client, progress, bar)
     }
@@ -133,9 +133,12 @@ impl Roll {
         }
     }
 
-    fn reboot(&self, nodes: &[Node], progress: &mut Progress) -> Outcome {
-        progress.set_commanded(nodes, true)?;
-        let children = Vec::from_iter(nodes.iter().map(|node| (node, self.spawn(node))));
+    fn reboot(&self, client: &Client, nodes: &[Node], progress: &mut Progress) -> Outcome {
+        // The reservation may have taken long, and a restart in that time must not pass for the reboot.
+        let mut current = client.nodes()?;
+        current.retain(|current| nodes.iter().any(|node| node.name == current.name));
+        progress.set_commanded(&current, true)?;
+        let children = Vec::from_iter(current.iter().map(|node| (node, self.spawn(node))));
         let mut outcome = Ok(());
         // Every command is waited for, even after one has failed.
         for (node, child) in children {

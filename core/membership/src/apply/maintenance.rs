@@ -19,9 +19,11 @@ impl Change<'_> {
         self.check_members(nodes)?;
         let wave = nodes.iter().copied().filter(|&node| !self.state.is_out(node)).collect();
         self.state.check_wave(&wave, renews)?;
-        let reservation =
-            MaintenanceReservation { since: self.state.position, lasts, elapsed: Duration::ZERO, grace };
         for node in wave {
+            // The node may be away already, and count on the grace that it was given.
+            let grace = grace.max(self.member(node)?.maintenance.and_then(|renewed| renewed.grace));
+            let reservation =
+                MaintenanceReservation { since: self.state.position, lasts, elapsed: Duration::ZERO, grace };
             self.state.members.update(node, |member| member.maintenance = Some(reservation));
             // A handover would give the wave a copy that the check did not count.
             self.call_off_moves_into(node);
