@@ -19,3 +19,7 @@ A node whose network fails six times during one catch-up has data moved, althoug
 ## Test
 
 `a_node_that_keeps_crashing_is_replaced_although_it_is_never_reported_gone`, `a_node_that_keeps_leaving_is_replaced_only_if_it_never_catches_up`
+
+## Attack
+
+The fix was read for siblings and races, and its tests were run again. Nothing was found.

@@ -19,3 +19,7 @@ A gateway does not say which node misses its writes, so stopping that very node 
 ## Test
 
 `maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced`, `a_wave_is_advised_against_while_another_replica_is_full_or_misses_writes`
+
+## Attack
+
+The fix was read for siblings and races, and its tests were run again. Nothing was found.

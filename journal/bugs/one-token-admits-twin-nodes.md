@@ -19,3 +19,7 @@ A `join node` that fails after its enrolment needs a new token.
 ## Test
 
 `one_token_admits_one_node_of_a_name`.
+
+## Attack
+
+The fix was read for siblings and races, and its tests were run again. Nothing was found.

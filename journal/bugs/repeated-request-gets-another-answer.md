@@ -20,3 +20,7 @@ A refusal takes a commit.
 ## Test
 
 `a_repeat_gets_the_same_answer_after_its_disk_was_removed_and_the_name_reused` and `a_removal_that_found_no_disk_is_not_carried_out_when_it_is_repeated_after_one_was_made`.
+
+## Attack
+
+The fix was read for siblings and races, and its tests were run again. Nothing was found.

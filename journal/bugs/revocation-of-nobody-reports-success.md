@@ -20,3 +20,7 @@ None.
 ## Test
 
 `a_revocation_that_matches_nobody_says_so_and_changes_nothing`.
+
+## Attack
+
+The fix was read for siblings and races, and its tests were run again. Nothing was found.

@@ -25,3 +25,7 @@ protocol on their port. The packaged gateway has a state folder.
 `an_admin_does_not_believe_a_revoked_node_even_one_who_was_away_when_it_was_revoked` and
 `a_gateway_that_starts_does_not_follow_a_revoked_node_even_if_it_was_down_when_that_was_revoked`. What remains is in
 `an_admin_who_can_reach_only_a_revoked_node_and_never_heard_of_that_does_not_believe_it`, which is expected to fail.
+
+## Attack
+
+A revoked node [could poison the list](revoked-node-accuses-the-others.md). That is fixed where two other nodes answer.

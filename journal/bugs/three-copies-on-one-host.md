@@ -19,3 +19,7 @@ A trial cluster on one IP address must name its zones. Nodes of one host with di
 ## Test
 
 `the_nodes_of_one_host_share_a_zone_and_status_warns_if_they_are_told_not_to`
+
+## Attack
+
+The fix was read for siblings and races, and its tests were run again. Nothing was found.

@@ -19,3 +19,7 @@ A node that returns briefly just before each grace period ends is replaced after
 ## Test
 
 `each_absence_has_its_whole_grace_even_if_the_node_did_not_catch_up_in_between`
+
+## Attack
+
+The fix was read for siblings and races, and its tests were run again. Nothing was found.

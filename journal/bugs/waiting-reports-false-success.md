@@ -19,3 +19,7 @@ None.
 ## Test
 
 `a_drain_that_has_become_impossible_fails`, `a_rebuild_is_not_called_finished_because_its_node_has_stopped`
+
+## Attack
+
+The fix was read for siblings and races, and its tests were run again. Nothing was found.

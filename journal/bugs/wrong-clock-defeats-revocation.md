@@ -14,7 +14,7 @@ Serials, and the ends of revocations and withdrawals, were readings of wall cloc
 The state keeps the highest serial. A token gets a higher one, and a revocation or withdrawal covers all up to it. `init` gives serial 1. An admin's first request makes its serial
 known. `credential issue` takes a serial above those that the nodes know, if any answers.
 
-What remains is a credential that `credential issue` made under a fast clock, and whose serial the log never saw. `--through` now reaches it.
+What remains is a credential that `credential issue` made under a fast clock, and [that was never used](unused-credential-escapes-revocation.md). `--through` now reaches it.
 
 ## Cost
 
@@ -23,3 +23,7 @@ An admin's first request takes one more commit. The state has a row for each sub
 ## Test
 
 `core/membership/tests/credentials.rs` and `a_credential_from_a_fast_clock_is_revoked_and_a_right_clock_can_still_replace_it`.
+
+## Attack
+
+A running gateway whose credential was issued under a fast clock outlived its revocation. [That is fixed](unused-credential-escapes-revocation.md).

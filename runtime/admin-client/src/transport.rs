@@ -5,7 +5,7 @@
 //! request carry the same idempotency key.
 
 use std::error::Error;
-use std::future;
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODES_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, KnownCredentials, Problem, Revocation, Role};
-use paddock_credentials::{Credential, RevokedNodes};
+use paddock_credentials::{Credential, RevokedNodes, Testimony};
 use serde::Serialize;
 use tokio::time::{self, Instant, sleep_until};
 
@@ -35,7 +35,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_BROADCAST_NODES: usize = 24;
 /// How long a client goes by what it has heard of revocations, before it asks again.
 const REVOCATIONS_INTERVAL: Duration = Duration::from_secs(2);
-/// How long it waits for two nodes to say who is revoked, and before it asks one more.
+/// How long it waits for two nodes to agree on who is revoked, and before it asks one more.
 const REVOCATIONS_TIMEOUT: Duration = Duration::from_millis(500);
 const REVOCATIONS_HEDGE_DELAY: Duration = Duration::from_millis(25);
 
@@ -98,14 +98,17 @@ impl Transport {
 
     /// Stops believing the nodes among these subjects.
     pub(crate) fn distrust(&self, revocations: &[Revocation]) {
-        let nodes = revocations.iter().filter(|revocation| revocation.role == Role::Node);
+        self.reconnect_if_any(self.revoked.learn(nodes_among(revocations)));
+    }
+
+    fn reconnect_if_any(&self, learned: io::Result<bool>) {
         // The folder may be read-only. Then the next process has to hear of them again.
-        if self.revoked.learn(nodes.filter_map(|it| Some((it.name.as_str(), it.through?)))).unwrap_or(true) {
+        if learned.unwrap_or(true) {
             *locked(&self.http) = http_client(&self.tls);
         }
     }
 
-    /// Asks two nodes who is revoked. One is not enough, since a revoked node would keep quiet about itself.
+    /// Asks nodes who is revoked, until two agree. One is not enough, since it may be a revoked one.
     async fn check_revocations(&self, contacts: &Contacts) {
         if locked(&self.revocations_checked).is_some_and(|at| at.elapsed() < REVOCATIONS_INTERVAL) {
             return;
@@ -118,12 +121,17 @@ impl Transport {
             serde_json::from_slice::<KnownCredentials>(self.exchange(&address, request).await.ok()?.body())
                 .ok()
         };
-        let answers = FuturesUnordered::from_iter((0..).zip(contacts.in_order()).map(ask));
-        let learning = answers.filter_map(future::ready).take(2).for_each(|known| {
-            self.distrust(&known.revocations);
-            future::ready(())
-        });
-        _ = time::timeout(REVOCATIONS_TIMEOUT, learning).await;
+        let mut answers = FuturesUnordered::from_iter((0..).zip(contacts.in_order()).map(ask));
+        let mut testimony = Testimony::default();
+        while !testimony.is_conclusive()
+            && let Ok(Some(answer)) = time::timeout_at(began + REVOCATIONS_TIMEOUT, answers.next()).await
+        {
+            if let Some(KnownCredentials { revocations, .. }) = answer {
+                testimony
+                    .add(nodes_among(&revocations).map(|(name, through)| (name.into(), through)).collect());
+            }
+        }
+        self.reconnect_if_any(self.revoked.learn_from(&testimony));
         *locked(&self.revocations_checked) = Some(began);
     }
 
@@ -236,6 +244,12 @@ impl Transport {
     }
 }
 
+/// Each revoked node, with its highest revoked serial.
+fn nodes_among(revocations: &[Revocation]) -> impl Iterator<Item = (&str, u64)> {
+    let nodes = revocations.iter().filter(|revocation| revocation.role == Role::Node);
+    nodes.filter_map(|revocation| Some((revocation.name.as_str(), revocation.through?)))
+}
+
 fn http_client(tls: &rustls::ClientConfig) -> Http {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
@@ -267,8 +281,7 @@ fn unanswered(best_failure: Option<NodeFailure>) -> Problem {
 
 /// Every node refuses a revoked credential, so there is no use in asking the next.
 fn is_revoked(error: &(dyn Error + 'static)) -> bool {
-    let tls =
-        root_cause(error).downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
+    let tls = root_cause(error).downcast_ref::<io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
     tls == Some(&rustls::Error::AlertReceived(rustls::AlertDescription::CertificateRevoked))
 }
 

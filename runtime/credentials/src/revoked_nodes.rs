@@ -20,6 +20,28 @@ pub struct RevokedNodes {
     through: Mutex<BTreeMap<String, u64>>,
 }
 
+/// What several nodes have said about who is revoked. One of them may be revoked itself, and keep quiet about that or
+/// accuse the others.
+#[derive(Debug, Default)]
+pub struct Testimony(Vec<Vec<(String, u64)>>);
+
+impl Testimony {
+    /// Adds one node's list.
+    pub fn add(&mut self, revoked: Vec<(String, u64)>) {
+        self.0.push(revoked);
+    }
+
+    /// Whether two nodes agree, so that no more need be heard.
+    pub fn is_conclusive(&self) -> bool {
+        self.agreed().is_some()
+    }
+
+    fn agreed(&self) -> Option<&[(String, u64)]> {
+        let is_repeated = |list: &&Vec<_>| self.0.iter().filter(|other| other == list).count() > 1;
+        self.0.iter().find(is_repeated).map(Vec::as_slice)
+    }
+}
+
 impl RevokedNodes {
     /// Reads the cluster's list in `folder`. It is empty if there is no file yet.
     pub fn load(folder: &Path, cluster: Fingerprint) -> Self {
@@ -47,6 +69,16 @@ impl RevokedNodes {
             File::open(path.with_file_name("."))?.sync_all()?;
         }
         Ok(!lines.is_empty())
+    }
+
+    /// Like [`learn`](Self::learn). If two nodes agree on a revocation that is new, the other lists are ignored, since
+    /// one of them may be the revoked node's.
+    pub fn learn_from(&self, testimony: &Testimony) -> io::Result<bool> {
+        fn entry((name, through): &(String, u64)) -> (&str, u64) {
+            (name, *through)
+        }
+        Ok(self.learn(testimony.agreed().unwrap_or_default().iter().map(entry))?
+            || self.learn(testimony.0.iter().flatten().map(entry))?)
     }
 
     /// Returns the lines for what was new. Each begins with a line break, which ends any line that was torn.

@@ -1,8 +1,10 @@
 //! Hands each authenticated connection on a node's port to the thread that serves it.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use paddock_credentials::Identity;
+use paddock_membership::{Caller, Command, Event, ProposalId, Provenance};
 use paddock_net::enrolment::{Enrolling, Request};
 use paddock_net::{Accepted, AdminStream, Dispatcher, Lane};
 use tokio::sync::mpsc;
@@ -16,6 +18,8 @@ pub(crate) struct NodeDispatcher {
     shared: Arc<Shared>,
     data: Arc<DataPath>,
     admin: mpsc::Sender<(AdminStream, Identity)>,
+    /// Gives all introductions of one credential one id, which its bearer cannot guess.
+    introductions: RandomState,
 }
 
 /// Yields the connections that presented an admin's credential.
@@ -34,12 +38,24 @@ impl AdminListener {
 impl NodeDispatcher {
     pub(crate) fn new(shared: Arc<Shared>, data: Arc<DataPath>) -> (Self, AdminListener) {
         let (admin, connections) = mpsc::channel(MAX_WAITING_ADMINS);
-        (Self { shared, data, admin }, AdminListener(connections))
+        (Self { shared, data, admin, introductions: RandomState::new() }, AdminListener(connections))
+    }
+
+    /// Tells the log of a serial above all that it knows, which a revocation might otherwise miss. Only a credential
+    /// that was made from the authority's file can have one.
+    fn introduce(&self, identity: &Identity) {
+        let (plane, serial) = (&self.shared.plane, identity.serial.0);
+        let Some(view) = plane.views.latest().filter(|view| view.highest_serial() < serial) else { return };
+        let id = ProposalId(self.introductions.hash_one(serial).into());
+        let caller = Some(Caller { subject: identity.subject(), serial });
+        let provenance = Provenance { seen: view.position(), era: None, caller };
+        drop(plane.submit(id, Event::Command(Command::Introduce, provenance)));
     }
 }
 
 impl Dispatcher for NodeDispatcher {
     fn link(&self, lane: Lane, accepted: Accepted) {
+        self.introduce(accepted.identity());
         match lane {
             Lane::Control => self.shared.plane.add_control_link(accepted),
             Lane::Liveness => self.shared.plane.add_liveness_link(accepted),

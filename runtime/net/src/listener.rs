@@ -61,6 +61,12 @@ pub struct Accepted {
     pub(crate) early: Vec<Bytes>,
 }
 
+impl Accepted {
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+}
+
 impl Listener {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         Ok(Self { socket: socket::listen(address)? })

@@ -1,6 +1,6 @@
 //! Asking nodes which nodes are revoked, before a gateway that has just started believes any of them.
 //!
-//! The gateway may have been down when a node was revoked. That node would keep quiet about it, so two are asked.
+//! The gateway may have been down when a node was revoked. That node would not tell the truth, so several are asked.
 
 use std::io::{self, Read};
 use std::net::{SocketAddr, TcpStream};
@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_credentials::{Credential, NODE_HOST_NAME, RevokedNodes};
+use paddock_credentials::{Credential, NODE_HOST_NAME, RevokedNodes, Testimony};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tokio::io::AsyncWriteExt;
 use tracing::warn;
@@ -20,7 +20,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ASKED: usize = 16;
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
 
-/// Adds to the list what the first two contacts to answer know. It blocks, for a second at most.
+/// Adds to the list what the contacts know. It blocks until two agree, for a second at most.
 pub fn ask_contacts(credential: &Credential, contacts: &[SocketAddr], revoked: &Arc<RevokedNodes>) {
     let mut config = credential.client_config_without(Arc::clone(revoked));
     config.alpn_protocols = vec![PROTOCOL.to_vec()];
@@ -31,17 +31,22 @@ pub fn ask_contacts(credential: &Credential, contacts: &[SocketAddr], revoked: &
         _ = thread::Builder::new().spawn(move || ask(contact, config).map(|nodes| _ = sender.send(nodes)));
     }
     drop(sender);
-    for _ in 0..2 {
-        let Ok(nodes) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) else {
-            return;
-        };
-        remember(revoked, &nodes);
+    let mut testimony = Testimony::default();
+    while !testimony.is_conclusive()
+        && let Ok(nodes) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+    {
+        testimony.add(nodes);
     }
+    warn_unless_saved(revoked.learn_from(&testimony));
 }
 
 /// Adds the nodes to the list. It blocks while the list's file is written.
 pub fn remember(revoked: &RevokedNodes, nodes: &[(String, u64)]) {
-    if let Err(error) = revoked.learn(nodes.iter().map(|(name, through)| (name.as_str(), *through))) {
+    warn_unless_saved(revoked.learn(nodes.iter().map(|(name, through)| (name.as_str(), *through))));
+}
+
+fn warn_unless_saved(learned: io::Result<bool>) {
+    if let Err(error) = learned {
         warn!("cannot save the list of revoked nodes, so the next start must hear of them again: {error}");
     }
 }

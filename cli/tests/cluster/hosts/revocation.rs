@@ -16,8 +16,9 @@ use paddock_known_issue::expect_failure;
 use paddock_net::Lane;
 use rustix::process::{Signal, kill_process};
 use rustls::{ServerConnection, StreamOwned};
+use serde_json::json;
 
-use super::{Site, free_address, node_arguments};
+use super::{Site, free_address, join_gateway, node_arguments};
 use crate::api::Api;
 use crate::rig::until;
 
@@ -64,6 +65,19 @@ struct Impostor {
 
 impl Impostor {
     fn of(site: &Site, node: &str) -> Self {
+        Self::answering(site, node, "[]".to_owned())
+    }
+
+    /// Says that these nodes are revoked for ever.
+    fn accusing(site: &Site, node: &str, others: &[&str]) -> Self {
+        let accuse = |name| json!({ "role": "node", "name": name, "through": u64::MAX });
+        let revocations = Vec::from_iter(others.iter().map(accuse));
+        Self::answering(site, node, json!({ "highest_serial": 0, "revocations": revocations }).to_string())
+    }
+
+    fn answering(site: &Site, node: &str, body: String) -> Self {
+        let answer =
+            format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\nconnection: close\r\n\r\n{body}", body.len());
         let mut tls = Credential::load(&site.path(&format!("{node}/node.pem"))).unwrap().open_server_config();
         tls.alpn_protocols = vec![Lane::Control.protocol().to_vec()];
         let (tls, address) = (Arc::new(tls), site.address(node));
@@ -76,8 +90,7 @@ impl Impostor {
                 let mut stream = StreamOwned::new(ServerConnection::new(tls.clone()).unwrap(), socket);
                 if stream.read(&mut [0; 4096]).is_ok_and(|bytes| bytes > 0) {
                     followed.fetch_or(stream.conn.alpn_protocol().is_some(), Ordering::SeqCst);
-                    _ = stream
-                        .write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\nconnection: close\r\n\r\n[]");
+                    _ = stream.write_all(answer.as_bytes());
                 }
             }
         });
@@ -191,6 +204,36 @@ fn a_credential_from_a_fast_clock_is_revoked_and_a_right_clock_can_still_replace
 }
 
 #[test]
+fn a_gateway_whose_credential_was_issued_under_a_fast_clock_is_revoked() {
+    let mut site = Site::with_nodes(1);
+    site.run_with(&site.run("token create --role gateway"), &join_gateway("g1"));
+    let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
+    let authority = Authority::load(&site.path("n1/authority.pem")).unwrap();
+    authority.issue_with(Role::Gateway, "g1", tomorrow).unwrap().save(&site.path("g1/gateway.pem")).unwrap();
+    site.start("gateway", "g1");
+    until("g1 runs", || site.run("gateway list --json").matches(r#""running": true"#).count() == 2);
+
+    site.run("credential revoke gateway g1 --yes");
+
+    assert!(site.run("credential revoked").contains(&format!("through serial {}", tomorrow.0)));
+}
+
+#[test]
+fn a_credential_that_was_issued_under_a_fast_clock_and_never_used_is_revoked() {
+    expect_failure("the credential still works", || {
+        let site = Site::with_nodes(1);
+        let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
+        let authority = Authority::load(&site.path("n1/authority.pem")).unwrap();
+        authority.issue_with(Role::Admin, "ada", tomorrow).unwrap().save(&site.path("ada.pem")).unwrap();
+
+        site.run("credential revoke admin ada --force --yes");
+
+        let (status, _) = Api::new(&site.path("ada.pem"), site.founder).call("GET /disks", &[], "");
+        assert!(status != 200, "the credential still works");
+    });
+}
+
+#[test]
 fn one_token_admits_one_node_of_a_name() {
     let site = Site::with_nodes(1);
     let join = || format!("join node {}", node_arguments("n2", free_address()));
@@ -219,6 +262,26 @@ fn an_admin_does_not_believe_a_revoked_node_even_one_who_was_away_when_it_was_re
 
     site.set_admins_nodes("n1", &[impostor.address]);
     assert!(site.refusal("", "disk list").contains("Revoked"));
+}
+
+#[test]
+fn a_revoked_node_does_not_turn_an_admin_against_the_others() {
+    let mut site = Site::with_nodes(4);
+    site.run("disk create web-1 1G");
+    site.add_admin("away");
+    site.stop("n4");
+    site.run("credential revoke node n4 --yes");
+    let impostor = Impostor::accusing(&site, "n4", &["n1", "n2", "n3"]);
+
+    site.set_admins_nodes("away", &[impostor.address, site.founder, site.address("n2")]);
+
+    // On a busy machine the others may answer too late, and the operator must then delete the list.
+    until("the admin is told the truth", || {
+        let lists = site.path("away").read_dir().unwrap().flatten().filter(is_list);
+        lists.for_each(|list| fs::remove_file(list.path()).unwrap());
+        let listed = site.command("--config away/admin.toml disk list").output().unwrap();
+        String::from_utf8_lossy(&listed.stdout).contains("web-1")
+    });
 }
 
 #[test]
