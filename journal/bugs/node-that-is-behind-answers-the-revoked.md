@@ -10,12 +10,16 @@ Those requests exist for the time when there is no quorum, and without one a nod
 
 ## What was tried
 
-Everything else now passes through the log. No fix is possible for these while they are to work without a quorum.
+Everything else now passes through the log. `force-quorum` names its caller, and each voter that has applied the revocation ignores it. No fix is possible for the rest while it is to work without a quorum.
 
 ## Cost
 
-None.
+The message that forces a quorum has changed.
 
 ## Test
 
-`a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum`, which is expected to fail.
+`a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum`, which is expected to fail, and `voters_that_know_of_a_revocation_let_its_subject_force_no_quorum`.
+
+## Attack
+
+The node that was behind passed `force-quorum` on to voters that knew better. They now check the caller.

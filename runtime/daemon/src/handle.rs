@@ -9,7 +9,7 @@ use paddock_client::Environment;
 use paddock_consensus::{QuorumStatus, RunningVoter};
 use paddock_control::Unavailable;
 use paddock_credentials::{Authority, Identity, WebTokenVerifier};
-use paddock_membership::{Attachment, EpochRecord, Event, Outcome, ProposalId, View};
+use paddock_membership::{Attachment, Caller, EpochRecord, Event, Outcome, ProposalId, View};
 use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToNodeControl};
 use paddock_replica::ScrubProgress;
@@ -88,8 +88,10 @@ impl Handle {
     }
 
     /// Passes on the operator's statement that the waiting voters were not restored from old copies (voter-recovery rule).
-    pub fn force_quorum(&self, seen: Vec<RunningVoter>) {
-        self.0.plane.try_call(|task, now| task.handle_node_input(now, ToNodeControl::ForceQuorum(seen)));
+    pub fn force_quorum(&self, seen: Vec<RunningVoter>, caller: Option<Caller>) {
+        self.0
+            .plane
+            .try_call(|task, now| task.handle_node_input(now, ToNodeControl::ForceQuorum { seen, caller }));
     }
 
     /// The progress of this node's scrub. With `start`, it first scrubs the event log and begins a pass over the store.

@@ -34,7 +34,7 @@ pub(super) async fn force_quorum(State(cluster): State<Cluster>, Json(request): 
         let session = Session(u64::from_str_radix(&process.session, 16).ok()?);
         Some(RunningVoter { node: NodeId::of(&voter.node), session, has_whole_log: process.has_whole_log })
     };
-    cluster.handle.force_quorum(request.voters.iter().filter_map(process).collect());
+    cluster.handle.force_quorum(request.voters.iter().filter_map(process).collect(), cluster.caller);
 }
 
 /// Show the progress of this node's scrub

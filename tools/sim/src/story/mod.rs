@@ -298,7 +298,7 @@ impl Cluster {
 
     pub fn force_quorum(&mut self, through: HostId) {
         let seen = self.quorum_status(through).running;
-        self.world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum(seen)));
+        self.world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum { seen, caller: None }));
     }
 
     pub fn run_for(&mut self, span: Duration) {
