@@ -79,6 +79,12 @@ pub fn data_of(stamp: Stamp, block: u16) -> Vec<u8> {
     data
 }
 
+/// Whether the page is what [`data_of`] gives for some block.
+pub(crate) fn is_data(page: &[u8]) -> bool {
+    let (word, payload) = (&page[..16], *page.first_chunk().expect("a page has a word"));
+    payload != [0; 12] && word == crc_neutral_word(payload)
+}
+
 pub fn build(range: BlockRange, with_data: bool, mut version_of: impl FnMut(u16) -> Version) -> Blocks {
     let mut blocks = BlocksBuilder::new(range.start);
     for block in range.iter() {

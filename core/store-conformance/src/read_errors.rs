@@ -9,7 +9,7 @@ use paddock_types::{BlockRange, Losses, SlotId, Time};
 
 use crate::Engine;
 use crate::bench::{Bench, Dying, FIRST, MIB, read, settings, version, write};
-use crate::model::{SlotModel, build, object};
+use crate::model::{SlotModel, build, is_data, object};
 use crate::seeds::for_each_seed;
 use crate::workload::{SLOTS, Workload};
 
@@ -95,19 +95,52 @@ pub(crate) fn reads_that_fail_now_and_then_lose_nothing<E: Engine>() {
             workload.bench.device.restore_reads();
             workload.bench.run_until(Time::NEVER);
         }
-        workload.run_until_idle();
-        workload.bench.lose_power();
-        assert_eq!(workload.bench.store.lost(), Losses::None);
-        for slot in SLOTS {
-            let mut expected = SlotModel::default();
-            for (op, result) in &workload.history {
-                if op.slot() == Some(slot) && matches!(result, Some(Ok(_))) {
-                    expected.apply(op);
-                }
-            }
-            assert!(workload.bench.contents(slot) == Ok(expected), "slot {slot} has lost something");
-        }
+        assert_nothing_is_lost(workload);
     });
+}
+
+pub(crate) fn a_page_of_data_that_some_starts_cannot_read_loses_nothing<E: Engine>() {
+    for_each_seed(60, |seed| {
+        let mut workload = Workload::<E>::new(seed);
+        for _ in 0..8 {
+            workload.run(12).unwrap();
+            workload.run_until_idle();
+            let Workload { random, bench, .. } = &mut workload;
+            bench.device.lose_power();
+            if random.bool() {
+                bench.device.restore_reads();
+            }
+            let mut offsets = bench.device.pages();
+            offsets.retain(|&offset| is_data(&bench.device.page(offset)[0]));
+            // An engine's log usually comes first.
+            offsets.truncate(if random.bool() { 16 } else { usize::MAX });
+            if let Some(offset) = random.choice(offsets) {
+                bench.device.fail_reads_of(offset);
+            }
+            if let Err(refusal) = E::Store::open(&mut bench.device, bench.settings) {
+                assert!(matches!(refusal, OpenError::Unreadable { .. }), "{refusal}");
+                bench.device.restore_reads();
+            }
+            bench.reopen();
+        }
+        workload.bench.device.restore_reads();
+        assert_nothing_is_lost(workload);
+    });
+}
+
+fn assert_nothing_is_lost<E: Engine>(mut workload: Workload<E>) {
+    workload.run_until_idle();
+    workload.bench.lose_power();
+    assert_eq!(workload.bench.store.lost(), Losses::None);
+    for slot in SLOTS {
+        let mut expected = SlotModel::default();
+        for (op, result) in &workload.history {
+            if op.slot() == Some(slot) && matches!(result, Some(Ok(_))) {
+                expected.apply(op);
+            }
+        }
+        assert!(workload.bench.contents(slot) == Ok(expected), "slot {slot} has lost something");
+    }
 }
 
 /// Whichever pages cannot be read, the store either refuses to start and writes nothing, or is the same store
