@@ -92,11 +92,11 @@ impl Drive {
     }
 
     #[track_caller]
-    fn run(&self, line: &str) {
+    pub(super) fn run(&self, line: &str) {
         succeed(&mut shell(&self.folder, line));
     }
 
-    fn attempt(&self, line: &str) -> bool {
+    pub(super) fn attempt(&self, line: &str) -> bool {
         shell(&self.folder, line).output().is_ok_and(|output| output.status.success())
     }
 }

@@ -119,6 +119,39 @@ fn as_root_a_bad_sector_in_the_event_log_does_not_keep_a_node_from_starting() {
 }
 
 #[test]
+fn as_root_a_page_of_the_event_log_that_no_voter_could_read_for_one_start_is_not_erased() {
+    with_private_mounts(|| {
+        let (rig, first, _) = node_with_an_event();
+        let [second, third] = ["n2", "n3"].map(|node| Drive::install(&rig, node, Kind::Ext4));
+        let (drives, nodes) = ([first, second, third], ["n1", "n2", "n3"]);
+        let disk = "latest-disk.latest-disk";
+        rig.run(&format!("disk create {disk} 4M"));
+        rig.client(disk).write(0, &[1; 4096]).unwrap();
+        for drive in &drives {
+            until("the event is on the drive", || !drive.medium().find(b"latest-disk").is_empty());
+        }
+        rig.kill(&nodes).unwrap();
+        for drive in &drives {
+            let sectors = drive.medium().find(b"latest-disk");
+            drive.medium().bad = sectors;
+        }
+        rig.start(&nodes).unwrap();
+        for drive in &drives {
+            until("the log is set aside", || drive.attempt("ls data/events.unreadable-*"));
+        }
+        rig.kill(&nodes).unwrap();
+
+        for drive in &drives {
+            drive.medium().bad.clear();
+            drive.run("mv data/events.unreadable-* data/events");
+        }
+        rig.start(&nodes).unwrap();
+        rig.settle();
+        assert_eq!(rig.client(disk).read(0, 4096).unwrap(), [1; 4096]);
+    });
+}
+
+#[test]
 fn as_root_a_bad_sector_under_data_in_the_write_ahead_log_costs_no_commit() {
     with_private_mounts(|| {
         let rig = three_nodes();
