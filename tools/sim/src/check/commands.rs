@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{Claim, Command, Event, State, View};
+use paddock_membership::{Claim, Command, Entry, Event, State, View};
 use paddock_types::{DiskId, Position};
 
 use super::Violation;
@@ -21,11 +21,12 @@ impl CommandCheck {
             for disk in before.disks().filter(|disk| disk.ownership.claims().any(Claim::protects)) {
                 self.last_used.insert(disk.id, before.position());
             }
-            for (proposal, (_, outcome)) in entry.proposals.iter().zip(state.apply(&entry).outcomes) {
+            let outcomes = state.apply(&entry).outcomes;
+            for (index, (proposal, (_, outcome))) in entry.proposals.iter().zip(outcomes).enumerate() {
                 if let Event::Command(command, from) = &proposal.event
                     && outcome.is_ok()
                     && before.outcome_of(proposal.id).is_none()
-                    && self.hits_unseen_guest(command, from.seen, &before)
+                    && self.hits_unseen_guest(command, from.seen, &part_way(&before, &entry, index))
                 {
                     return Err(Violation::LateCommand { command: format!("{command:?}") });
                 }
@@ -48,4 +49,11 @@ impl CommandCheck {
             _ => false,
         }
     }
+}
+
+/// The state after the entry's first `count` proposals, which may have begun or ended claims.
+fn part_way(before: &State, entry: &Entry, count: usize) -> State {
+    let mut state = before.clone();
+    state.apply(&Entry { proposals: entry.proposals[..count].to_vec(), ..entry.clone() });
+    state
 }
