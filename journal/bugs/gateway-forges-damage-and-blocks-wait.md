@@ -14,7 +14,7 @@ sent no hint.
 A repair that a gateway's read starts is charged to that gateway as a hint is. So it is limited in rate, `WRITES_MISSED` names the gateway, and it is overruled
 after the grace period once the nodes have compared their copies.
 
-The forged blocks still count as damaged, and can fill a node's list of damaged blocks.
+The forged blocks still count as damaged, but [do not hide other disks'](forged-damage-hides-real-damage.md).
 
 ## Cost
 

@@ -4,10 +4,10 @@
 //! A suspect object is rechecked only after a delay. Most damage has been repaired by then, and is never
 //! listed. While there is no damage, nothing here runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use paddock_membership::{BlockId, Event};
+use paddock_membership::{BlockId, Event, State};
 use paddock_store_api::{BlockStore, Done};
 use paddock_types::{BlockRange, Content, ObjectId, Time};
 
@@ -65,8 +65,9 @@ impl DamageTracker {
     ) {
         if let (Some(recheck), Ok(Done::Blocks(blocks))) = (&mut self.recheck, result) {
             let damaged = blocks.iter().filter(|(_, version, _)| version.content == Content::Damaged);
-            recheck.found.extend(damaged.map(|(block, ..)| BlockId { object, block }));
-            recheck.found.truncate(BlockId::MAX_LISTED);
+            for (block, ..) in damaged.take(BlockId::MAX_LISTED) {
+                add_fairly(&mut recheck.found, BlockId { object, block }, &cx.view);
+            }
         }
         self.check_next_object(cx);
     }
@@ -93,5 +94,21 @@ impl DamageTracker {
         if self.found != cx.view.damage_on(cx.me) {
             cx.propose(Event::Damaged { node: cx.me, blocks: self.found.clone() });
         }
+    }
+}
+
+/// Adds a block to the list. If that is full, the disk that has the most of it loses its last. A gateway can
+/// forge damage on its own disks, and could otherwise hide that of all others.
+fn add_fairly(list: &mut Vec<BlockId>, block: BlockId, state: &State) {
+    list.push(block);
+    if list.len() > BlockId::MAX_LISTED {
+        let mut count_and_last = BTreeMap::<_, (usize, usize)>::new();
+        for (index, block) in list.iter().enumerate() {
+            let disk = state.layer(block.object.layer).map(|layer| layer.lineage);
+            let (count, last) = count_and_last.entry(disk).or_default();
+            (*count, *last) = (*count + 1, index);
+        }
+        let (_, last) = count_and_last.into_values().max().expect("the list is full");
+        list.remove(last);
     }
 }

@@ -1,9 +1,9 @@
 //! A block with no good copy reads as an error until it is overwritten, and holds up nothing else (promise 7).
 
 use paddock_gateway::IoError;
-use paddock_membership::{Command, Intent, MemberState};
+use paddock_membership::{BlockId, Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
-use paddock_types::GatewayId;
+use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BYTES};
 
 use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent};
 
@@ -26,6 +26,35 @@ fn a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() 
     assert_eq!(cluster.read(guest, block), "wednesday");
     cluster.wait_until(|cluster| lost_blocks(cluster).is_empty());
     cluster.settle();
+}
+
+#[test]
+fn damage_that_a_gateway_forges_on_its_own_disk_does_not_hide_another_disk_s_lost_block() {
+    let (mut cluster, hostile, own) = monday(Sim::new().nodes(3));
+    let block = cluster.create_disk("web-2");
+    let guest = cluster.open(cluster.gateway(2), block);
+    cluster.write(guest, block, "monday");
+    corrupt_everywhere(&mut cluster, block);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    cluster.wait_until(|cluster| lost_blocks(cluster) == [("web-2", 0)]);
+
+    // Blocks are listed in the order of their slots, so the gateway forges damage in all that it can.
+    let objects = cluster.disk(own).size.div_ceil(OBJECT_BYTES);
+    for index in (0..objects).map(|object| object * OBJECT_BYTES / BLOCK_BYTES as u64) {
+        for forged in (1..=BlockId::MAX_LISTED as u64).map(|offset| own.plus(index + offset)) {
+            let mut forgery = cluster.forgery(forged, "");
+            forgery.version.content = Content::Damaged;
+            for node in cluster.replicas(forged) {
+                assert!(cluster.forge(hostile.gateway, node, forgery).is_done());
+            }
+        }
+    }
+    for node in cluster.nodes() {
+        cluster.scrub(node);
+    }
+
+    cluster.wait_until(|cluster| lost_blocks(cluster).len() == BlockId::MAX_LISTED);
+    assert!(lost_blocks(&cluster).contains(&("web-2", 0)), "the forged damage has hidden the real");
 }
 
 #[test]
