@@ -1,4 +1,4 @@
-# A disk that is rolled back to an unreconciled snapshot can read two ways
+# A disk that is rolled back to an unreconciled snapshot could read two ways
 
 ## How it showed
 
@@ -7,17 +7,23 @@ another host. The block reads as before, and as the hidden one once the replica 
 
 ## Cause
 
-Other hosts [wait for a reconciliation](unreconciled-snapshot-reads-two-ways.md) only when they read a snapshot, or a clone's base. A disk's own layers are read at once,
+Other hosts [waited for a reconciliation](unreconciled-snapshot-reads-two-ways.md) only when they read a snapshot, or a clone's base. A disk's own layers are read at once,
 or a VM that has moved would stall whenever a node reboots.
 
-## What was tried
+## Fix
 
-Nothing yet, for lack of time. The rollback could wait for the reconciliation, as an export does.
+A disk records when it was rolled back, for as long as a layer that it went back to is unreconciled. Until then it is read like a clone of that snapshot:
+every gateway waits, unless it alone wrote those layers. Later snapshots make no read wait. If the snapshot is removed meanwhile, its layer is
+not reopened until it has been reconciled, because a top layer never is.
+
+Refusing the rollback would have been simpler, but would also have kept the snapshot's own host from it whenever a replica is away.
 
 ## Cost
 
-None.
+After such a rollback, reads and partial writes on another host wait for the reconciliation, and so for a replica that is away. So does the coalescing of
+that snapshot, if it is removed. One more field in a disk's history.
 
 ## Test
 
-*sim* `a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_another_host`, which is expected to fail.
+*sim* `a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_another_host`,
+`a_disk_that_is_rolled_back_waits_neither_on_its_own_host_nor_for_later_snapshots`

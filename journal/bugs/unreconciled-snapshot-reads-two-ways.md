@@ -16,7 +16,7 @@ clone's base, and no flattening begins from it. `disk export` waits on the write
 
 Hearing all three replicas would not have been enough, since a coalesce or a move can drop the odd copy later. So the 40 ms comparison is gone.
 
-A disk itself, also one that was rolled back to such a snapshot, is still read without waiting. It holds whatever its hosts wrote.
+A disk itself is still read without waiting, [unless it was rolled back](rollback-to-an-unreconciled-snapshot-reads-two-ways.md) to such a snapshot. It holds whatever its hosts wrote.
 
 ## Cost
 

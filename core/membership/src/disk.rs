@@ -109,6 +109,10 @@ pub enum Writers {
 }
 
 impl Writers {
+    pub(crate) fn has_other_than(self, gateway: GatewayId) -> bool {
+        self != Self::None && self != Self::One(gateway)
+    }
+
     #[must_use]
     pub(crate) fn union(self, other: Self) -> Self {
         match (self, other) {

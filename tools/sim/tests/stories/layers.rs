@@ -1,7 +1,6 @@
 //! Nodes coalesce and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
 
 use paddock_gateway::WaitReason;
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Transfer};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Interception, Sim, Thread, Traffic};
 use paddock_types::{
@@ -244,7 +243,7 @@ fn a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_a
 
 #[test]
 fn a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_another_host() {
-    expect_failure("appeared after a read had found that it never happened", || {
+    for is_snapshot_removed in [false, true] {
         let mut cluster = Sim::new().start();
         let block = cluster.create_disk("web-1");
         let guest = cluster.open(cluster.gateway(1), block);
@@ -256,6 +255,9 @@ fn a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_anoth
         cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
         cluster.command(Command::RollBack { disk: block.disk, snapshot: "daily".into() });
         cluster.run_for(MOMENT);
+        if is_snapshot_removed {
+            remove_snapshot(&mut cluster, block, "daily");
+        }
         let reader = cluster.open(cluster.gateway(2), block);
 
         let first = cluster.begin_read(reader, block);
@@ -264,7 +266,31 @@ fn a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_anoth
         cluster.start(hider);
         finish_transfers(&mut cluster);
         assert_eq!(cluster.finish(first), Ok(cluster.read(reader, block)));
-    });
+        cluster.wait_until(|cluster| cluster.disk(block).history.sealed.is_empty() == is_snapshot_removed);
+    }
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_waits_neither_on_its_own_host_nor_for_later_snapshots() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let away = cluster.replicas(block)[0];
+    cluster.stop(away, Ending::Goodbye);
+    take_snapshot(&mut cluster, block, "first");
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    cluster.command(Command::RollBack { disk: block.disk, snapshot: "first".into() });
+    cluster.run_for(MOMENT);
+    let guest = cluster.open(guest.gateway, block);
+    assert_eq!(cluster.read(guest, block), "monday");
+
+    cluster.start(away);
+    finish_transfers(&mut cluster);
+    cluster.stop(away, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    take_snapshot(&mut cluster, block, "second");
+    cluster.close(guest);
+    let moved = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(moved, block), "tuesday");
 }
 
 #[test]
