@@ -205,6 +205,9 @@ impl Clients {
         match self.clients.get_mut(key).map(|client| &mut client.stage) {
             Some(Stage::Open(frontend)) => {
                 frontend.on_event(event);
+                if event.is_read_closed() {
+                    core.note_hang_up(self.clients[key].usage.id);
+                }
                 self.schedule_receive(key);
             }
             Some(Stage::Opening(pending)) if pending.has_hung_up() => {
@@ -374,6 +377,7 @@ impl Clients {
             &Stage::Disconnected(ending) => ending,
         };
         client.stage = Stage::Disconnected(ending);
+        core.note_hang_up(client.usage.id);
         if ending == Ending::Closed && !client.usage.is_idle() {
             core.begin_closing(now, client.usage.id);
         }

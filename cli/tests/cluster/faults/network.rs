@@ -172,3 +172,25 @@ fn a_host_that_is_cut_off_with_two_replicas_is_served_nothing_once_its_disk_has_
         assert!(writer.write(0, &NEW).is_err(), "a write was acknowledged after `{take}`");
     }
 }
+
+#[test]
+fn a_write_of_a_guest_that_ended_while_its_host_was_cut_off_does_not_appear_at_the_destination() {
+    let rig = Rig::with(&paddock_dev::Options { gateways: 2, ..rig::options() });
+    rig.run("disk create vm 4M");
+    let mut source = rig.client("vm");
+    source.write(0, &OLD).unwrap();
+    rig.run("disk migrate vm --to g2");
+    let mut destination = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT).unwrap();
+
+    let partition = rig.cut_off(&["g1".to_owned()]);
+    source.timeout = Duration::from_millis(200);
+    assert!(source.write(0, &NEW).is_err());
+    drop(source);
+    assert_eq!(destination.read(0, 4096).unwrap(), OLD);
+
+    drop(partition);
+    rig::until("the source has released the disk", || {
+        rig.attempt("disk migrate vm --finish").status.success()
+    });
+    assert!(destination.read(0, 4096).unwrap() == OLD, "the block has changed between two reads");
+}

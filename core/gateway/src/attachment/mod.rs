@@ -128,11 +128,24 @@ impl DiskAttachment {
     }
 
     /// Takes out the deferred I/O that may never start: its client was fenced, or the host has lost the disk.
-    pub(crate) fn take_fenced(&mut self, me: Attachment, disk: Option<&Disk>) -> Vec<Requester> {
+    ///
+    /// The same goes for a write at a migration's source whose client `has_left`. The destination does not wait
+    /// for a source that has lost its attachment, and may have read the block since.
+    pub(crate) fn take_fenced(
+        &mut self,
+        me: Attachment,
+        disk: Option<&Disk>,
+        has_left: impl Fn(u64) -> bool,
+    ) -> Vec<Requester> {
         let has_claim = disk.is_some_and(|disk| disk.ownership.claims().any(|claim| claim.by == me));
-        let is_fenced = |(_, requester): &mut (Piece, Requester)| {
+        let is_source =
+            disk.and_then(|disk| disk.ownership.destination()).is_some_and(|claim| claim.by != me);
+        let is_fenced = |(piece, requester): &mut (Piece, Requester)| {
             !has_claim
-                || matches!(*requester, Requester::Guest { request, .. } if request <= self.fenced_through)
+                || requester.guest_request().is_some_and(|request| {
+                    request <= self.fenced_through
+                        || (is_source && piece.purpose.writes() && has_left(request))
+                })
         };
         self.deferred.extract_if(.., is_fenced).map(|(_, requester)| requester).collect()
     }

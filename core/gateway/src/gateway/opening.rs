@@ -18,6 +18,8 @@ pub(super) struct Client {
     pub(super) identity: ClientIdentity,
     kind: ClientKind,
     pub(super) may_write: bool,
+    /// One side has hung up on the connection, which still has requests.
+    pub(super) has_left: bool,
     /// `None` unless the client may write, and may repeat its writes on another connection.
     pub(super) guard: Option<ReconnectGuard>,
 }
@@ -37,7 +39,15 @@ impl Gateway {
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));
         self.clients.insert(
             client,
-            Client { export: export.to_owned(), target: None, identity, kind, may_write: false, guard: None },
+            Client {
+                export: export.to_owned(),
+                target: None,
+                identity,
+                kind,
+                may_write: false,
+                has_left: false,
+                guard: None,
+            },
         );
         let serial = self.cx.draw_serial();
         self.claimant(export).connect(now, serial, client, identity, kind);
@@ -48,6 +58,14 @@ impl Gateway {
     /// client's export that was logged before the client came.
     pub fn view(&self) -> &View {
         &self.cx.view
+    }
+
+    /// Says that either side has hung up, although requests may still be read from the connection. If its writes
+    /// have to wait at a migration's source, they fail.
+    pub fn note_hang_up(&mut self, client: ClientId) {
+        if let Some(client) = self.clients.get_mut(&client) {
+            client.has_left = true;
+        }
     }
 
     /// Says that a client has closed its connection, ahead of the [`close`](Self::close) that follows its last

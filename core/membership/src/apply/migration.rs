@@ -133,6 +133,19 @@ impl Change<'_> {
         self.change_ownership(id, |ownership| *ownership = ownership.owner().cloned().into());
     }
 
+    /// Ends the migration, bars the destination's host, and has the replicas refuse its reads. Beside a source
+    /// each of those needs the log. Without one it needs only the disk's generation, which must therefore end.
+    pub(super) fn take_from_destination(&mut self, id: DiskId) {
+        self.end_destination_claim(id, BarScope::Host);
+        self.end_migration(id);
+        let (generation, disk) = (self.generation(), self.disk_mut(id));
+        match (disk.ownership.owner(), disk.attachment) {
+            (Some(_), _) => {}
+            (None, Some(_)) => self.fence_attachment(id),
+            (None, None) => disk.generation = generation,
+        }
+    }
+
     pub(super) fn end_destination_claim(&mut self, id: DiskId, scope: BarScope) {
         if let Some(Some(destination)) = self.change_migration(id, |migration| migration.destination.take()) {
             self.bar(id, &destination, scope);

@@ -187,8 +187,7 @@ impl Change<'_> {
                 (migration.from, migration.is_abandoned) = (None, true);
             });
         } else if ownership.destination().is_some() {
-            self.end_destination_claim(id, BarScope::Host);
-            self.end_migration(id);
+            self.take_from_destination(id);
         }
         if self.disk_mut(id).attachment.is_some() {
             self.fence_attachment(id);
@@ -208,8 +207,7 @@ impl Change<'_> {
         };
         for id in Vec::from_iter(self.state.disks().filter(is_concerned).map(|disk| disk.id)) {
             if self.disk(id)?.ownership.is_destination(host) {
-                self.end_destination_claim(id, BarScope::Host);
-                self.end_migration(id);
+                self.take_from_destination(id);
             }
             let disk = self.disk(id)?;
             if disk.attached_to() == Some(host) {

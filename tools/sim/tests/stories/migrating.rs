@@ -4,7 +4,7 @@ use paddock_gateway::WaitReason;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
-use crate::{monday, orphan_tuesday};
+use crate::{MOMENT, monday, orphan_tuesday};
 
 /// Names the second gateway as the destination, and opens the disk there.
 fn open_at_destination(cluster: &mut Cluster, block: Block) -> Guest {
@@ -93,4 +93,62 @@ fn a_destination_reads_beside_a_source_that_goes_on_writing_while_a_replica_is_a
         assert_eq!(cluster.read(destination, block), word);
     }
     assert_eq!(cluster.disk(block).generation, generation, "the source was interrupted");
+}
+
+#[test]
+fn a_guest_that_has_moved_and_only_reads_is_answered_no_more_once_its_disk_has_been_taken() {
+    for evicts in [false, true] {
+        let (mut cluster, source, block) = monday(Sim::new());
+        let moved = open_at_destination(&mut cluster, block);
+        cluster.close(source);
+        cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+        assert_eq!(cluster.read(moved, block), "monday");
+        cluster.intercept(Traffic::Events, &cluster.everyone(), &[moved.gateway]);
+
+        let host = cluster.gateway_id(moved.gateway);
+        cluster.command(if evicts {
+            Command::Evict { host }
+        } else {
+            Command::TakeOver { disk: block.disk }
+        });
+        cluster.wait_until(|cluster| cluster.disk(block).ownership.destination().is_none());
+        cluster.run_for(MOMENT);
+
+        let read = cluster.begin_read(moved, block);
+        assert!(cluster.stalls(read) || cluster.finish(read).is_err(), "the former host was answered");
+    }
+}
+
+#[test]
+fn a_write_that_a_fenced_source_holds_for_a_guest_that_has_ended_does_not_appear_at_the_destination() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    let cuts = [Traffic::Io, Traffic::Events, Traffic::Heartbeats]
+        .map(|traffic| cluster.intercept(traffic, &[source.gateway], &cluster.nodes()));
+    cluster.begin_write(source, block, "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.close(source);
+    assert_eq!(cluster.read(destination, block), "monday");
+
+    for cut in cuts {
+        cluster.release(cut);
+    }
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    assert_eq!(cluster.read(destination, block), "monday");
+}
+
+#[test]
+fn a_destination_reads_once_a_stalled_write_of_the_source_has_ended() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let [reached, second, third] = cluster.replicas(block);
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.intercept_all(Traffic::Resyncs);
+    let stall = cluster.intercept(Traffic::Io, &[source.gateway], &[second, third]);
+    cluster.begin_write(source, block, "tuesday");
+    cluster.wait_for_copy(reached, block, "tuesday");
+
+    let read = cluster.begin_read(destination, block);
+    assert!(cluster.stalls(read));
+    cluster.release(stall);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
