@@ -22,3 +22,7 @@ A VM cannot start on a disk while a diff is checked against it.
 ## Test
 
 *cluster* `a_diff_keeps_every_guest_out_from_its_first_check_to_its_snapshot`
+
+## Attack
+
+By reading only: a take-over, a removal and a rollback between any two steps of the command, and a second client on either side of a migration. Nothing was found.

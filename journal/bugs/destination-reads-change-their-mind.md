@@ -30,3 +30,12 @@ is reported gone is fenced and attaches the disk again, which leaves it unclean.
 
 *sim* `a_write_that_a_dead_source_left_on_one_replica_does_not_appear_between_two_reads_at_the_destination`,
 `a_guest_that_has_moved_with_an_unclean_disk_settles_what_it_reads`, `a_destination_does_not_return_a_write_that_is_on_one_replica_so_far`
+
+## Attack
+
+A source that had been fenced [still made the writes of a guest that had ended](ended-source-writes-behind-the-destination.md), which is fixed.
+Beside a stalled write of the source, a read waits and then returns that write: *sim* `a_destination_reads_once_a_stalled_write_of_the_source_has_ended`.
+The three mutants of this fix each fail their story.
+
+By reading: a destination that is broken into can attach the disk of an absent source and write it, and the source is not barred. Replicas cannot tell such a write from a repair, and
+that host could take the disk at any time anyway. [The limits](../../docs/security.md#limits) now say so.

@@ -20,3 +20,7 @@ A request for a bitmap that cannot be given is refused only after the export has
 ## Test
 
 *cluster* `a_gateway_that_has_missed_a_rollback_gives_no_dirty_bitmap_of_the_history_before_it`
+
+## Attack
+
+By reading only: bitmaps after a rollback, a flattening and a forced quorum, on an unclean disk, and at a migration's destination. Nothing was found.

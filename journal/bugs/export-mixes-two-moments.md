@@ -20,3 +20,7 @@ A VM cannot start on a disk while it is exported. Export a snapshot to avoid tha
 ## Test
 
 *cluster* `an_export_keeps_a_guest_on_its_own_host_out_until_it_ends`
+
+## Attack
+
+By reading only: a take-over, a removal and a rollback between any two steps of the command, and a second client on either side of a migration. Nothing was found.

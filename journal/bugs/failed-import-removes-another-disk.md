@@ -23,3 +23,7 @@ Five new commands in the log, with their routes in the admin API, and one more f
 ## Test
 
 *cluster* `an_import_that_fails_leaves_another_disk_of_its_name_alone`, `an_import_writes_nothing_to_a_disk_that_took_its_name_before_it_opened`
+
+## Attack
+
+By reading only: a take-over, a removal and a rollback between any two steps of the command, and a second client on either side of a migration. Nothing was found.

@@ -23,3 +23,7 @@ The forged blocks still count as damaged, but [do not hide other disks'](forged-
 ## Test
 
 *sim* `a_repair_that_a_gateway_starts_by_reading_damage_of_its_own_making_counts_as_its_claim`
+
+## Attack
+
+Filling a node's list of damaged blocks [hid another disk's lost block](forged-damage-hides-real-damage.md), which is fixed.

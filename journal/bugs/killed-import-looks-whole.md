@@ -20,3 +20,7 @@ One more entry in the log for each import and apply. A disk with half a diff mus
 ## Test
 
 *cluster* `the_disk_of_a_killed_import_is_shown_as_unfinished_and_serves_nobody`, `a_disk_with_half_a_diff_is_unfinished_until_it_is_rolled_back`
+
+## Attack
+
+By reading only: a take-over, a removal and a rollback between any two steps of the command, and a second client on either side of a migration. Nothing was found.

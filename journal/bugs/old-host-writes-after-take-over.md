@@ -23,3 +23,10 @@ These commands take up to one heartbeat interval longer, and about a lease if tw
 ## Test
 
 *cluster* `a_host_that_is_cut_off_with_two_replicas_is_served_nothing_once_its_disk_has_been_taken`
+
+## Attack
+
+A destination that had only read [was still answered](destination-reads-after-take-over.md), which is fixed.
+
+By reading: a node becomes `Away` only by its goodbye or by the lease rule. One that is being removed becomes `Out` as soon as it has no slots, and is then not waited for,
+although it may have a lease. That would matter only if it were cut off, handed its last slot over and retired within one lease, together with another replica. This was not staged.

@@ -20,3 +20,8 @@ None.
 ## Test
 
 *membership* `a_gateway_that_never_said_hello_is_fenced_when_the_disk_is_attached_to_another`
+
+## Attack
+
+Read every path that ends a host's access. A take-over and a rollback end any attachment, and a cancelled migration that of its destination, whether or not the gateway has said hello.
+`gateway evict` refuses a gateway that never said hello, and so reports no false success.

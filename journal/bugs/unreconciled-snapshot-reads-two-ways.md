@@ -27,3 +27,8 @@ and the new data has been compared, at 96 MiB a second. Snapshots that only node
 
 *sim* `a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_another_host_s_clone`;
 *cluster* `the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_told_not_to`
+
+## Attack
+
+Followed a layer's writers through coalescing, reopening, flattening and a rollback, by reading. Only [the rollback](rollback-to-an-unreconciled-snapshot-reads-two-ways.md) got round the wait, and is fixed.
+The two mutants of this fix each fail their story. A reconciliation yields to its disk's coalesces and flattening, so readers also wait for whatever holds those up.
