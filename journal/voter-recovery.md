@@ -79,6 +79,7 @@ The store's note and the voter's share one module, `runtime/daemon/src/notes`, a
 | The folder is on a drive | The node runs without notes. |
 | The node is run once by another user | Root removes the notes. Any other user is refused if the folder is root's. |
 | The node is run with another environment | The folder is named in `node.toml`, and nowhere else. |
+| `notes` is changed, and later changed back | The data folder remembers the last folder, and [the node removes that](bugs/notes-go-stale-when-their-folder-is-changed.md). |
 | Another host has had the name | The newcomer revokes the older credentials, and the note names its credential's serial. |
 | A second process of the node runs on the host | The folder is locked, and it does not start. |
 | A VM is reverted with its memory | That looks like a pause, and has no cure with three or five voters. A process that notices removes its notes. |

@@ -20,3 +20,7 @@ The notes lay in a folder that anybody could write, which each process chose ane
 ## Test
 
 The tests in `runtime/daemon/src/notes/tests.rs`.
+
+## Attack
+
+Changing `notes` in the configuration and back [left a stale note](notes-go-stale-when-their-folder-is-changed.md). Reading the checks of the folder showed nothing else.

@@ -1,7 +1,9 @@
 //! A node's data folder, which contains the event log and usually the store. A lock keeps any other process out of it.
 
+use std::ffi::OsStr;
 use std::fs::{DirBuilder, File, TryLockError};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +12,7 @@ use paddock_credentials::Credential;
 use paddock_device::StoreFile;
 use paddock_membership::{Settings, View};
 use paddock_types::{ClusterId, NodeId};
-use rustix::fs::IFlags;
+use rustix::fs::{IFlags, XattrFlags};
 
 use crate::event_log::{self, EventLog};
 use crate::notes::Notes;
@@ -36,7 +38,7 @@ pub fn init(credential: &Credential, node: &NodeConfig, settings: Settings) -> R
     check_unused(node)?;
     let settings = Settings { cluster: credential.cluster(), ..settings };
     let founder = NodeId::of(&credential.identity().name);
-    let mut note = Notes::open(node.notes.as_deref(), credential)?.voter;
+    let mut note = folder.open_notes(node.notes.as_deref(), credential)?.voter;
     note.write(Some(paddock_consensus::GENESIS_NOTE))?;
     let genesis = match note.read() {
         Some(_) => paddock_consensus::genesis_with_note(settings, founder),
@@ -112,6 +114,28 @@ impl DataFolder {
             Err(TryLockError::WouldBlock) => Err(DaemonError::FolderInUse(path.into())),
             Err(TryLockError::Error(source)) => Err(DaemonError::File { path: path.into(), source }),
         }
+    }
+
+    /// Opens the node's notes, and removes those that it last kept elsewhere. They would go stale, and be believed if
+    /// the configuration were changed back. Their place is in an extended attribute, which outlasts emptying the folder.
+    pub(crate) fn open_notes(
+        &self,
+        notes: Option<&Path>,
+        credential: &Credential,
+    ) -> Result<Notes, DaemonError> {
+        let attribute = format!("user.paddock.notes.{}", credential.identity().name);
+        let place = notes.map_or([].as_slice(), |notes| notes.as_os_str().as_bytes());
+        let mut buffer = [0; 4096];
+        let length = rustix::fs::fgetxattr(&self.handle, &attribute, &mut buffer).unwrap_or(0);
+        if buffer[..length] != *place {
+            let former = Path::new(OsStr::from_bytes(&buffer[..length]));
+            if crate::notes::is_in_memory(former) {
+                crate::notes::remove(former);
+            }
+            // Not every file system has extended attributes.
+            _ = rustix::fs::fsetxattr(&self.handle, &attribute, place, XattrFlags::empty());
+        }
+        Notes::open(notes, credential)
     }
 
     pub(crate) fn log_path(&self) -> PathBuf {

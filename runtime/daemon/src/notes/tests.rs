@@ -5,6 +5,7 @@ use paddock_credentials::{Authority, Role};
 use tempfile::TempDir;
 
 use super::*;
+use crate::data_folder::DataFolder;
 
 const LOG: LogWatermark = LogWatermark { term: 7, last: LogId { term: 6, position: Position(40) } };
 const COMMITS: Watermark = Watermark { boot: Epoch(3), commits: 12, store: StoreId(9) };
@@ -54,6 +55,22 @@ fn notes_outlive_the_process_but_not_the_host() {
     remove(&host.folder());
     assert!(!host.folder().exists());
     assert_eq!(host.finds(), (None, None));
+}
+
+#[test]
+fn notes_are_not_believed_after_the_node_has_run_with_another_folder_or_with_none() {
+    let (host, data) = (Host::new(), TempDir::new().unwrap());
+    if rustix::fs::setxattr(data.path(), "user.probe", b"", rustix::fs::XattrFlags::empty()).is_err() {
+        return eprintln!("skipped: the temporary folder has no extended attributes");
+    }
+    let data = DataFolder::lock(data.path()).unwrap();
+    let start = |notes: Option<&Path>| data.open_notes(notes, &host.credential).unwrap().voter;
+    for meanwhile in [Some(host.memory.path().join("other")), None] {
+        start(Some(&host.folder())).write(Some(LOG)).unwrap();
+        assert_eq!(start(Some(&host.folder())).read(), Some(LOG));
+        start(meanwhile.as_deref());
+        assert_eq!(start(Some(&host.folder())).read(), None);
+    }
 }
 
 #[test]
