@@ -19,3 +19,7 @@ One more epoch for a node that has moved, and a new event.
 ## Test
 
 `a_cluster_comes_back_although_every_node_has_a_new_address`.
+
+## Attack
+
+Only read. A change of address names the rejoin that it follows, and a process that has been replaced proposes none. Renumbering with incomplete contacts was not staged.
