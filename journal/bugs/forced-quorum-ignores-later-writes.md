@@ -18,9 +18,7 @@ Nothing noticed a store that was ahead of the log. The command looked only at wh
   Entries that come with a refusal are installed only within the term of the receiver's last one, and are otherwise fetched.
 - `force-quorum` says that it is not safe unless the whole logs meet every majority. It names the processes that the operator saw, each of which first hears those logs.
 
-What is left: if the entries that are given up included a forced quorum themselves, and no surviving voter has even heard its term, the era is used twice.
-That is a known issue. Its cure would be for each store to record the era under which it serves, and for the forced voters to skip past it. There was no time for that change of the store's format.
-A store that dropped a slot in the abandoned history, and recorded no later epoch, is not recognised as ahead.
+Two siblings have their own files: [an era that is used twice](era-is-used-twice.md), and [a store that deleted data](store-deleted-data-in-an-abandoned-history.md).
 
 ## Cost
 
@@ -31,3 +29,9 @@ and not taken from a refusal. The state, heartbeats' replies and `POST /self/for
 
 The stories in `forced_quorums.rs`, `a_node_of_the_abandoned_history_stops_however_late_it_returns`, `entries_of_another_history_that_come_with_a_refusal_are_not_installed`,
 `forcing_a_quorum_applies_only_to_the_processes_that_the_operator_saw` and `forcing_a_quorum_is_called_safe_only_if_the_whole_logs_meet_every_majority`.
+
+## Attack
+
+The two siblings were staged as stories, and fixed. The mutant `forced_history_reuses_ids` was applied by hand, and its story failed.
+A store that has only recorded an epoch or two of the abandoned history can still pass for current. It has then deleted nothing, and its stamps lose against later ones.
+Writes that went to a disk or a layer that only the abandoned history had are lost, as `force-quorum` warns.

@@ -5,7 +5,7 @@
 //! so does every leader that it helps to elect. The first entry of such a term begins the era, before anything
 //! else can be ordered. Generations and ids carry their era in their high bits, and so outrank all that were lost.
 
-use paddock_types::{Epoch, Generation, Position};
+use paddock_types::{Epoch, Generation, HistoryMark, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
@@ -45,7 +45,8 @@ impl Era {
 /// The first entry of an era.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct EraStart {
-    pub(crate) era: Era,
+    /// A forced voter skips a random number of terms, so this tells two uses of one era apart.
+    pub(crate) term: u64,
     pub(crate) position: Position,
     pub(crate) epoch: Epoch,
 }
@@ -57,7 +58,30 @@ impl State {
 
     /// The era of this history's entry at `position`, which must be no later than the state's own.
     pub fn era_at(&self, position: Position) -> Era {
-        self.eras.iter().rfind(|start| start.position <= position).map_or(Era::default(), |start| start.era)
+        Era::of_term(self.mark_at(position).era_term)
+    }
+
+    /// Names the state's last entry.
+    pub fn mark(&self) -> HistoryMark {
+        self.mark_at(self.position)
+    }
+
+    fn mark_at(&self, position: Position) -> HistoryMark {
+        let start = self.eras.iter().rfind(|start| start.position <= position);
+        HistoryMark { era_term: start.map_or(0, |start| start.term), position }
+    }
+
+    /// Whether the entry is in this state's history.
+    pub(crate) fn has_had(&self, mark: HistoryMark) -> bool {
+        mark.position <= self.position && self.mark_at(mark.position) == mark
+    }
+
+    /// Whether the entry is of an era that this history has neither shared nor skipped. Stamps of that era could
+    /// win against later writes.
+    pub(crate) fn may_be_outranked_by(&self, mark: HistoryMark) -> bool {
+        let era = Era::of_term(mark.era_term);
+        let is_rival = |start: &EraStart| Era::of_term(start.term) == era && start.term != mark.era_term;
+        era > self.era() || self.eras.iter().any(is_rival)
     }
 
     /// The epoch that the latest forced quorum began, or epoch 0 if there has been none.

@@ -22,7 +22,7 @@ pub struct Member {
     pub watermark: Watermark,
     /// The process that made that join or rejoin.
     pub session: Session,
-    /// The highest serial with which it has arrived, or that it had when its intent was last set.
+    /// The highest serial with which it has arrived, or that it had when it was removed.
     pub serial: u64,
     /// Credentials of its name with a lower serial belong to hosts that it has replaced.
     pub first_serial: u64,

@@ -52,6 +52,11 @@ pub enum Refusal {
     #[error("{name} cannot join: its name has the same hash as {other}\n  next:  give it another name")]
     NameCollides { name: String, other: String },
     #[error(
+        "{name} has a drive from another history of the cluster, whose writes could undo later ones\n  \
+         next:  keep a copy of its data folder, and run `paddock node replace-drive` on its host"
+    )]
+    OtherHistory { name: String },
+    #[error(
         "{name} was removed from the cluster\n  next:  to use its host again, empty its folders and join with a new token"
     )]
     Removed { name: String },

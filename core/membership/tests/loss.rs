@@ -19,7 +19,7 @@ fn replace_drives(cluster: &mut Cluster, names: &[&str]) {
 /// Every node loses power, and all but these return.
 fn black_out(cluster: &mut Cluster, dead: &[&str]) {
     let names = Vec::from_iter(cluster.state.members().map(|(_, member)| member.name.clone()));
-    let proof = DriveProof { complete_before: cluster.state.epoch(), last: None };
+    let proof = DriveProof { complete_before: cluster.state.epoch(), last: None, ..DriveProof::default() };
     for name in names.iter().filter(|name| !dead.contains(&name.as_str())) {
         let arrival = Arrival { proof, ..cluster.arrival(name, "") };
         cluster.arrive(arrival).unwrap();
@@ -154,7 +154,11 @@ fn lost_stamps_that_are_reported_again_after_a_restart_of_every_node_are_not_los
         for (name, losses) in [("n1", Losses::None), ("n2", losses), ("n3", Losses::None)] {
             let arrival = cluster.arrival(name, "");
             let complete_before = if name == "n3" { Epoch(1) } else { recorded };
-            let proof = DriveProof { complete_before, last: arrival.proof.last.filter(|_| !has_lost_power) };
+            let proof = DriveProof {
+                complete_before,
+                last: arrival.proof.last.filter(|_| !has_lost_power),
+                ..DriveProof::default()
+            };
             cluster.arrive(Arrival { losses, proof, ..arrival }).unwrap();
         }
 

@@ -369,3 +369,24 @@ fn a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started
     let wiped = Arrival { serial, ..cluster.arrival("n1", "z1") };
     assert_eq!(cluster.arrive(wiped), Err(Refusal::Removed { name: "n1".into() }));
 }
+
+#[test]
+fn a_store_is_refused_if_it_has_served_in_an_era_that_this_history_has_neither_shared_nor_skipped() {
+    let mut cluster = Cluster::new(3, 3);
+    let term_of = |era: u64, skipped: u64| (era << 32) + skipped;
+    let position = cluster.state.position().next();
+    cluster.state.apply(&Entry { position, term: term_of(2, 7), proposals: Vec::new() });
+
+    for (era_term, is_refused) in [
+        (0, false),
+        (term_of(1, 5), false),
+        (term_of(2, 7), false),
+        (term_of(2, 5), true),
+        (term_of(3, 7), true),
+    ] {
+        let mut arrival = cluster.arrival("n1", "");
+        arrival.proof.relies_on = HistoryMark { era_term, position };
+        let expected = if is_refused { Err(Refusal::OtherHistory { name: "n1".into() }) } else { Ok(()) };
+        assert_eq!(cluster.arrive(arrival), expected, "term {era_term}");
+    }
+}

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use paddock_store_api::{BlockStore, Device, Done, Identity, MemoryDevice, Op, OpenError, Requester};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{
-    BlockRange, DriveProof, Epoch, GatewayId, LayerId, Losses, NodeId, ObjectIndex, Peer, SlotId, StoreId,
-    Time,
+    BlockRange, DriveProof, Epoch, GatewayId, HistoryMark, LayerId, Losses, NodeId, ObjectIndex, Peer,
+    Position, SlotId, StoreId, Time,
 };
 
 use crate::Engine;
@@ -53,16 +53,18 @@ pub(crate) fn restarts_and_checkpoints_leave_the_watermark_alone<E: Engine>() {
 
 pub(crate) fn what_a_store_can_prove_outlasts_restarts_and_checkpoints_until_its_next_boot<E: Engine>() {
     let mut bench = Bench::<E>::new(E::tiny(settings::<E>(64 * MIB)));
+    let relies_on = HistoryMark { era_term: 1 << 32, position: Position(20) };
+    bench.store.rely_on(relies_on);
     bench.apply(Op::Boot { epoch: Epoch(5) });
     bench.apply(Op::RecordEpoch { epoch: Epoch(7) });
     for sequence in 1..300 {
         bench.apply(write(object(0, 0, 0), 0..10, version(sequence, Data)));
     }
     bench.lose_power();
-    assert_eq!(bench.store.proof(), DriveProof { complete_before: Epoch(7), last: None });
+    assert_eq!(bench.store.proof(), DriveProof { complete_before: Epoch(7), last: None, relies_on });
 
     bench.apply(Op::Close);
-    let closed = DriveProof { complete_before: Epoch(7), last: Some(bench.store.watermark()) };
+    let closed = DriveProof { complete_before: Epoch(7), last: Some(bench.store.watermark()), relies_on };
     for _ in 0..3 {
         bench.lose_power();
         bench.run_until_idle();
@@ -75,7 +77,10 @@ pub(crate) fn what_a_store_can_prove_outlasts_restarts_and_checkpoints_until_its
 
     bench.apply(Op::Boot { epoch: Epoch(9) });
     bench.lose_power();
-    assert_eq!(bench.store.proof(), DriveProof { complete_before: Epoch(9), last: None });
+    assert_eq!(
+        bench.store.proof(),
+        DriveProof { complete_before: Epoch(9), last: None, ..DriveProof::default() }
+    );
     assert_eq!(bench.store.lost(), Losses::None);
 }
 

@@ -37,12 +37,43 @@ fn a_host_does_not_vote_beside_a_replacement_that_was_forced() {
 
 #[test]
 fn a_host_does_not_vote_beside_a_forced_replacement_although_a_voter_restarts_before_the_revocation() {
-    expect_failure("two entries were installed at one position", || {
-        force_a_replacement_and_start_the_first_host(|cluster| {
-            cluster.kill([1]);
-            cluster.start([1]);
-        });
+    force_a_replacement_and_start_the_first_host(|cluster| {
+        cluster.kill([1]);
+        cluster.start([1]);
     });
+}
+
+#[test]
+fn a_forced_replacement_that_restarts_before_anything_is_ordered_still_revokes_the_first_host() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    cluster.power_off(cluster.all());
+    cluster.hosts[2].file.clear();
+    cluster.hosts[2].serial = 2;
+    cluster.start(cluster.all());
+    cluster.run_for(seconds(3));
+
+    // Only the newcomer hears the command. The others restart too, and so forget its proposals.
+    let seen = cluster.quorum_status(2).running.clone();
+    cluster.cut_off(&[2]);
+    cluster.tell(2, |process, now| process.control.force_quorum(now, seen, None));
+    cluster.run_for(millis(100));
+    cluster.kill(cluster.all());
+    cluster.cuts.clear();
+    cluster.start(cluster.all());
+    cluster.settle(seconds(5));
+    assert!(cluster.newest.is_revoked("node/n2", 1));
+}
+
+#[test]
+fn a_new_host_with_a_copy_of_the_first_host_s_drive_revokes_it_before_it_votes() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    cluster.power_off([2]);
+    cluster.hosts[2].serial = 2;
+    cluster.start([2]);
+    cluster.wait(seconds(3), "it votes", |cluster| cluster.process(2).control.leader().is_some());
+    assert!(cluster.newest.is_revoked("node/n2", 1));
 }
 
 /// Voter 1 is cut off just after the quorum is forced, and so misses the revocation.

@@ -11,7 +11,7 @@ impl Change<'_> {
         if era <= self.state.era() {
             return;
         }
-        self.state.eras.push(EraStart { era, position: self.state.position, epoch: self.epoch });
+        self.state.eras.push(EraStart { term, position: self.state.position, epoch: self.epoch });
         // The stores may have data of disks and layers that this log has never heard of.
         self.state.last_id = self.state.last_id.max(era.first_number());
         // Any disk may have been written in a later generation than its own, and by a writer that never quiesced.

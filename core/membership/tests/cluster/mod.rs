@@ -116,7 +116,11 @@ impl Cluster {
             drive_watermark: self.store(name).watermark,
             heard_watermark: None,
             losses: Losses::None,
-            proof: DriveProof { complete_before: self.state.epoch(), last: Some(self.store(name).watermark) },
+            proof: DriveProof {
+                complete_before: self.state.epoch(),
+                last: Some(self.store(name).watermark),
+                ..DriveProof::default()
+            },
         }
     }
 

@@ -52,6 +52,7 @@ impl From<Refusal> for ApiError {
             Refusal::GraceTooShort { .. } => (Kind::Invalid, "grace_too_short"),
             Refusal::BadWeight => (Kind::Invalid, "bad_weight"),
             Refusal::Shrinks { .. } => (Kind::Invalid, "shrinks"),
+            Refusal::OtherHistory { .. } => (Kind::Conflict, "other_history"),
             Refusal::NameCollides { .. } => (Kind::Conflict, "name_collides"),
             Refusal::NameTaken { .. } => (Kind::Conflict, "name_taken"),
             Refusal::Removed { .. } => (Kind::Conflict, "removed"),

@@ -39,7 +39,7 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
     let mut state = cluster.view.state().clone();
     let join = |state: &mut State, name, store| {
         let found = Watermark { store: StoreId(store), ..Watermark::default() };
-        let proof = DriveProof { complete_before: state.epoch(), last: Some(found) };
+        let proof = DriveProof { complete_before: state.epoch(), last: Some(found), ..DriveProof::default() };
         let event = arrival(state, name, Session(state.position().0), found, Losses::None, proof);
         assert!(apply(state, [event]), "{name} is refused");
     };

@@ -1,20 +1,26 @@
 //! A forced quorum that gives entries up, beside stores that were written under those (voter-recovery rule).
 
-use paddock_known_issue::expect_failure;
+use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
 
 use crate::{minutes, monday};
 
 /// Two of three nodes go on for a while, and then lose their logs. The operator forces a quorum with the third.
 fn lose_the_entries_of(cluster: &mut Cluster, block: Block, events: impl FnOnce(&mut Cluster, HostId)) {
-    let [stale, first, second] = cluster.replicas(block);
+    let [stale, first, _] = cluster.replicas(block);
+    go_back_to(cluster, stale, |cluster| events(cluster, first));
+}
+
+/// The others go on without the `stale` voter, and then all lose their logs.
+fn go_back_to(cluster: &mut Cluster, stale: HostId, events: impl FnOnce(&mut Cluster)) {
     cluster.stop(stale, Ending::PowerLoss);
-    events(cluster, first);
+    events(cluster);
     for host in cluster.everyone() {
         cluster.stop(host, Ending::PowerLoss);
     }
-    cluster.lose_log(first);
-    cluster.lose_log(second);
+    for node in cluster.nodes_but(&[stale]) {
+        cluster.lose_log(node);
+    }
     for host in cluster.everyone() {
         cluster.launch(host);
     }
@@ -68,6 +74,59 @@ fn a_store_that_is_ahead_of_a_forced_log_is_not_trusted_until_it_is_rebuilt() {
     assert!(!cluster.state().trusts(cluster.id(ahead), cluster.slot_id(block)));
 }
 
+#[test]
+fn a_store_that_deleted_a_disk_under_entries_that_were_given_up_is_not_trusted() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.close(guest);
+    let (ahead, slot) = (cluster.replicas(block)[1], cluster.slot_id(block));
+    cluster.create_disk("web-2");
+    cluster.intercept_all(Traffic::Resyncs);
+    lose_the_entries_of(&mut cluster, block, |cluster, node| {
+        cluster.command(Command::RemoveDisk { disk: block.disk, force: true });
+        cluster.wait_until(|cluster| cluster.objects_on(node) == 0);
+        cluster.run_for(cluster.lease());
+    });
+
+    assert!(!cluster.state().trusts(cluster.id(ahead), slot));
+}
+
+#[test]
+fn a_store_that_handed_a_slot_over_under_entries_that_were_given_up_is_not_trusted() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(6));
+    cluster.close(guest);
+    let replicas = cluster.replicas(block);
+    let (drained, slot) = (replicas[0], cluster.slot_id(block));
+    let stale = cluster
+        .nodes_but(&replicas)
+        .into_iter()
+        .find(|&node| cluster.member(node).zone != cluster.member(drained).zone);
+    let stale = stale.unwrap();
+    go_back_to(&mut cluster, stale, |cluster| {
+        // No later departure makes the store record a later epoch.
+        cluster.wait_until(|cluster| !cluster.member(stale).state.is_present());
+        cluster.command(Command::SetIntent { node: cluster.id(drained), intent: Intent::Drain });
+        cluster.wait_until(|cluster| cluster.objects_on(drained) == 0);
+        cluster.run_for(cluster.lease());
+        cluster.intercept_all(Traffic::Resyncs);
+    });
+
+    assert!(!cluster.state().trusts(cluster.id(drained), slot));
+}
+
+/// Its store would otherwise take stamps of an era that it has not recorded.
+#[test]
+fn a_node_that_runs_throughout_a_forced_quorum_rejoins() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [running, rebooted, dead] = cluster.replicas(block);
+    cluster.stop_all(&[rebooted, dead], Ending::PowerLoss);
+    cluster.launch(rebooted);
+    cluster.run_for(minutes(1));
+    let before = cluster.member(running).rejoin_epoch;
+
+    cluster.force_quorum(running);
+    cluster.wait_until(|cluster| cluster.member(running).rejoin_epoch > before);
+}
+
 /// In the entries that were given up, the absent node may have rejoined and shared a write with this one.
 #[test]
 fn after_a_forced_quorum_an_unproven_drive_waits_even_for_a_replica_that_left_long_before() {
@@ -112,10 +171,8 @@ fn a_write_outranks_those_that_were_given_up_although_they_followed_a_forced_quo
     });
     cluster.accept_loss();
 
-    expect_failure("acknowledged after a later generation had passed over it", move || {
-        let guest = cluster.open(cluster.gateway(1), block);
-        cluster.write(guest, block, "wednesday");
-        create_disks(&mut cluster, "later");
-        assert_eq!(cluster.read(guest, block), "wednesday");
-    });
+    let guest = cluster.open(cluster.gateway(1), block);
+    cluster.write(guest, block, "wednesday");
+    create_disks(&mut cluster, "later");
+    assert_eq!(cluster.read(guest, block), "wednesday");
 }
