@@ -17,3 +17,4 @@
 | The audit's guests | Their threads overwrote each other over up to ten connections. | They send the same requests over one. A single client has a process of its own, or borrows its guest's in order to write beside it. A destination's readers end before its guest starts. In `cloned_gateway` the clone's guests have the originals' processes. |
 | `a_cluster_warns_while_writes_still_fit_and_a_discard_returns_the_space` | qemu-io discarded while the test's own client had the disk open. | That client closes between its fills. The checks are the same. |
 | `reads_are_not_sent_again_while_a_slow_replica_refuses_those_of_an_older_epoch` | Its staging took the last read for the whole backlog, but reads end in any order: that one was among the 90 of 500 that had ended. | More than half must be unanswered at the new epoch. The check itself is the same. |
+| `info_gives_the_size_and_a_minimum_block_of_one_byte` | It expected a writable export to offer several connections, which the fix withdraws. | The same bytes, with that one flag clear. |

@@ -24,7 +24,7 @@ fn info_gives_the_size_and_a_minimum_block_of_one_byte() {
     assert_eq!(ask(&mut handshake, 6, &named("web-1")), Ok(Some(Query::Describe("web-1".into()))));
     handshake.describe(DISK);
 
-    let export = vec![0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0b1001, 0b0110_1101];
+    let export = vec![0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0b1000, 0b0110_1101];
     let block_sizes = vec![0, 3, 0, 0, 0, 1, 0, 0, 0x10, 0, 2, 0, 0, 0];
     assert_eq!(option_replies(&mut handshake), [(3, export), (3, block_sizes), (ACK, vec![])]);
 }
