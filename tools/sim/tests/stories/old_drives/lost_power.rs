@@ -307,3 +307,23 @@ fn right_although_the_verifier_comes_back_with_a_drive_from_an_earlier_start() {
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
+
+/// An accepted wait. The slot has one whole copy, and the hung replica may have a write that is on no other.
+#[test]
+fn waits_after_an_accepted_loss_for_a_hung_replica_that_has_yet_to_be_asked() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, rebuilding, hung] = cluster.replicas(block);
+    for node in [rebuilding, hung] {
+        cluster.wipe(node);
+    }
+    for node in [rebuilding, hung] {
+        cluster.start(node);
+    }
+    cluster.pause(hung, &[Thread::Data]);
+    cluster.accept_loss();
+    cluster.disconnect(guest);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = waiting_read(&mut cluster, guest, block);
+    cluster.resume(hung);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
