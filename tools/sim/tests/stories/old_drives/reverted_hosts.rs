@@ -9,8 +9,17 @@ use crate::{MOMENT, monday, seven_nodes};
 
 /// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
 fn revert_a_replica(meanwhile: impl FnOnce(&mut Cluster, HostId)) -> (Cluster, Guest, Block, [HostId; 2]) {
+    revert_a_replica_after(|_, guest, _| guest, meanwhile)
+}
+
+/// The same, where `prepare` comes before the snapshot, and returns the guest that will write.
+fn revert_a_replica_after(
+    prepare: fn(&mut Cluster, Guest, Block) -> Guest,
+    meanwhile: impl FnOnce(&mut Cluster, HostId),
+) -> (Cluster, Guest, Block, [HostId; 2]) {
     let [(mut cluster, guest, block), (earlier, ..)] = [(); 2].map(|()| {
         let (mut cluster, guest, block) = monday(seven_nodes());
+        let guest = prepare(&mut cluster, guest, block);
         cluster.run_for(cluster.lease() * 2);
         (cluster, guest, block)
     });
@@ -96,5 +105,39 @@ fn a_reverted_node_stops_when_the_log_shows_what_it_has_forgotten() {
 fn right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write() {
     let (mut cluster, guest, block, [_, partner]) = revert_a_replica(|_, _| {});
     cluster.stop(guest.gateway, Ending::Kill);
+    expect_failure("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
+}
+
+/// Its note went back with it, and proves the drive. Only the voters can tell.
+#[test]
+fn a_reverted_node_that_is_killed_before_it_finds_out_is_not_trusted() {
+    let (mut cluster, _, block, [reverted, partner]) =
+        revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 8));
+    // The voters' latest heartbeats then show the older watermark.
+    let answers = cluster.intercept(Traffic::Heartbeats, &cluster.everyone(), &[reverted]);
+    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[reverted]);
+    cluster.run_for(cluster.lease() / 4);
+    assert!(cluster.control(reverted).is_some());
+    cluster.stop(reverted, Ending::Kill);
+    cluster.lose(answers);
+    cluster.lose(entries);
+    cluster.start(reverted);
+    assert!(!is_trusted(&cluster, reverted, block));
+    awaits(&mut cluster, block, |cluster| cluster.resume(partner));
+}
+
+/// The second gateway's link has carried nothing since the snapshot, so the revert has not broken it.
+#[test]
+fn right_although_a_reverted_host_is_asked_over_a_link_that_was_idle() {
+    let use_both_gateways = |cluster: &mut Cluster, guest: Guest, block| {
+        cluster.close(guest);
+        let other = cluster.open(cluster.gateway(2), block);
+        cluster.write(other, block, "monday");
+        cluster.close(other);
+        cluster.open(guest.gateway, block)
+    };
+    let (mut cluster, _, block, [reverted, partner]) =
+        revert_a_replica_after(use_both_gateways, |cluster, _| cluster.run_for(cluster.lease() / 8));
+    cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
     expect_failure("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
 }
