@@ -27,3 +27,12 @@ Each departure or rejoin costs every node one small commit, and each turn of the
 
 `right_after_one_node_lost_power_and_its_last_write`, `the_last_copy_is_not_replaced_from_an_old_drive_when_its_node_runs_out_of_grace`,
 `a_coalesce_does_not_copy_from_an_old_drive_while_the_last_copy_is_away` and the other stories in `old_drives/proofs.rs`. Each step of the rule has a mutant.
+
+## Attack
+
+The rule was read against the code for kills, clean stops and notes at each stage of a rejoin, for moves before, during and after the loss, and for rebuilds and verifications that a second rollback undoes.
+No stale read was found. With unproven drives counted at once, the stories of the move and of the coalesce fail, each on too few copies of an acknowledged write.
+
+No story covered a verifier that hands its place to another node. `an_old_drive_waits_for_the_replica_that_has_taken_over_the_last_copy` now does, with a mutant.
+
+The simulator's excuse for a write that both drives have lost also counts a drive whose node has yet to rejoin, although that loss may still be noticed. That was left, since its count of copies can run at such a moment.

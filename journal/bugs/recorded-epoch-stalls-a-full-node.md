@@ -21,3 +21,8 @@ None
 ## Test
 
 `no_wait_when_the_source_has_a_full_file_system`, `a_node_whose_drive_hung_over_the_record_of_an_epoch_is_trusted_when_it_rejoins`
+
+## Attack
+
+By reading only. A record can be in memory and not yet durable when a read or a barrier is answered. Nothing relies on it then: replies and the note carry the durable watermark, a rejoin waits for the record,
+and the mark of a clean stop follows it in the same queue.

@@ -28,4 +28,15 @@ A node that cannot reach a majority of the voters serves no new link, although i
 ## Test
 
 `right_although_a_host_is_reverted_with_its_memory` and `a_reverted_node_stops_when_the_log_shows_what_it_has_forgotten` pass.
-`right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write` is expected to fail.
+`right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write` and `right_although_a_reverted_host_is_asked_over_a_link_that_was_idle` are expected to fail.
+
+## Attack
+
+- **A kill before the node finds out.** Its note went back with it and proves the drive, but the voters keep the furthest watermark that they have heard, so it is not trusted:
+  `a_reverted_node_that_is_killed_before_it_finds_out_is_not_trusted`.
+- **A link that was idle.** That does give a stale read, and now has its expected failure. The node cannot tell how long a link has been idle, since its clock went back too. The gateway could close
+  idle links sooner than after ten minutes. That would narrow the case and not end it, and every quiet guest would then wait for a handshake and for the voters, so it was left.
+  By reading, writes over such a link can also carry a node whose heartbeats are being lost past all that the voters have heard, and it then never finds out. Promise 7 now says so.
+- **A flood of new links.** A node then sends under five times its usual heartbeats, and never goes 200 ms without an answer: `a_flood_of_requests_for_a_heartbeat_adds_few_and_delays_none_for_long`.
+  For 600 nodes that works out at under 4,000 heartbeats a second for each voter, which was not measured.
+- **Promise 4** did not mention the wait of a link's first request. It now does.

@@ -18,4 +18,9 @@ None
 
 ## Test
 
-`a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_starts_again`
+`a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_starts_again`, and with real processes
+`a_node_that_finds_that_it_was_reverted_removes_its_notes_and_tells_its_drive`
+
+## Attack
+
+Only the simulator had run this path. The test with real processes sends a voter a heartbeat that the node never sent. It passed as the code was, and fails if the daemon keeps the notes or does not tell the drive.

@@ -19,3 +19,7 @@ None beyond [those of the rule](one-old-drive-gives-a-stale-read.md#cost).
 ## Test
 
 `right_although_corruption_of_the_last_commit_passes_for_a_torn_write`
+
+## Attack
+
+With unproven drives counted at once, the story fails with a stale read, so it does depend on the fix.

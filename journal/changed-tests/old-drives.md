@@ -41,3 +41,27 @@ heartbeats, and now make the voters forget them instead. `a_superseded_drive_is_
 
 `every_promise_holds_through_every_kind_of_fault` once had 45 runs that were checked in part, against a bound of 40. The bound stays. The simulator now goes on checking a run
 in which the operator only gave up a verifier.
+
+## The trial beside a hung replica
+
+It failed in two seeds with "I/O waited for n1 to be reported gone". In both, the operator had accepted a loss, the slot had one whole copy, and the hung node was one of the other two replicas. A rebuild after an accepted
+loss asks every replica that is not `Out` for what it has left, so that wait is intended. The trial used to be skipped after any loss of data, but an acceptance for nodes that are only `Out` records none.
+It now allows a wait in just such a slot, and only for one of its replicas. `waits_after_an_accepted_loss_for_a_hung_replica_that_has_yet_to_be_asked` requires the wait, and then the right answer.
+The reviewer below made this change, and nobody else has checked it yet.
+
+## Review
+
+Somebody who wrote none of the rule ran the 58 stories of the earlier `cluster_waits.rs` and `gateway_waits.rs` against it, with only the calls that no longer exist taken out or renamed. The other changes were read.
+None of the old stories got a wrong answer, except the three in which the operator gives up the last copy, which is a limit of promise 7.
+
+| Tests | Verdict |
+| --- | --- |
+| The six about which heartbeats confirm a drive | Confirmed. Four pass as they were. One asserts that a killed node is not verified, which its note now proves. In `a_voter_that_had_stopped_hearing_*` the old drive is noticed after a blackout, so the read now waits for the operator, which is an accepted cost. |
+| The five about when heartbeats spare the wait, and the one about the simulator's excuse | Confirmed. Four pass. One expects no wait after a loss of power, and one waits for a notice that no longer exists. |
+| `gateway_waits.rs` | Not as strict, and mended. Three stories still test something of their own, and are back in `gateways.rs`. One followed the last copy to an incoming replica, and had no successor: it is now `an_old_drive_waits_for_the_replica_that_has_taken_over_the_last_copy`. The others need a move from the old drive, test the gateway's record, or repeat a story that is left. |
+| `a_background_attachment_forgets_a_drive_rollback_*` | Confirmed by reading. It tested only the gateway's record. |
+| Those that were staged again | Confirmed. The old ones that were run fail for the reasons given. Where the new ones expect a wait, they require it and then the right answer. |
+| `catches_up_only_when_it_has_space` | It no longer asserts that the node is trusted for its stamps. `a_replica_that_has_only_the_stamps_*` and `right_although_the_last_data_is_wiped_*` still cover such a copy. |
+| Not listed: `a_blackout_before_the_first_commit_of_a_replaced_store_*`, `a_node_that_dies_again_before_it_has_rejoined_*`, `heartbeats_of_a_process_that_never_rejoined_*` | Confirmed. The first waits a moment for the record of an epoch, in place of a notice. The second drops a preamble about the voters' memory, and passes with it too. The third was renamed. |
+| `every_promise_holds_through_every_kind_of_fault` | Confirmed. Both bounds are the same. |
+| `blackouts.rs`, `a_cut_off_node_stops_answering_*`, `no_history_breaks_a_rule_and_every_one_heals` | Confirmed by reading. The last two keep every assertion. |
