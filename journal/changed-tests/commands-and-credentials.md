@@ -6,3 +6,11 @@
 | `access_and_withdrawn_tokens_survive_the_state_s_encoding` | It withdrew a serial that no token had, which is now refused. | It makes the token first. |
 | The consensus tests' `creation` | A command now names a position, and two tests propose 5,000 and 20,000 at once, which is more than the state remembers. | It names the last possible position, so that it is ordered and applied as before. |
 | `a_disk_from_creation_to_removal` | A disk's JSON has an `id` now. | The transcript has that line. |
+
+## Review
+
+- The runbook's test changes only how the new hosts get their credentials. The test of the encoding and the transcript assert what they did.
+- The consensus tests' `creation` passes the command rule by construction. Those tests are about ordering, and `core/membership/tests/late_commands.rs` checks the rule.
+- The reproduction of a revoked node that poses as the cluster was ported, because a stock node no longer starts on another cluster's log. The port counts any byte that a gateway sends the impostor, which is stricter. It shows both
+  halves of the bug on the program from before the fix, and neither on this one.
+- The other changes to `hosts/rogue.rs`, `hosts/security.rs` and the tests of credentials only add tests or follow new signatures.
