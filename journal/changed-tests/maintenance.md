@@ -18,3 +18,5 @@
 - The test of the longest reading still lets a stopwatch run on from it. The package's test checks more than it did.
 - The simulator's check of grace is stricter. Its check for needless moves exempts only new slots that are off their target, in a stretch of the log with a detour; a slot that starts at its target is checked as before.
 - `maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced` has since had its staging moved into two helpers, unchanged.
+- `the_plan_takes_every_node_through_a_reboot_and_stalls_nothing` and `a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away` failed, because the tests' cluster let a store claim an epoch that began after its node had left.
+  The rejoin rule rightly distrusts such a store. It now claims the epoch of its departure, and the tests themselves are unchanged.

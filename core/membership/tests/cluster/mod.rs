@@ -105,6 +105,9 @@ impl Cluster {
     /// What a new process of the node would say, with its store as it left it.
     pub fn arrival(&mut self, name: &str, zone: &str) -> Arrival {
         self.proposals += 1;
+        // A store records no epoch while its node is away.
+        let absent = self.state.member(id(name)).filter(|member| !member.state.is_present());
+        let complete_before = absent.map_or(self.state.epoch(), |member| member.continuity.left_at);
         Arrival {
             name: name.into(),
             zone: zone.into(),
@@ -117,7 +120,7 @@ impl Cluster {
             heard_watermark: None,
             losses: Losses::None,
             proof: DriveProof {
-                complete_before: self.state.epoch(),
+                complete_before,
                 last: Some(self.store(name).watermark),
                 ..DriveProof::default()
             },
