@@ -53,7 +53,7 @@ By somebody who wrote none of these changes. Each was compared with its earlier 
 | `random.rs` | Weaker by just the accepted cost. It still fails if five nodes or more need an operator, or if no log was lost. |
 | The audit's forced quorum | Stricter in that every round must force. Weaker in that the third node now returns before any I/O, which the rejoin rule requires. Read, not run. |
 | The audit's two replaced voters and its clone | As strict. Read, not run. |
-| The two ported reproductions | As strict: only the way to enrol, and an `accept-loss` where drives are unverified, differ. Their verdicts are untouched. Read, not run. |
+| The two ported reproductions | As strict: only the way to enrol, and an `accept-loss` where drives are unverified, differ. Their verdicts are untouched, and both behave. |
 | `only_entries_that_follow_the_rejoin_in_the_installed_term_are_recent` | Deleted without being listed. It tested the check for recent heartbeats, which went when drives began to prove themselves complete. |
 | The tests that replaced those of attestation, and the bookkeeping of `bad_drives.rs` | Not compared. |
 | The two ignored consensus tests | They hide no known bug. One only measures waits. The other, of 2,000 nodes, was ignored for its size before this rule. |
