@@ -9,7 +9,6 @@ pub(crate) mod call;
 pub(crate) mod comparison;
 mod health;
 pub(crate) mod listing;
-mod overtaken;
 mod ranking;
 pub(crate) mod read;
 pub(crate) mod resolver;

@@ -46,6 +46,10 @@ pub(super) struct Queue {
     pub is_anti_entropy: bool,
 }
 
+impl Priority {
+    pub(super) const COUNT: usize = 3;
+}
+
 impl Scope {
     pub(super) fn slot(self) -> SlotId {
         match self {

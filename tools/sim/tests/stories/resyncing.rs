@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::MemberState;
+use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
 
@@ -183,33 +183,63 @@ fn an_anti_entropy_pass_that_never_rests_does_not_hold_up_a_rebuild() {
     assert!(cluster.comes_within(cluster.lease() * 5, is_rebuilt));
 }
 
-#[test]
-fn a_catch_up_over_a_slow_link_stores_nearly_all_that_the_link_carries() {
+/// Stops a replica of the disk while 16 MiB are written. Returns it, and how long a link of this rate, which it has
+/// from now on, takes for them.
+fn miss_writes_behind_a_slow_link(cluster: &mut Cluster, bytes_per_second: u64) -> (HostId, Duration) {
     const OBJECTS: u64 = 16;
     const BLOCKS: u64 = 256;
+    let first = cluster.create_disk_of("web-1", OBJECTS * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), first);
+    let [slow, ..] = cluster.replicas(first);
+    cluster.stop(slow, Ending::Goodbye);
+    for object in 0..OBJECTS {
+        let write =
+            cluster.begin_long_write(guest, first.plus(object * u64::from(OBJECT_BLOCKS)), BLOCKS, "monday");
+        cluster.finish(write).unwrap();
+    }
+    cluster.limit_resyncs_to(slow, bytes_per_second);
+    (slow, Duration::from_secs(OBJECTS * BLOCKS * BLOCK_BYTES as u64 / bytes_per_second))
+}
+
+#[test]
+fn a_catch_up_over_a_slow_link_stores_nearly_all_that_the_link_carries() {
     for bytes_per_second in [64 << 10, 512 << 10, 4 << 20] {
         let mut cluster = Sim::new().nodes(3).auditing_one_write_in(1000).start();
-        let first = cluster.create_disk_of("web-1", OBJECTS * OBJECT_BYTES);
-        let guest = cluster.open(cluster.gateway(1), first);
-        let [slow, ..] = cluster.replicas(first);
-        cluster.stop(slow, Ending::Goodbye);
-        for object in 0..OBJECTS {
-            let write = cluster.begin_long_write(
-                guest,
-                first.plus(object * u64::from(OBJECT_BLOCKS)),
-                BLOCKS,
-                "monday",
-            );
-            cluster.finish(write).unwrap();
-        }
-        cluster.limit_resyncs_to(slow, bytes_per_second);
+        let (slow, at_full_rate) = miss_writes_behind_a_slow_link(&mut cluster, bytes_per_second);
         cluster.start(slow);
 
-        let at_full_rate = Duration::from_secs(OBJECTS * BLOCKS * BLOCK_BYTES as u64 / bytes_per_second);
         let has_caught_up = |cluster: &Cluster| cluster.member(slow).state == MemberState::Up;
         assert!(
             cluster.comes_within(at_full_rate * 5 / 4, has_caught_up),
             "at {bytes_per_second} bytes a second"
+        );
+    }
+}
+
+/// At the lower rate a single page takes longer than the gap between two epochs.
+#[test]
+fn a_catch_up_over_a_slow_link_ends_while_a_rebalance_makes_epochs() {
+    for bytes_per_second in [256 << 10, 2 << 20] {
+        let sim = Sim::new().nodes(7).tune(|it| it.consensus.balancer.max_moves = 1);
+        let mut cluster = sim.auditing_one_write_in(1000).start();
+        let (slow, at_full_rate) = miss_writes_behind_a_slow_link(&mut cluster, bytes_per_second);
+        let heavy = cluster.nodes_but(&[slow])[0];
+        for number in 0..4 {
+            cluster.create_disk_of(&format!("large-{number}"), 1 << 40);
+        }
+        cluster.command(Command::SetWeight { node: cluster.id(heavy), weight: 1000 });
+        cluster.wait_until(|cluster| cluster.state().moves().next().is_some());
+        cluster.start(slow);
+
+        let has_caught_up = |cluster: &Cluster| cluster.member(slow).state == MemberState::Up;
+        assert!(
+            cluster.comes_within(at_full_rate * 3, has_caught_up),
+            "at {bytes_per_second} bytes a second"
+        );
+        let is_moving = |cluster: &Cluster| cluster.state().moves().next().is_some();
+        assert!(
+            cluster.comes_within(minutes(1), is_moving),
+            "the rebalance ended too early to be in the way"
         );
     }
 }

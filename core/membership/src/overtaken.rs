@@ -16,8 +16,9 @@ const MIN_MEMORY: Duration = Duration::from_secs(2);
 /// trip too, and must not slow recovery down as a queue that lasts does.
 const GROWTH: Duration = Duration::from_millis(200);
 
+/// The longest round trip that an epoch has wasted lately.
 #[derive(Debug, Default)]
-pub(super) struct Overtaken {
+pub struct Overtaken {
     longest: Duration,
     until: Time,
     /// The most that `longest` may become in `epoch`.
@@ -26,7 +27,8 @@ pub(super) struct Overtaken {
 }
 
 impl Overtaken {
-    pub(super) fn observe(&mut self, now: Time, epoch: Epoch, round_trip: Duration) {
+    /// Takes the round trip of a request that was sent before `epoch` began, and has just been answered.
+    pub fn observe(&mut self, now: Time, epoch: Epoch, round_trip: Duration) {
         let longest = self.longest(now);
         if epoch != self.epoch {
             (self.epoch, self.limit) = (epoch, 2 * longest + GROWTH);
@@ -37,7 +39,8 @@ impl Overtaken {
         }
     }
 
-    pub(super) fn longest(&self, now: Time) -> Duration {
+    /// The figure to report to the leader.
+    pub fn longest(&self, now: Time) -> Duration {
         if now < self.until { self.longest } else { Duration::ZERO }
     }
 }
