@@ -183,6 +183,29 @@ fn an_anti_entropy_pass_that_never_rests_does_not_hold_up_a_rebuild() {
     assert!(cluster.comes_within(cluster.lease() * 5, is_rebuilt));
 }
 
+#[test]
+fn anti_entropy_does_not_pile_up_comparisons_while_its_peers_hang() {
+    let step = Duration::from_secs(10);
+    let sim =
+        Sim::new().tune(|it| (it.replica.anti_entropy_step, it.replica.anti_entropy_rest) = (step, step));
+    let mut cluster = sim.nodes(3).start();
+    cluster.create_disk_of("wide", 32 << 40);
+    let node = cluster.nodes()[0];
+    let received_in = |cluster: &mut Cluster, time| {
+        let before = cluster.counters(node).resync_received_bytes.total();
+        cluster.run_for(time);
+        cluster.counters(node).resync_received_bytes.total() - before
+    };
+    let two_visits = received_in(&mut cluster, step * 2);
+
+    let hang = cluster.intercept(Traffic::Resyncs, &cluster.nodes_but(&[node]), &[node]);
+    cluster.run_for(step * 8);
+    cluster.release(hang);
+    let backlog = received_in(&mut cluster, step / 2);
+    // Of the eight visits that fell due, one may have begun. The next one can follow it within that time.
+    assert!(backlog < 2 * two_visits, "{backlog} bytes, where two visits take {two_visits}");
+}
+
 /// Stops a replica of the disk while 16 MiB are written. Returns it, and how long a link of this rate, which it has
 /// from now on, takes for them.
 fn miss_writes_behind_a_slow_link(cluster: &mut Cluster, bytes_per_second: u64) -> (HostId, Duration) {
