@@ -15,6 +15,7 @@ impl World {
         if slots.is_empty() {
             return;
         }
+        self.accepted_before.extend(slots.iter().map(|&slot| (slot, self.guests.next_tag)));
         let (in_a_block, mut inspections) = (self.guests.sectors.in_a_block(), Inspections::new());
         for (id, sector) in Vec::from_iter(self.guests.histories.keys().copied()) {
             let index = ObjectIndex::containing(self.guests.sectors.offset(sector));
@@ -33,10 +34,14 @@ impl World {
         }
     }
 
-    /// Whether the replica has yet to fetch what was left after an accepted loss, which may be a single copy.
-    pub(crate) fn recovers_from_accepted_loss(&self, node: NodeId, slot: SlotId) -> bool {
-        let head = self.head();
-        let is_up = head.member(node).is_some_and(|member| member.state == MemberState::Up);
-        head.loss_accepted_at(slot).is_some() && !(is_up && head.trusts(node, slot))
+    /// Whether the write began before a loss was accepted in its slot, which may have left it a single copy.
+    pub(crate) fn precedes_accepted_loss(&self, slot: SlotId, tag: u64) -> bool {
+        self.accepted_before.get(&slot).is_some_and(|&next_tag| tag < next_tag)
+    }
+
+    /// Whether the replica may have yet to fetch what was left after an accepted loss.
+    pub(crate) fn may_be_recovering(&self, node: NodeId, slot: SlotId) -> bool {
+        let is_up = self.head().member(node).is_some_and(|member| member.state == MemberState::Up);
+        !(is_up && self.head().trusts(node, slot))
     }
 }
