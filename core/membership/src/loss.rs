@@ -47,25 +47,27 @@ impl LossPlan {
 
 impl State {
     /// What accepting a loss would do now. If no node is named, that covers every lost slot. Otherwise it covers
-    /// the slots of the named nodes that can go on without giving up any other node that is out.
+    /// the slots that miss a named node's copy, and can go on without giving up any other node that is out.
     pub fn plan_loss(&self, named: &[NodeId]) -> Result<LossPlan, Refusal> {
         let mut state = self.clone();
         for &node in named.iter().filter(|&&node| !self.is_present(node)) {
             state = state.dry_run_alone(&Command::SetIntent { node, intent: Intent::Remove })?;
         }
-        let is_covered = |replicas: [NodeId; 3]| {
+        let is_covered = |slot, replicas: [NodeId; 3]| {
             named.is_empty()
-                || (replicas.iter().any(|node| named.contains(node))
+                || (replicas.iter().any(|&node| named.contains(&node) && state.is_missed(node, slot))
                     && replicas.iter().all(|node| named.contains(node) || !state.is_out(*node)))
         };
         let mut plan = LossPlan { named: named.to_vec(), ..LossPlan::default() };
         let mut numbers = Vec::new();
-        for (slot, replicas) in state.slots().filter(|&(slot, it)| is_covered(it) && state.is_lost(slot)) {
+        for (slot, replicas) in
+            state.slots().filter(|&(slot, it)| is_covered(slot, it) && state.is_lost(slot))
+        {
             let is_data_lost = state.lacks_trusted_copies(slot);
             if is_data_lost { &mut plan.lost_slots } else { &mut plan.unverified_slots }.push(slot);
             let accepted_at = state.loss_accepted_at(slot).unwrap_or_default();
             numbers.extend([slot.0.into(), is_data_lost.into(), accepted_at.0]);
-            for node in replicas.into_iter().filter(|&node| !state.has_trusted_copy(node, slot)) {
+            for node in replicas.into_iter().filter(|&node| state.is_missed(node, slot)) {
                 plan.given_up.insert(node);
                 // These epochs tell this absence or loss of the node from any later one.
                 let continuity = &state.expect_member(node).continuity;
@@ -82,6 +84,8 @@ impl State {
             plan.snapshots
                 .extend(disk.history.snapshots.iter().filter(is_changed).map(|it| (disk.id, it.id)));
         }
+        // A named node that was running when the plan was shown was not going to be removed.
+        numbers.extend(named.iter().map(|&node| u64::from(self.is_present(node))));
         numbers.extend(plan.disks.iter().map(|disk| disk.0));
         numbers.extend(plan.snapshots.iter().map(|(_, snapshot)| snapshot.0));
         let mut hasher = Xxh3::new();
@@ -114,6 +118,12 @@ impl State {
 
     pub(crate) fn has_trusted_copy(&self, node: NodeId, slot: SlotId) -> bool {
         !self.is_out(node) && self.trusts(node, slot)
+    }
+
+    /// Whether the replica is out, or lacks data that the slot is waiting for.
+    fn is_missed(&self, node: NodeId, slot: SlotId) -> bool {
+        let mut replicas = self.slots.nodes(slot).into_iter().flatten();
+        !self.has_trusted_copy(node, slot) || replicas.any(|copy| self.has_lost_verifier(copy, slot, node))
     }
 
     /// The lineages that store objects in any of these slots.

@@ -141,6 +141,37 @@ fn a_late_report_of_a_rebuild_does_not_vouch_for_a_copy_that_was_given_up() {
     assert_eq!(cluster.order(late), Err(Refusal::Stale));
 }
 
+#[test]
+fn a_late_report_of_stamps_does_not_vouch_for_a_copy_that_was_given_up() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    replace_drives(&mut cluster, &["n1"]);
+    let (node, rejoin_epoch, slots) =
+        (id("n1"), cluster.member("n1").rejoin_epoch, cluster.disk("d1").slots());
+    let late = Event::RebuiltStamps { node, rejoin_epoch, as_of: cluster.state.epoch(), slots };
+    cluster.stop("n1");
+    replace_drives(&mut cluster, &["n2"]);
+    cluster.command(cluster.state.plan_loss(&[node]).unwrap().command()).unwrap();
+    cluster.rebuild("n2").unwrap();
+    assert_eq!(cluster.order(late), Err(Refusal::Stale));
+}
+
+#[test]
+fn naming_a_node_that_has_all_its_data_gives_up_nothing() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    replace_drives(&mut cluster, &["n1", "n3"]);
+    assert!(cluster.state.plan_loss(&[id("n2")]).unwrap().is_empty());
+}
+
+#[test]
+fn an_acceptance_removes_no_named_node_that_was_running_when_it_was_shown() {
+    let mut cluster = Cluster::new(4, 4).with_disks(1);
+    replace_drives(&mut cluster, &["n1", "n3"]);
+    cluster.join("n5", "z5");
+    let shown = cluster.state.plan_loss(&[id("n1"), id("n5")]).unwrap();
+    cluster.stop("n5");
+    assert_eq!(cluster.command(shown.command()), Err(Refusal::LossChanged));
+}
+
 /// A store lists the slots whose stamps it has lost at every start, until it has recorded a rejoin.
 #[test]
 fn lost_stamps_that_are_reported_again_after_a_restart_of_every_node_are_not_lost_data() {
