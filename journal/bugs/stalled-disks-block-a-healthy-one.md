@@ -10,12 +10,17 @@ While the worker's budget was exhausted, a request had to fit its disk's reserve
 
 ## Fix
 
-A disk that holds no memory may always have one request, of any size.
+A disk that holds less than its reserve may always have another request, of any size.
 
 ## Cost
 
-A worker can exceed its budget by one request for each disk, which is 32 MiB at most, where it was 2 MiB.
+A worker can exceed its budget by the reserve and one request for each disk, which is 34 MiB at most, where it was 2 MiB.
 
 ## Test
 
 `stalled_disks_do_not_block_the_large_requests_of_a_healthy_one`
+
+## Attack
+
+The first fix required the disk to hold nothing, so small requests on a second connection could still starve a large one. That is fixed
+(`small_requests_on_another_connection_do_not_starve_a_large_one_while_other_disks_are_stalled`).

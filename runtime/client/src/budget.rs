@@ -3,8 +3,7 @@
 //! Memory is budgeted at three levels: client, disk and worker. A request is admitted while all three are
 //! under their limit, whatever its own size. So a limit is exceeded by one request at most, and a stream of
 //! small requests never starves a large one. Every disk also has a small reserve that it may use when the
-//! worker's budget is exhausted, and may then have one request of any size, so that no number of stalled disks
-//! can block a healthy one.
+//! worker's budget is exhausted, by the same rule, so that no number of stalled disks can block a healthy one.
 //!
 //! A disk also has a quota of work for each turn of the worker's loop, however many clients it has, because
 //! the worker's other disks wait for that turn to end.
@@ -15,7 +14,6 @@ const MAX_CLIENT_BYTES: usize = 16 << 20;
 /// More than one client can hold, so that a stalled client does not block the disk's other clients.
 const MAX_DISK_BYTES: usize = 64 << 20;
 const MAX_WORKER_BYTES: usize = 256 << 20;
-/// Fits the largest request that guests send by default.
 const DISK_RESERVE_BYTES: usize = 2 << 20;
 const MAX_DISK_REQUESTS_PER_TURN: usize = 256;
 const MAX_DISK_BYTES_PER_TURN: usize = 4 << 20;
@@ -78,12 +76,11 @@ impl WorkerBudget {
 }
 
 impl Budgets<'_> {
-    pub(crate) fn can_afford(&mut self, cost: RequestCost) -> bool {
-        let fits_reserve =
-            self.disk.held_bytes == 0 || self.disk.held_bytes + cost.memory_bytes <= DISK_RESERVE_BYTES;
+    pub(crate) fn can_afford(&mut self) -> bool {
+        let has_reserve = self.disk.held_bytes < DISK_RESERVE_BYTES;
         let has_memory = self.client.held_bytes < MAX_CLIENT_BYTES
             && self.disk.held_bytes < MAX_DISK_BYTES
-            && (fits_reserve || !self.worker.is_exhausted());
+            && (has_reserve || !self.worker.is_exhausted());
         let admitted = &mut self.disk.admitted;
         if admitted.turn != self.worker.turn {
             *admitted = Admitted { turn: self.worker.turn, ..Admitted::default() };
@@ -123,23 +120,37 @@ impl Budgets<'_> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn stalled_disks_do_not_block_the_large_requests_of_a_healthy_one() {
+    fn exhausted_worker() -> WorkerBudget {
         let (mut worker, large) = (WorkerBudget::default(), RequestCost::of_data(32 << 20));
         while !worker.is_exhausted() {
             let (disk, client) = (&mut DiskBudget::default(), &mut ClientBudget::default());
             Budgets { worker: &mut worker, disk, client }.charge(large);
         }
+        worker
+    }
+
+    #[test]
+    fn stalled_disks_do_not_block_the_large_requests_of_a_healthy_one() {
+        let (mut worker, large) = (exhausted_worker(), RequestCost::of_data(32 << 20));
         let (disk, client) = (&mut DiskBudget::default(), &mut ClientBudget::default());
         let mut healthy = Budgets { worker: &mut worker, disk, client };
         for _ in 0..2 {
-            assert!(healthy.can_afford(large));
+            assert!(healthy.can_afford());
             healthy.charge(large);
             healthy.worker.begin_turn();
             let second_client = &mut ClientBudget::default();
             let mut same_disk = Budgets { worker: healthy.worker, disk: healthy.disk, client: second_client };
-            assert!(!same_disk.can_afford(large), "only one at a time");
+            assert!(!same_disk.can_afford(), "only one at a time");
             healthy.release_all();
         }
+    }
+
+    #[test]
+    fn small_requests_on_another_connection_do_not_starve_a_large_one_while_other_disks_are_stalled() {
+        let (worker, disk) = (&mut exhausted_worker(), &mut DiskBudget::default());
+        Budgets { worker, disk, client: &mut ClientBudget::default() }.charge(RequestCost::of_data(4096));
+        worker.begin_turn();
+        let client = &mut ClientBudget::default();
+        assert!(Budgets { worker, disk, client }.can_afford());
     }
 }

@@ -91,7 +91,7 @@ impl ClientContext<'_> {
     /// takes memory or is submitted. After a refusal, leave the request where it is and return
     /// [`ReceiveStatus::Deferred`](crate::ReceiveStatus::Deferred).
     pub fn admit(&mut self, cost: RequestCost) -> bool {
-        if self.core.is_backed_up(self.usage.id) || !self.budgets().can_afford(cost) {
+        if self.core.is_backed_up(self.usage.id) || !self.budgets().can_afford() {
             return false;
         }
         if !cost.needs_disk && !self.core.admit_no_op(self.now, self.usage.id) {
