@@ -19,3 +19,7 @@ Applying the command visits every slot and disk twice, in an entry of its own.
 ## Test
 
 `a_loss_is_accepted_although_the_names_of_its_disks_would_not_fit_in_a_request`.
+
+## Attack
+
+With a client that sends the whole loss again, the test fails with the same 413.

@@ -21,3 +21,7 @@ A snapshot has one more field in the state. After a loss the next backup must be
 
 `an_accepted_loss_in_an_image_cuts_off_the_guests_of_its_clones`, `a_loss_in_an_image_changes_its_snapshots_and_their_clones_to_any_depth`,
 `an_accepted_loss_names_the_snapshots_that_it_changes_and_fails_their_readers`.
+
+## Attack
+
+The code was read for flattenings under way, migrations, copies and clones that are opened after the acceptance. Nothing was found, and nothing was staged.

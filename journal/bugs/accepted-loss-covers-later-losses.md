@@ -24,3 +24,10 @@ The operator may be asked twice. The event `Rebuilt`, the command and `POST /los
 
 The stories in `accepted_losses.rs`, and `core/membership/tests/loss.rs`. The simulated operator now accepts losses during the faults too, and a write that a
 replica in reach still has is no longer forgiven.
+
+## Attack
+
+The code was read for sessions and reports that outlast a withdrawn acceptance, for a second acceptance, and for an emptied replica that serves its old data. That found no lost write.
+It found two gaps, which are closed. A late report of *stamps* could still vouch for an emptied copy, so `RebuiltStamps` names its epoch too
+(`a_late_report_of_stamps_does_not_vouch_for_a_copy_that_was_given_up`). And a named node that stopped after the plan was shown was removed unannounced
+(`an_acceptance_removes_no_named_node_that_was_running_when_it_was_shown`). The outside reproduction kept the last copy in six runs of six.

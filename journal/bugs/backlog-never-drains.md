@@ -19,3 +19,7 @@ A disk that turns greedy is throttled only down to a quarter above its earlier r
 ## Test
 
 `a_disk_is_not_busy_until_it_has_worked_off_the_backlog_of_a_stall`
+
+## Attack
+
+Only read. Arrears have no bound, so a disk that keeps a backlog and gets less than five quarters of its former rate never counts as busy. That costs its neighbours some latency, and stops nobody.

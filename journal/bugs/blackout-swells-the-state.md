@@ -21,3 +21,7 @@ The state's encoding changes. If 600 nodes return in the same moment, their rejo
 ## Test
 
 `a_blackout_adds_little_to_the_state_and_its_rejoins_count_as_work`.
+
+## Attack
+
+The rows were followed through handovers, replacements and removed disks by reading, with no finding. The test fails when rejoins count as no work. Its bound on the size was not seen to fail.

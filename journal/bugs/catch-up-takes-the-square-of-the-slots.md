@@ -18,4 +18,8 @@ A peer that hangs while it shares over 1,024 slots with a node holds up that nod
 
 ## Test
 
-`a_node_with_a_hundred_thousand_slots_catches_up`. The bound on anti-entropy has no test of its own.
+`a_node_with_a_hundred_thousand_slots_catches_up`, `anti_entropy_does_not_pile_up_comparisons_while_its_peers_hang`.
+
+## Attack
+
+The bound on anti-entropy had no test. It has one now, which fails without the bound.

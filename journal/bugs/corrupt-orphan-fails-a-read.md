@@ -19,3 +19,7 @@ None.
 ## Test
 
 `a_corrupt_orphan_on_a_replica_that_is_no_verifier_costs_no_block_although_an_unverified_drive_is_full`.
+
+## Attack
+
+The code was read for an orphan above an acknowledged write that only a verifier has. Nothing was found, and nothing was staged.

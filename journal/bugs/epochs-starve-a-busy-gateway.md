@@ -19,3 +19,7 @@ One slow gateway, or one that lies, slows every move and rebuild to one batch in
 ## Test
 
 `a_guest_on_a_slow_link_makes_progress_while_a_rebalance_makes_epochs`
+
+## Attack
+
+A resync drops the answers of older epochs too, and [it still starved](epochs-starve-a-slow-resync.md). The gaps were read for overflows and for a gateway that lies, with no finding.

@@ -19,3 +19,7 @@ One small file beside the gateway's credential, or in its state folder.
 ## Test
 
 `a_gateway_starts_again_after_all_the_nodes_of_its_configuration_were_replaced`
+
+## Attack
+
+Only read. A save that fails is logged, and is not tried again until the voters change or the gateway restarts.

@@ -21,3 +21,7 @@ A node whose log's drive stalls for over a lease leaves and rejoins.
 ## Test
 
 `a_voter_whose_event_log_hangs_is_reported_gone_and_keeps_other_zones_from_stopping_as_root`
+
+## Attack
+
+Only read, for scrubs, shortages and the thread's end. Nothing was found.

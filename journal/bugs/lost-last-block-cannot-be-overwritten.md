@@ -19,3 +19,7 @@ None.
 ## Test
 
 `a_lost_last_block_can_be_overwritten_although_the_disk_ends_within_it`.
+
+## Attack
+
+The code was read for a disk that grows during the write. Nothing was found, and nothing was staged.

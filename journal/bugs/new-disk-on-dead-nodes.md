@@ -19,3 +19,7 @@ Such a slot moves once those nodes are back. The state has a new field.
 ## Test
 
 `a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away`
+
+## Attack
+
+Only read, for too few zones and for the cost of a thousand new disks in one entry, with no finding. Slots that another disk already uses stay where they are, so in a large cluster a new disk can still stall with its neighbours.

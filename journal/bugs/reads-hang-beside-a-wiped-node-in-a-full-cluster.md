@@ -19,3 +19,7 @@ None.
 ## Test
 
 `an_unclean_disk_is_read_in_a_full_cluster_although_one_rebuild_does_not_fit`
+
+## Attack
+
+Only read. An untrusted replica that is asked refuses, so its answer cannot count. Nothing was found.

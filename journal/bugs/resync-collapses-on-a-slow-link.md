@@ -22,3 +22,7 @@ Reads do not wait for that, since they resync their own objects.
 ## Test
 
 `a_catch_up_over_a_slow_link_stores_nearly_all_that_the_link_carries`, for which the simulator has a link of limited rate.
+
+## Attack
+
+The pings and repeats were read for lost pings, refused ones and answers that come twice, with no finding. The same link beside a rebalance [still starved the resync](epochs-starve-a-slow-resync.md).

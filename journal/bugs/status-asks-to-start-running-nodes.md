@@ -19,3 +19,7 @@ None.
 ## Test
 
 `after_two_lost_drives_status_names_them_and_asks_to_start_no_node`.
+
+## Attack
+
+The test fails when `DISKS_STALLED` has its fixed next step again.
