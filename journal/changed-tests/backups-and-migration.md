@@ -17,7 +17,8 @@
 | The helper of the two stories of forgeries | As strict: the first read has longer than the former 40 ms in which to go wrong. |
 | `a_snapshot_is_taken_although_its_disk_s_gateway_stays_reported_gone`, not listed above | An expected failure that was staged anew. It still fails at its stated assertion. |
 | The simulator's and the audit's allowances for a destination's reads, not listed above | Removed, so both are stricter. |
-| The outside script of the gateway that never said hello | Only its encoding changed. It passed if its attachment was refused, as it would be after any further change of the encoding. It now calls that unclear. |
+| The outside script of the gateway that never said hello | Only its encoding changed. It passed if its attachment was refused, as it would be after any further change of the encoding. It now calls that unclear. It shows the bug when the fix is taken out. |
+| The outside scripts that forge a snapshot's blocks and damage | A write's encoding has since gained a field, which their helper now sends. Nothing else changed, and both pass. |
 
 The reviewer changed two of the simulator's checks, and these changes have not been reviewed:
 
