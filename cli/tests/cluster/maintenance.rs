@@ -139,6 +139,20 @@ fn a_stopped_node_s_drive_is_not_replaced_while_another_copy_is_missing_or_nothi
 }
 
 #[test]
+fn the_drive_of_a_node_that_has_only_just_died_is_replaced_although_it_has_missed_writes() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    rig.run("disk create vm 1M");
+    let mut guest = rig.client("vm");
+    rig.settle();
+    let file = rig.process("n1").command.last().unwrap().clone();
+
+    rig.kill(&["n1"]).unwrap();
+    guest.write(0, &[1]).unwrap();
+
+    rig.run(&format!("node replace-drive --file {file} --data {}/new --yes", rig.dir().display()));
+}
+
+#[test]
 fn a_reserved_node_s_drive_is_not_replaced_while_another_replica_misses_writes() {
     let rig = with_a_small_node();
     fill_the_small_node(&rig);

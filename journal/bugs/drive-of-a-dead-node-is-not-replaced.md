@@ -1,0 +1,22 @@
+# `replace-drive` refused a node that had only just died
+
+## How it showed
+
+Under load, the audit stopped or killed a node and replaced its drive at once. The command said that the gateway's writes did not reach every node, and pointed to `--force`, which skips every check.
+
+## Cause
+
+[The check before maintenance](maintenance-ignores-a-replica-that-is-behind.md) brought it in. It gives a gateway one lease to deliver its hints. Those for the dead node are dropped only
+when that is reported gone, which takes a little more than a lease.
+
+## Fix
+
+`replace-drive` repeats the whole check for up to 15 s while the only objection is a replica that is behind.
+
+## Cost
+
+A refusal for that reason takes 15 s or a little more.
+
+## Test
+
+`the_drive_of_a_node_that_has_only_just_died_is_replaced_although_it_has_missed_writes`; *audit* `every_drive_is_replaced` and `stores_on_whole_devices`.
