@@ -22,4 +22,5 @@ If one page for each source takes longer than two leases, a resync can still sta
 
 ## Test
 
-`a_catch_up_over_a_slow_link_ends_while_a_rebalance_makes_epochs`
+`a_catch_up_over_a_slow_link_ends_while_a_rebalance_makes_epochs`. For the rest, `a_resync_gets_on_beside_a_rebalance_although_one_page_takes_longer_than_two_leases` is expected to fail.
+Its assertion holds when recovery is paused.

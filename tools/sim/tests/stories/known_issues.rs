@@ -5,8 +5,10 @@ use std::time::Duration;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+use paddock_types::OBJECT_BLOCKS;
 
 use crate::full_cluster::{SMALL_BYTES, fill};
+use crate::resyncing::catch_up_beside_a_rebalance;
 use crate::{minutes, monday, set_intent, seven_nodes};
 
 fn write_blocks(cluster: &mut Cluster, guest: Guest, first: Block, blocks: u64) {
@@ -182,4 +184,17 @@ fn a_snapshot_is_taken_although_its_disk_s_gateway_stays_reported_gone() {
     }
     let is_taken = cluster.state().snapshot_named("web-1@daily").is_some();
     expect_failure("still pending", || assert!(is_taken, "the snapshot is still pending"));
+}
+
+#[test]
+fn a_resync_gets_on_beside_a_rebalance_although_one_page_takes_longer_than_two_leases() {
+    let (mut cluster, slow, _) = catch_up_beside_a_rebalance(8 << 10);
+    // The link carries 18 pages in this time.
+    cluster.run_for(minutes(5));
+
+    let first = Block { disk: cluster.state().disk_named("web-1").unwrap().id, number: 0 };
+    let pages =
+        (0..16).flat_map(|object| (0..8).map(move |page| object * u64::from(OBJECT_BLOCKS) + page * 32));
+    let stored = pages.filter(|&number| cluster.copy_on(slow, first.plus(number)) == Some("monday")).count();
+    expect_failure("pages are stored", || assert!(stored >= 6, "only {stored} pages are stored"));
 }

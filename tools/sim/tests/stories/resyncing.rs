@@ -239,21 +239,26 @@ fn a_catch_up_over_a_slow_link_stores_nearly_all_that_the_link_carries() {
     }
 }
 
+/// As [`miss_writes_behind_a_slow_link`], and the replica then starts while slots move one at a time.
+pub(crate) fn catch_up_beside_a_rebalance(bytes_per_second: u64) -> (Cluster, HostId, Duration) {
+    let sim = Sim::new().nodes(7).tune(|it| it.consensus.balancer.max_moves = 1);
+    let mut cluster = sim.auditing_one_write_in(1000).start();
+    let (slow, at_full_rate) = miss_writes_behind_a_slow_link(&mut cluster, bytes_per_second);
+    let heavy = cluster.nodes_but(&[slow])[0];
+    for number in 0..4 {
+        cluster.create_disk_of(&format!("large-{number}"), 1 << 40);
+    }
+    cluster.command(Command::SetWeight { node: cluster.id(heavy), weight: 1000 });
+    cluster.wait_until(|cluster| cluster.state().moves().next().is_some());
+    cluster.start(slow);
+    (cluster, slow, at_full_rate)
+}
+
 /// At the lower rate a single page takes longer than the gap between two epochs.
 #[test]
 fn a_catch_up_over_a_slow_link_ends_while_a_rebalance_makes_epochs() {
     for bytes_per_second in [256 << 10, 2 << 20] {
-        let sim = Sim::new().nodes(7).tune(|it| it.consensus.balancer.max_moves = 1);
-        let mut cluster = sim.auditing_one_write_in(1000).start();
-        let (slow, at_full_rate) = miss_writes_behind_a_slow_link(&mut cluster, bytes_per_second);
-        let heavy = cluster.nodes_but(&[slow])[0];
-        for number in 0..4 {
-            cluster.create_disk_of(&format!("large-{number}"), 1 << 40);
-        }
-        cluster.command(Command::SetWeight { node: cluster.id(heavy), weight: 1000 });
-        cluster.wait_until(|cluster| cluster.state().moves().next().is_some());
-        cluster.start(slow);
-
+        let (mut cluster, slow, at_full_rate) = catch_up_beside_a_rebalance(bytes_per_second);
         let has_caught_up = |cluster: &Cluster| cluster.member(slow).state == MemberState::Up;
         assert!(
             cluster.comes_within(at_full_rate * 3, has_caught_up),
