@@ -24,6 +24,6 @@ It now waits for status to ask for the operator. The one about the last copy req
   The first is needed by reads that now go on, and the second is stricter for verifiers. The checks of grace and of intact drives, and the transcript, are sound.
 - **The reproduction about the last copy** was run six times with its second `accept-loss` logged. Twice that failed with "no data has been lost": status was read just after the last copy's node had rejoined,
   and the next epoch had "2 slots rebuilt" before the command arrived. The new replicas had resynced from each other under the first acceptance, and needed only that node. All six read the right data, so the port is as strict.
-- **The reproduction with 40,000 disks** differs only in how it waits for `force-quorum`. Its verdict is unchanged. It was read, and not run again.
+- **The reproduction with 40,000 disks** differs only in how it waits for `force-quorum`. Its verdict is unchanged, and it passed when run again.
 - **The expected failures in `known_issues.rs`** were read against the cure that each journal file proposes. Each asserts what a guest or an operator sees, and none stands in that cure's way.
   No cure was built to prove that.
