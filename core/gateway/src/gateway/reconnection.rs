@@ -65,7 +65,12 @@ impl Gateway {
         }
         // The other connections of an address may be another program's, but those of a process are its own.
         let is_replaced = ended.is_replaced || (ended.is_superseded && is_process && !others.is_empty());
-        if is_replaced && !self.cx.is_stopping { Ending::Closed } else { ending }
+        match ending {
+            _ if !is_replaced || self.cx.is_stopping => ending,
+            // The client may have closed its newer connection and gone on with this one, and then comes back.
+            Ending::Lost if others.is_empty() => Ending::Broken,
+            _ => Ending::Closed,
+        }
     }
 
     /// Whether the request may start. If so, it is held against the disk's other connections.

@@ -237,6 +237,23 @@ fn a_client_that_reconnects_before_its_gateway_sees_the_break_releases_its_disk_
 }
 
 #[test]
+fn a_client_keeps_its_disk_when_the_gateway_hangs_up_on_its_last_connection_although_it_had_a_newer_one() {
+    for (mut cluster, guest, block) in [monday(Sim::new()), monday_over_tcp()] {
+        let newer = cluster.reconnect(guest, "web-1").unwrap();
+        cluster.write(newer, block, "tuesday");
+        cluster.disconnect(newer);
+        let hung_up_on = cluster.begin_write(guest, block, "wednesday");
+        assert!(cluster.stalls(hung_up_on));
+
+        assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
+        let guest = cluster.reconnect(guest, "web-1").unwrap();
+        cluster.write(guest, block, "wednesday");
+        cluster.disconnect(guest);
+        cluster.open(cluster.gateway(2), block);
+    }
+}
+
+#[test]
 fn reading_at_a_destination_moves_no_disk_and_cancelling_leaves_it_with_the_source() {
     let (mut cluster, [source, destination], block) = migrating();
     cluster.stop(source.gateway, Ending::Kill);
