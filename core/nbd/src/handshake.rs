@@ -135,6 +135,11 @@ impl Handshake {
         Ok(())
     }
 
+    /// Whether the client has sent more than the option that awaits its answer.
+    pub fn has_sent_ahead(&self) -> bool {
+        !self.input.is_empty()
+    }
+
     /// Ends the handshake. Also returns any bytes that the client has sent already, which the caller must
     /// pass to the transmission.
     pub fn open(mut self, name: &str, export: Export) -> (Transmission, Vec<u8>) {

@@ -69,17 +69,39 @@ fn connections_of_one_client_overwrite_each_other_s_data_and_stay_open() {
     expect_failure("the gateway hung up", || assert!(is_answered, "the gateway hung up"));
 }
 
+#[test]
+fn a_write_that_was_sent_ahead_of_its_handshake_s_end_never_lands_on_newer_data() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let mut new = raw::open(&rig, "vm");
+    write(&mut new, 0xbb);
+
+    // A proxy delivers all of an earlier connection only now.
+    let mut held_up = raw::export_name("vm");
+    send_write(&mut held_up, 0xaa);
+    let mut given_up = raw::connect(&rig);
+    given_up.write_all(&held_up).unwrap();
+    raw::await_export(&mut given_up);
+    raw::await_replies(&mut given_up, 1);
+
+    assert_eq!(first_byte(&mut new), 0xbb, "the late write has landed");
+}
+
 #[track_caller]
 fn assert_late_write_is_dropped(mut given_up: impl Read + Write, mut other: impl Read + Write) {
     write(&mut other, 0xbb);
     send_write(&mut given_up, 0xaa);
     let is_answered = given_up.read_exact(&mut [0; 16]).is_ok();
 
-    other.write_all(&raw::request(raw::READ, 0, 1)).unwrap();
-    let mut reply = [0; 16 + 1];
-    other.read_exact(&mut reply).unwrap();
-    assert_eq!(reply[16], 0xbb, "the late write has landed");
+    assert_eq!(first_byte(&mut other), 0xbb, "the late write has landed");
     assert!(!is_answered, "a write that was dropped was answered");
+}
+
+fn first_byte(stream: &mut (impl Read + Write)) -> u8 {
+    stream.write_all(&raw::request(raw::READ, 0, 1)).unwrap();
+    let mut reply = [0; 16 + 1];
+    stream.read_exact(&mut reply).unwrap();
+    reply[16]
 }
 
 fn listen(rig: &Rig) -> String {
