@@ -21,5 +21,16 @@ None.
 
 ## Test
 
-`a_replaced_guest_over_tcp_stays_out_when_its_host_is_readmitted`, `a_second_program_at_a_guest_s_address_does_not_write_its_disk` and
+`a_replaced_guest_over_tcp_stays_out_when_its_host_is_readmitted`, `a_replaced_guest_behind_a_proxy_stays_out_when_its_host_is_readmitted`,
+`a_second_program_at_a_guest_s_address_does_not_write_its_disk` and
 `a_guest_keeps_its_disk_when_its_proxy_closes_the_connection` are expected to fail.
+
+## Attack
+
+Three more cures were thought through, and none was built.
+
+- Keeping an address barred after `readmit` while its fenced connection is open gains nothing: the old VM reconnects only once that connection has ended.
+- Keeping it barred until `--force` only renames the command that a control plane must send before every start on that machine.
+- Voiding a readmission while the old client is still retrying misses an idle VM, and a new guest's first connection can reach the gateway before the readmission does.
+
+A proxy that starts a process for each connection is worse off than the known issue said: to the gateway its old VM is a new client, which `disk attach` lets in too. That follows from the code, and was not staged.

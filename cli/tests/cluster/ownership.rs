@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use paddock_admin_types::{Disk, Gateway};
 use paddock_dev::Options;
+use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
 use rustix::process::Signal;
 
+use crate::nbd::proxy::Proxy;
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::{complaint_of, raw, reconfigure, tool};
 use crate::rig::{self, Rig, WAIT_TIMEOUT, until};
@@ -225,6 +227,23 @@ fn a_program_that_outlives_its_guest_opens_the_disk_again_once_it_is_readmitted_
         rig.run("gateway readmit g1 --disk vm");
         rig.open_at("g1").unwrap().write(0, &[1]).unwrap();
     }
+}
+
+#[test]
+fn a_replaced_guest_behind_a_proxy_stays_out_when_its_host_is_readmitted() {
+    let rig = two_hosts(LONG_HOLD);
+    let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g1").socket);
+    let mut old_guest = QemuIo::open_through(proxy.path(), "vm", LONG_RECONNECT);
+    rig.kill(&["g1"]).unwrap();
+    rig.run("disk take-over vm --yes");
+    rig.start_gateway("g1");
+    rig.run("gateway readmit g1");
+
+    old_guest.begin("write -q -P 1 0 4k");
+    let complaint = old_guest.complaint();
+    expect_failure("the replaced guest has written", || {
+        assert!(!complaint.is_empty(), "the replaced guest has written");
+    });
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! QEMU's own NBD client in a process of its own, set to reconnect as the guides require.
 
 use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
 use std::process::{Child, ChildStdout, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -16,7 +17,10 @@ pub(crate) struct QemuIo {
 impl QemuIo {
     /// A request waits for up to `reconnect_seconds` for a gateway that lets it in, and then fails.
     pub(crate) fn open(rig: &Rig, gateway: &str, disk: &str, reconnect_seconds: u32) -> Self {
-        let socket = rig.process(gateway).socket;
+        Self::open_through(&rig.process(gateway).socket, disk, reconnect_seconds)
+    }
+
+    pub(crate) fn open_through(socket: &Path, disk: &str, reconnect_seconds: u32) -> Self {
         let server = format!("server.type=unix,server.path={}", socket.display());
         let options = format!("driver=nbd,{server},export={disk},reconnect-delay={reconnect_seconds}");
         let mode = if disk.contains('@') { "--read-only" } else { "" };
