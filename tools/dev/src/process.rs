@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
@@ -45,8 +45,14 @@ impl ProcessTable {
     }
 
     pub(crate) fn find(&self, process: &Process) -> Option<Run> {
+        let recorded = Run::recorded(process);
+        if let Some(signal) = recorded.as_ref().and_then(Run::fatal_signal) {
+            // It could not say so itself. The line is only a help, so a failure to write it is ignored.
+            let log = File::options().append(true).open(&process.log);
+            let _ = log.and_then(|mut log| writeln!(log, "{} was ended by signal {signal}", process.name));
+        }
         // A process shows no arguments while it is starting or dying, so the recorded run comes first.
-        Run::recorded(process).filter(|run| !run.has_ended()).or_else(|| {
+        recorded.filter(|run| !run.has_ended()).or_else(|| {
             let arguments = process.command.iter().skip(1).flat_map(|argument| argument.bytes().chain([0]));
             Run::of(&process.name, *self.0.get(&arguments.collect::<Vec<u8>>())?)
         })
@@ -89,6 +95,12 @@ impl Run {
             None | Some(Ok(()) | Err(Errno::SRCH)) => Ok(()),
             Some(Err(errno)) => Err(Error::Signal { name: self.name.clone(), source: errno.into() }),
         }
+    }
+
+    /// The signal that has ended the process, if it is a child of ours that has not been reaped.
+    fn fatal_signal(&self) -> Option<i32> {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        waitid(WaitId::PidFd(self.pidfd()?.as_fd()), options).ok()??.terminating_signal()
     }
 
     pub(crate) fn has_ended(&self) -> bool {
