@@ -19,3 +19,7 @@ See that rule.
 ## Test
 
 `a_client_on_another_host_that_would_use_many_connections_is_not_hung_up_on`.
+
+## Attack
+
+The test cannot fail on this code, which has no prober to put back. Its script makes the same copies, 30 times where the test makes 20: on the old program 10 of them failed, and on the new none.

@@ -20,3 +20,8 @@ before the gateway has looked. A gateway that keeps restarting keeps its running
 ## Test
 
 `an_idle_guest_keeps_its_disk_from_every_other_client_once_its_gateway_is_back`, and the stories `an_idle_guest_*`, with a mutant.
+
+## Attack
+
+Both scripts fail on the old program and behave on the new. By reading: a process id that is reused while the gateway is down keeps a disk held or a stranger barred,
+or makes a stranger the writer of a disk whose writer has ended. None of those gives a wrong answer.

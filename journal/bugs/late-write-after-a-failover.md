@@ -19,3 +19,7 @@ See that rule.
 ## Test
 
 `a_late_write_never_lands_on_newer_data_after_a_failover_to_a_connection_that_was_open`, and the story `a_write_that_was_left_in_a_dead_connection_does_not_land_after_a_failover`.
+
+## Attack
+
+The ported script, whose client opens two connections although it is not offered them, fails on the old program and behaves on the new.

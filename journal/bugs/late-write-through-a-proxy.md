@@ -26,3 +26,11 @@ Each connection keeps at most 1,024 ranges, and none while it is alone. Speed wa
 ## Test
 
 `a_write_that_a_proxy_delivers_late_never_lands_on_newer_data`, and the stories `a_write_that_was_left_in_a_dead_connection_*`, each with a mutant.
+
+## Attack
+
+The rule's premise failed for [a client that sends ahead of its handshake](late-write-sent-ahead-of-the-handshake.md), which is fixed.
+The script that first showed the bug fails on the old program and behaves on the new.
+
+By reading: two connections that overwrite each other cannot both be hung up on for ever, since each hang-up needs a request of the other that was served. One of them can starve, which the guide now says.
+A dead connection's leftovers are finite, so they starve nobody. The exemption for fio goes by a name, but only lifts the rule between processes that all have it; a hypervisor that is given that name no longer gets it.

@@ -19,3 +19,7 @@ See that rule.
 ## Test
 
 `a_late_write_never_lands_on_newer_data_after_a_failover_to_a_connection_that_was_open` keeps the old TCP connection open, which is how it looked without a descriptor.
+
+## Attack
+
+The script fails on the old program and behaves on the new. Looking up a client's name needs a descriptor, but a failure makes it a hypervisor, to which the rule applies.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 The story `a_client_that_reconnects_before_its_gateway_sees_the_break_releases_its_disk_as_it_closes`, with a mutant.
+
+## Attack
+
+The fix [released the disk of a client that was still there](hang-up-released-a-live-client-s-disk.md), which is mended. The script fails on the old program and behaves on the new.

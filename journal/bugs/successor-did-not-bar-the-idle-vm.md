@@ -20,3 +20,7 @@ After the hold, a mere look from the same host bars such a client, as one from a
 ## Test
 
 The stories `a_second_process_of_the_host_only_reads_whether_the_guest_is_connected_or_idle` and `a_client_that_opens_after_the_hold_bars_an_unreachable_one_of_its_host_at_once`, each with a mutant.
+
+## Attack
+
+The ported script fails on the old program in the same three cases, and behaves on the new.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `a_ring_goes_on_where_it_was_when_its_memory_is_removed_and_added_again` and `a_request_whose_buffers_were_removed_is_taken_once_they_are_back`.
+
+## Attack
+
+The script fails on the old program and behaves on the new. Reading the fix found nothing.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `writes_that_are_half_done_when_their_memory_is_lost_store_nothing_that_the_guest_did_not_give`.
+
+## Attack
+
+The script fails on the old program and behaves on the new. By reading, every path from guest memory to a submission or an answer passes a check for the loss, also after a message from the hypervisor.

@@ -18,3 +18,19 @@
 | `a_cluster_warns_while_writes_still_fit_and_a_discard_returns_the_space` | qemu-io discarded while the test's own client had the disk open. | That client closes between its fills. The checks are the same. |
 | `reads_are_not_sent_again_while_a_slow_replica_refuses_those_of_an_older_epoch` | Its staging took the last read for the whole backlog, but reads end in any order: that one was among the 90 of 500 that had ended. | More than half must be unanswered at the new epoch. The check itself is the same. |
 | `info_gives_the_size_and_a_minimum_block_of_one_byte` | It expected a writable export to offer several connections, which the fix withdraws. | The same bytes, with that one flag clear. |
+
+## Review
+
+By someone who did not write these changes, from the differences in the cluster tests, the stories and the simulator's virtual machines.
+
+- The features that `nbdinfo` finds, the left-over write over TCP, and the migration that a take-over ends: as strict, or stricter.
+- The left-over write from another host: as strict. It still ends by reading the block once the old connection is gone.
+- The migrating guest's straggler: weaker by itself, since a read-only client's write fails anyway. Its read shows the fence, and the test that is named in the table has a source that could write.
+- The deleted stories of a successor, and the test of an idle guest that is replaced: their mechanism is gone, and the replacements forbid what they required.
+- The simulator's check of bars is stricter, since a bar on a host must now list the clients too. Its operator readmits hosts whose old processes run, all of which count as hypervisors.
+- The simulator's last guest is allowed more than the table says: where clients share an address it takes over any disk whose hold is suspended, however its clients ended.
+  So an address that stays awaited by mistake is caught only by the stories, which have mutants.
+- The ported scripts for the failover and for the successor both fail on the old program and behave on the new. The first is stricter, since it no longer passes merely because several connections are not offered.
+- The outside recorder no longer needs `--force` at its readmissions.
+- `only_a_forced_readmission_lets_a_process_that_has_lost_a_disk_open_it_again` was renamed in this review to `..._lets_a_process_in_that_still_has_its_old_connection`, and expects the refusal's new wording.
+- Not reviewed: the audit's guests, the test of a full cluster, that of a slow replica, and the flags of an export's description.
