@@ -68,9 +68,10 @@ impl Sectors {
     pub(crate) fn encode(&self, sectors: Range<u64>, tag: u64) -> Vec<u8> {
         let mut data = Vec::with_capacity(self.bytes(&sectors));
         for sector in sectors {
-            let end = data.len() + self.bytes(&(sector..sector + 1));
-            data.extend_from_slice(&word(sector, tag).repeat((end - data.len()) / WORD));
-            data.resize(end, 0);
+            let (word, length) = (word(sector, tag), self.bytes(&(sector..sector + 1)));
+            data.extend_from_slice(&word);
+            data.extend_from_slice(&[0; WORD][..length % WORD]);
+            data.extend_from_slice(&word.repeat(length / WORD - 1));
         }
         data
     }
@@ -87,12 +88,13 @@ fn value_of(sector: u64, bytes: &[u8]) -> Value {
     let tag = u64::from_le_bytes(*bytes.first_chunk().expect("a sector holds a word or more"));
     let (word, value) =
         if tag == 0 { ([0; WORD], Value::Zero) } else { (word(sector, tag), Value::Tagged(tag)) };
-    let (words, rest) = bytes.split_at(bytes.len() / WORD * WORD);
-    let repeats = words[WORD..] == words[..words.len() - WORD];
-    if words[..WORD] == word && repeats && rest == &[0; WORD][..rest.len()] { value } else { Value::Garbage }
+    let (gap, words) = bytes[WORD..].split_at(bytes.len() % WORD);
+    let repeats = words.is_empty() || (words[..WORD] == word && words[WORD..] == words[..words.len() - WORD]);
+    if bytes[..WORD] == word && gap == &[0; WORD][..gap.len()] && repeats { value } else { Value::Garbage }
 }
 
-/// A sector is this word over and over, and zeroes where no whole word fits.
+/// A sector is this word over and over. Zeroes after the first word make up its length, so that its end
+/// depends on the tag too, and a write that stops a few bytes short shows.
 fn word(sector: u64, tag: u64) -> [u8; WORD] {
     let place = (sector.rotate_left(32) ^ tag).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes();
     let mut payload = [0; 12];

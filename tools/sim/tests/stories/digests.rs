@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use paddock_sim::story::{Block, Cluster, HostId, Sim};
 use paddock_types::{BlockRange, Blocks, Content, Digest, DigestKey, ObjectId, ObjectIndex, Stamp, Version};
-use paddock_wire::{ReplyBody, RequestBody};
+use paddock_wire::{Query, Refusal, ReplyBody, RequestBody};
 
 /// The attack tries this many stamps for each block.
 const TRIES: u64 = 3;
@@ -129,6 +129,18 @@ fn a_gateway_that_computes_digests_itself_cannot_make_an_object_look_empty() {
         Digest::of_block(guessed, attack.object, block, attack.version(sequence)).bits()
     });
     attack.assert_fails_with(&stamps);
+}
+
+#[test]
+fn a_gateway_is_shown_no_digest_that_it_could_add_up() {
+    let mut attack = Attack::new();
+    let ([node, ..], object) = (attack.cluster.replicas(attack.block), attack.object);
+    attack.write(node, 0, 1);
+    let summary = Query::Summary { first: object, last: object, digest: Digest::EMPTY };
+    for query in [summary, Query::Runs { object }] {
+        let answer = attack.cluster.ask_as(attack.gateway, node, RequestBody::Resync(query));
+        assert_eq!(answer, ReplyBody::Refused(Refusal::Invalid));
+    }
 }
 
 #[test]
