@@ -60,6 +60,7 @@ suite! {
     read_errors::a_drive_that_fails_all_reads_for_an_hour_costs_no_stamp,
     read_errors::reads_that_fail_now_and_then_lose_nothing,
     read_errors::a_page_of_data_that_some_starts_cannot_read_loses_nothing,
+    read_errors::reads_that_fail_on_and_off_during_starts_lose_nothing_silently,
     read_errors::a_store_that_cannot_be_read_is_neither_formatted_nor_cut_short,
     operations::what_is_submitted_together_shares_one_commit,
     operations::nobody_hears_of_a_write_before_it_is_durable,

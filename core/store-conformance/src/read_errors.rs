@@ -3,7 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use paddock_store_api::{BlockStore, Done, Op, OpenError, PAGE_BYTES};
+use fastrand::Rng;
+use paddock_store_api::{Action, BlockStore, Device, Done, MemoryDevice, Op, OpenError, Outcome, PAGE_BYTES};
 use paddock_types::Content::{Damaged, Data};
 use paddock_types::{BlockRange, Losses, SlotId, Time};
 
@@ -128,11 +129,54 @@ pub(crate) fn a_page_of_data_that_some_starts_cannot_read_loses_nothing<E: Engin
     });
 }
 
+/// A device that fails one read in four, at random.
+struct Flaky<'a> {
+    device: &'a mut MemoryDevice,
+    random: &'a mut Rng,
+}
+
+impl Device for Flaky<'_> {
+    fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
+        if matches!(action, Action::Read { .. }) && self.random.u8(..4) == 0 {
+            return Ok(Outcome::Unreadable);
+        }
+        self.device.perform(action)
+    }
+
+    fn fixed_bytes(&self) -> Option<u64> {
+        self.device.fixed_bytes()
+    }
+}
+
+pub(crate) fn reads_that_fail_on_and_off_during_starts_lose_nothing_silently<E: Engine>() {
+    for_each_seed(60, |seed| {
+        let mut workload = Workload::<E>::new(seed);
+        for _ in 0..8 {
+            workload.run(12).unwrap();
+            workload.run_until_idle();
+            let Workload { random, bench, .. } = &mut workload;
+            bench.device.lose_power();
+            let _ = E::Store::open(&mut Flaky { device: &mut bench.device, random }, bench.settings);
+            bench.reopen();
+            assert_ne!(bench.store.lost(), Losses::All);
+            if bench.store.lost() != Losses::None {
+                break;
+            }
+        }
+        assert_unlisted_slots_are_whole(workload);
+    });
+}
+
 fn assert_nothing_is_lost<E: Engine>(mut workload: Workload<E>) {
     workload.run_until_idle();
     workload.bench.lose_power();
     assert_eq!(workload.bench.store.lost(), Losses::None);
-    for slot in SLOTS {
+    assert_unlisted_slots_are_whole(workload);
+}
+
+fn assert_unlisted_slots_are_whole<E: Engine>(mut workload: Workload<E>) {
+    let lost = workload.bench.store.lost();
+    for slot in SLOTS.into_iter().filter(|&slot| !lost.contains(slot)) {
         let mut expected = SlotModel::default();
         for (op, result) in &workload.history {
             if op.slot() == Some(slot) && matches!(result, Some(Ok(_))) {
