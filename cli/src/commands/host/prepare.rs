@@ -67,12 +67,22 @@ impl Prepare {
 impl UnitSettings {
     pub(crate) fn run(self) -> Outcome {
         let Some(node) = load(&self.file)?.node else { return Ok(()) };
-        let data = node.data.to_string_lossy().replace('\\', "\\\\").replace('"', "\\\"").replace('%', "%%");
+        let data = quoted(&node.data);
         // Otherwise the node could start on the empty mount point, and take its drive for wiped.
-        println!("[Unit]\nRequiresMountsFor=\"{data}\"");
+        println!("[Unit]\nRequiresMountsFor={data}");
+        // systemd follows no link to find the mount.
+        if let Some(target) = rooted::resolve(&node.data).ok().filter(|target| *target != node.data) {
+            println!("RequiresMountsFor={}", quoted(&target));
+        }
         if ["/home", "/root"].iter().any(|hidden| node.data.starts_with(hidden)) {
-            println!("[Service]\nProtectHome=tmpfs\nBindPaths=\"{data}\"");
+            println!("[Service]\nProtectHome=tmpfs\nBindPaths={data}");
         }
         Ok(())
     }
+}
+
+/// The path as a unit's file needs it.
+fn quoted(path: &Path) -> String {
+    let escaped = path.to_string_lossy().replace('\\', "\\\\").replace('"', "\\\"").replace('%', "%%");
+    format!("\"{}\"", escaped.replace('\n', "\\n"))
 }

@@ -6,9 +6,9 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, FileType, Gid, Mode, OFlags, Uid};
 use rustix::io::Errno;
@@ -20,6 +20,12 @@ const MAX_LINKS: usize = 40;
 pub(super) fn give(path: &Path, user: Uid, group: Gid) -> io::Result<()> {
     let target = Walk { creates: false, links: 0 }.open(path)?;
     Ok(rustix::fs::chownat(target, "", Some(user), Some(group), AtFlags::EMPTY_PATH)?)
+}
+
+/// The path without its links.
+pub(super) fn resolve(path: &Path) -> io::Result<PathBuf> {
+    let target = Walk { creates: false, links: 0 }.open(path)?;
+    std::fs::read_link(format!("/proc/self/fd/{}", target.as_raw_fd()))
 }
 
 /// Creates the folder durably, with any that are missing above it.

@@ -68,6 +68,18 @@ fn another_cluster_s_event_log_is_refused_by_join_and_stops_only_the_node_that_h
 }
 
 #[test]
+fn as_root_the_unit_waits_for_the_mount_that_a_linked_data_folder_leads_to() {
+    let site = Site::founded();
+    fs::rename(site.path("n1/data"), site.path("drive")).unwrap();
+    std::os::unix::fs::symlink("../drive", site.path("n1/data")).unwrap();
+
+    let settings = site.run("unit-settings n1/node.toml");
+
+    let drive = site.path("drive").canonicalize().unwrap();
+    assert!(settings.contains(&format!("RequiresMountsFor=\"{}\"", drive.display())), "{settings}");
+}
+
+#[test]
 fn as_root_prepare_follows_no_link_that_the_service_s_user_can_make() {
     let site = Site::founded();
     let prepare = "prepare nobody n1/node.toml";
