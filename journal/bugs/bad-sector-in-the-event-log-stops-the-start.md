@@ -22,3 +22,7 @@ A voter whose last page is unreadable counts as wiped.
 
 `as_root_a_bad_sector_in_the_event_log_does_not_keep_a_node_from_starting`, `unreadable_pages_never_lower_the_claim` and
 `an_unreadable_page_is_marked_as_damage_unless_the_log_ends_before_it`.
+
+## Attack
+
+With a passing fault on all voters, the fix [erased the log](read-errors-at-a-start-erase-the-event-log.md). That is mended.

@@ -26,3 +26,8 @@ for as long as its drive fails all reads. The other two replicas answer meanwhil
 The conformance suite's `an_unreadable_page_costs_none_of_the_blocks_that_were_read_with_it`, `a_damaged_block_is_sound_again_once_its_bytes_can_be_read`,
 `a_drive_that_fails_all_reads_for_an_hour_costs_no_stamp` and `reads_that_fail_now_and_then_lose_nothing`; `a_table_page_that_cannot_be_read_for_some_seconds_costs_nothing`
 and `a_table_page_that_stays_unreadable_costs_only_its_own_blocks`; and the story `a_block_that_no_drive_could_read_for_a_while_comes_back_by_itself`.
+
+## Attack
+
+Both forms of the outside script behave. Read how a block heals while an orphan is undone, and found nothing. A move [deleted an unreadable copy](coalesce-gives-up-a-block-that-no-drive-can-read.md), which is mended.
+[A table page is still given up](unreadable-table-page-is-given-up.md). The simulator's random faults still include no failed reads.

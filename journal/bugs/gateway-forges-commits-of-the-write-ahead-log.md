@@ -22,3 +22,7 @@ The same change of format as for the checksums of blocks.
 
 `a_gateway_cannot_forge_a_commit_without_the_store_s_secret` forges with a twin of the store that has its id, settings and history. It also shows that the attack
 succeeds with the secret. `recovery_never_panics_even_at_nonsense_with_valid_checksums` alters frames and gives them valid checksums again.
+
+## Attack
+
+Followed the secret from where it is drawn to the superblock, and found no reply that shows it or a checksum. The test fails if the hash ignores the secret.

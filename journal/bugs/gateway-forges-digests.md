@@ -22,3 +22,8 @@ The store's format changes. A node's credential holds the key, and a node whose 
 
 `a_gateway_that_computes_digests_itself_cannot_make_an_object_look_empty` and `a_gateway_that_tries_stamps_on_one_replica_cannot_make_an_object_look_empty_on_another`
 run the attack, and each has a mutant under which it succeeds. `all_nodes_of_a_cluster_and_nobody_else_get_its_digest_key` covers the key.
+
+## Attack
+
+Followed every use of the digest key, and every reply that carries a digest. Only the refusal of resync queries keeps the sums from a gateway, and `a_gateway_is_shown_no_digest_that_it_could_add_up` now checks it
+for both queries that return them.

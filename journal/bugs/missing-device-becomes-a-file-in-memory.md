@@ -19,3 +19,7 @@ A configured `device` is never created. The node refuses to start unless it is a
 ## Test
 
 `a_node_whose_device_is_missing_does_not_start_and_makes_no_file_in_its_place`
+
+## Attack
+
+Read the code, and found nothing. The outside script behaves.

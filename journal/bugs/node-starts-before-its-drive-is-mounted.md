@@ -21,3 +21,8 @@ On a new file system, the operator or `replace-drive` has to make a data folder 
 ## Test
 
 `as_root_a_node_waits_for_its_drive_s_mount_even_under_home` and `a_folder_that_takes_the_place_of_the_log_s_is_never_written_to`
+
+## Attack
+
+By reading: if the data folder is a link to a mount point, systemd waited only for the link's own file system. The generator now names the link's target too
+(`as_root_the_unit_waits_for_the_mount_that_a_linked_data_folder_leads_to`, which checks the settings and boots nothing). It cannot see a link on a file system that is itself mounted later.

@@ -19,3 +19,7 @@ A start reads without the kernel's read-ahead.
 ## Test
 
 `as_root_a_bad_sector_under_data_in_the_write_ahead_log_costs_no_commit`
+
+## Attack
+
+The outside script behaves. The one block that such a sector cost [is now kept too](start-gives-up-an-unreadable-block-of-the-log.md).

@@ -23,3 +23,8 @@ A node with several bad sectors in those places does not start until they can be
 ## Test
 
 `a_store_that_cannot_be_read_is_neither_formatted_nor_cut_short` in the conformance suite, and `core/store/tests/store/read_errors.rs`.
+
+## Attack
+
+The outside script behaves. Two new random tests ran for over 1,400 seeds each, and found nothing: `reads_that_fail_on_and_off_during_starts_lose_nothing_silently` and
+`a_page_of_data_that_some_starts_cannot_read_loses_nothing`. [The event log had the same bug](read-errors-at-a-start-erase-the-event-log.md).

@@ -25,3 +25,7 @@ checkpoint's. None of this was measured.
 `as_root_a_write_that_the_drive_failed_is_not_acknowledged_from_the_page_cache_after_a_restart`,
 `as_root_an_event_that_only_the_page_cache_has_is_written_again_after_a_restart` and `no_sync_succeeds_while_an_earlier_one_may_yet_fail`.
 The overflow area shares the store's code, and has no test of its own for this.
+
+## Attack
+
+Read the paths of direct I/O and of syncs, and found nothing. The outside script behaves on both file systems. The overflow area was not tried.

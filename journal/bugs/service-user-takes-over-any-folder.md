@@ -21,3 +21,8 @@ A link on the way to the data folder must belong to root.
 ## Test
 
 `as_root_prepare_follows_no_link_that_the_service_s_user_can_make`
+
+## Attack
+
+Read the walk, the hand-over of the notes and the package's scripts for other links that root follows, and found none that hands anything over. The outside script behaves.
+The count of hard links is checked after the file is opened, so that check relies on the service having no process left, or on `fs.protected_hardlinks`.

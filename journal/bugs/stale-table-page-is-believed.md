@@ -20,3 +20,7 @@ A record grows from 40 to 64 bytes in memory, which is 60 MB for 2.5 million obj
 ## Test
 
 `core/store/tests/store/tables.rs` has one for a read, one for a write and one for recovery.
+
+## Attack
+
+Read how a page is given up while a shadow is open and across a crash, and found nothing. Neither was staged.

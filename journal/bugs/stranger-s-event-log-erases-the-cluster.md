@@ -29,3 +29,7 @@ The log's file has format 2, and format 1 is refused. Messages grow by three byt
 `nothing_is_taken_from_another_cluster_s_file_even_if_its_header_is_damaged`,
 `a_founder_that_began_again_alone_stops_nobody_however_long_its_history` and
 `a_longer_history_that_an_operator_has_given_up_stops_no_process_that_has_a_quorum`.
+
+## Attack
+
+Read the header's check, the frames' seed and the rules of standing, and found no way in for a stranger. Both forms of the outside script behave.

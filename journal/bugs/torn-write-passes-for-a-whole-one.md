@@ -24,3 +24,7 @@ The store's format is now 2, and a store of format 1 is refused untouched. The h
 
 `a_torn_commit_does_not_pass_off_another_guest_s_data_as_its_own` and `a_write_of_data_that_the_drive_drops_is_found_damaged`. All data of the
 conformance suite and of the simulator's guests is now chosen to have one CRC-32C, which no tear changes.
+
+## Attack
+
+Read what the checksum covers and where it is used, and found nothing. Both outside scripts behave.

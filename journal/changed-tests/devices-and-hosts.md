@@ -7,3 +7,8 @@
 | The unit tests of `event_log.rs` | The log is now opened by its folder. | Their assertions are the same. |
 | `as_root_a_bad_sector_under_data_in_the_write_ahead_log_costs_no_commit`, which is new | Its first form had fifty bad sectors at once, and a store now refuses to start with more than one under logged data. | It tries seven sectors, one at a time, and fails without direct I/O. |
 | The outside script for a node that can start no thread | It runs the nodes as other users, who could not use the notes that root had made. | A copy hands over the notes' folder too, and still shows the bug in the old program. |
+
+## Review
+
+The first three are as strict as before. The test of bad sectors under logged data is new, and its narrower form matches what the store promises: one such sector is survived,
+and several refuse the start, which `a_start_does_not_give_up_several_blocks_that_it_cannot_read` checks. The ported script for threads was not rerun.
