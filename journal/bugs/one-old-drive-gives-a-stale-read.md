@@ -36,3 +36,8 @@ No stale read was found. With unproven drives counted at once, the stories of th
 No story covered a verifier that hands its place to another node. `an_old_drive_waits_for_the_replica_that_has_taken_over_the_last_copy` now does, with a mutant.
 
 The simulator's excuse for a write that both drives have lost also counts a drive whose node has yet to rejoin, although that loss may still be noticed. That was left, since its count of copies can run at such a moment.
+
+Of the fresh seeds, one still fails at `00da9170`: seed 72003432 with `--aim late-rollbacks` gets an `EIO` that the simulator cannot explain. It has no corruption, full drives, and many accepted losses.
+Probably a full replica kept only a block's stamp, and a later acceptance gave up the nodes with its data. Promise 7 has that limit, but the simulator records it only for drives that are erased. That is not proven.
+
+The scripts that first showed the stale reads and lost writes pass, with notes and without.
