@@ -242,6 +242,27 @@ fn a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_a
 }
 
 #[test]
+fn a_write_that_waits_for_its_clone_s_base_to_be_reconciled_is_not_overtaken_by_a_later_one() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let away = cluster.replicas(block)[0];
+    cluster.stop(away, Ending::Goodbye);
+    take_snapshot(&mut cluster, block, "daily");
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let guest = cluster.open(cluster.gateway(2), clone);
+
+    // Like a write of part of a block, a discard reads first.
+    let earlier = cluster.begin_zero(guest, clone);
+    cluster.run_for(MOMENT);
+    let later = cluster.begin_write(guest, clone, "tuesday");
+    assert!(cluster.stalls(earlier));
+    cluster.start(away);
+
+    cluster.finish(earlier).unwrap();
+    cluster.finish(later).unwrap();
+    assert_eq!(cluster.read(guest, clone), "tuesday");
+}
+
+#[test]
 fn a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_another_host() {
     for is_snapshot_removed in [false, true] {
         let mut cluster = Sim::new().start();
