@@ -27,3 +27,5 @@ It now waits for status to ask for the operator. The one about the last copy req
 - **The reproduction with 40,000 disks** differs only in how it waits for `force-quorum`. Its verdict is unchanged, and it passed when run again.
 - **The expected failures in `known_issues.rs`** were read against the cure that each journal file proposes. Each asserts what a guest or an operator sees, and none stands in that cure's way.
   No cure was built to prove that.
+- **The simulator's check of hung nodes** now lets I/O wait for a hung replica of a slot whose accepted loss is not yet rebuilt. That is sound, by reading: the rebuild must hear every replica that is not out,
+  and the allowance ends with the second whole copy.
