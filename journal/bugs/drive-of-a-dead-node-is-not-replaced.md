@@ -6,12 +6,12 @@ Under load, the audit stopped or killed a node and replaced its drive at once. T
 
 ## Cause
 
-[The check before maintenance](maintenance-ignores-a-replica-that-is-behind.md) brought it in. It gives a gateway one lease to deliver its hints. Those for the dead node are dropped only
-when that is reported gone, which takes a little more than a lease.
+[The check before maintenance](maintenance-ignores-a-replica-that-is-behind.md) brought it in, in two ways. It gives a gateway one lease to deliver its hints. Those for the dead node are dropped only
+when that is reported gone, which takes a little more than a lease. And if the stopped node's last report said that it was behind, that counted against the gateway for as long as the node was away.
 
 ## Fix
 
-`replace-drive` repeats the whole check for up to 15 s while the only objection is a replica that is behind.
+`replace-drive` repeats the whole check for up to 15 s while the only objection is a replica that is behind. Only the reports of present nodes count.
 
 ## Cost
 
@@ -19,4 +19,5 @@ A refusal for that reason takes 15 s or a little more.
 
 ## Test
 
-`the_drive_of_a_node_that_has_only_just_died_is_replaced_although_it_has_missed_writes`; *audit* `every_drive_is_replaced` and `stores_on_whole_devices`.
+`the_drive_of_a_node_that_has_only_just_died_is_replaced_although_it_has_missed_writes` and `the_last_report_of_a_node_that_has_stopped_is_held_against_no_gateway`;
+*audit* `every_drive_is_replaced` and `stores_on_whole_devices`.

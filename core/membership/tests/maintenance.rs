@@ -103,6 +103,17 @@ fn a_wave_is_advised_against_while_another_replica_is_full_or_misses_writes() {
 }
 
 #[test]
+fn the_last_report_of_a_node_that_has_stopped_is_held_against_no_gateway() {
+    let mut cluster = Cluster::new(9, 3).with_disks(4);
+    let gateway = cluster.hello("g1", 1).gateway;
+    cluster.stop("n1");
+    let last_report = cluster.store("n1");
+    (last_report.slots_behind, last_report.hinted_by) = (1, Some(gateway));
+
+    assert_eq!(reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(0)), None);
+}
+
+#[test]
 fn a_reserved_node_is_given_no_slot() {
     let mut cluster = Cluster::new(3, 3).with_disks(4);
     cluster.fills = false;

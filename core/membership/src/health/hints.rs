@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use paddock_types::{GatewayId, Peer};
 
+use crate::report::store_of;
 use crate::{Claim, ReceivedReport, Reports, State};
 
-/// The gateways that say that they owe a hint, or have just sent one to a node that is behind.
+/// The gateways that say that they owe a hint, or have just sent one to a present node that is behind.
 pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let owes = |id| reports.get(&Peer::Gateway(id)).is_some_and(|it| it.report.gateway.hints_owed > 0);
-    let behind = reports.values().filter_map(|it| it.report.store).filter(|it| it.slots_behind > 0);
+    let present = state.members().filter(|(_, member)| member.state.is_present());
+    let behind = present.filter_map(|(node, _)| store_of(reports, node)).filter(|it| it.slots_behind > 0);
     let hinting = BTreeSet::from_iter(behind.filter_map(|store| store.hinted_by));
     let senders = state.gateways().filter(|&(id, it)| (it.live && owes(id)) || hinting.contains(&id));
     senders.map(|(id, _)| id).collect()
