@@ -5,6 +5,7 @@ mod cluster;
 use std::time::Duration;
 
 use cluster::*;
+use paddock_known_issue::expect_failure;
 use paddock_membership::*;
 use paddock_types::Losses;
 use paddock_types::*;
@@ -253,6 +254,38 @@ fn a_removed_node_hands_over_everything_before_it_goes_and_stays_gone() {
     assert_eq!(cluster.arrive(wiped.clone()), Err(Refusal::Removed { name: "n1".into() }));
     cluster.arrive(Arrival { serial: wiped.serial + 1, ..wiped }).unwrap();
     assert!(cluster.member("n1").is_target());
+}
+
+/// n1 has retired, and neither it nor n2 has installed the entry at the position that is returned.
+fn with_a_retired_node_behind_a_fence() -> (Cluster, Position) {
+    let mut cluster = Cluster::new(6, 3).with_disks(8);
+    cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Remove }).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.member("n1").state, MemberState::Out);
+    let fence = cluster.state.position();
+    for name in ["n3", "n4", "n5", "n6"] {
+        cluster.store(name).installed = fence;
+    }
+    (cluster, fence)
+}
+
+#[test]
+fn a_fence_waits_for_a_node_that_has_retired_until_its_lease_must_have_ended() {
+    let (mut cluster, fence) = with_a_retired_node_behind_a_fence();
+    assert!(cluster.state.may_ignore_fence(fence, &cluster.reports));
+
+    cluster.reports.get_mut(&Peer::Node(id("n1"))).unwrap().age = 2 * cluster.state.settings().lease;
+    assert!(!cluster.state.may_ignore_fence(fence, &cluster.reports));
+}
+
+/// A voter that has just started has no such report.
+#[test]
+fn a_fence_waits_for_a_node_that_has_just_retired_although_there_is_no_report_of_it() {
+    let (mut cluster, fence) = with_a_retired_node_behind_a_fence();
+    cluster.reports.remove(&Peer::Node(id("n1")));
+
+    let waits = cluster.state.may_ignore_fence(fence, &cluster.reports);
+    expect_failure("is not waited for", || assert!(waits, "the retired node is not waited for"));
 }
 
 #[test]
