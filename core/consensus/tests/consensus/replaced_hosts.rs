@@ -121,3 +121,27 @@ fn a_voter_that_is_reverted_with_its_memory_begins_no_second_history() {
         cluster.run_for(LEASE * 2);
     });
 }
+
+/// The operator takes voters 2 and 3 for dead, although they are only cut off.
+#[test]
+fn voters_that_a_forced_replacement_never_reached_do_not_elect_the_first_host() {
+    let mut cluster = Cluster::of(5, 5);
+    cluster.run_for(seconds(1));
+    cluster.kill([4]);
+    let first_host = (mem::take(&mut cluster.hosts[4].file), cluster.hosts[4].note.take(), 1);
+    cluster.cut_off(&[2, 3]);
+    cluster.hosts[4].serial = 2;
+    cluster.start([4]);
+    cluster.run_for(seconds(3));
+    cluster.force_quorum(0);
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0, 1, 4]);
+    cluster.run_for(seconds(1));
+
+    let host = &mut cluster.hosts[4];
+    (host.file, host.note, host.serial) = first_host;
+    cluster.cuts.clear();
+    cluster.start([4]);
+
+    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+}

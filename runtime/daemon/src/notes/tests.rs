@@ -2,6 +2,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
 
 use paddock_credentials::{Authority, Role};
+use paddock_known_issue::expect_failure;
 use tempfile::TempDir;
 
 use super::*;
@@ -71,6 +72,21 @@ fn notes_are_not_believed_after_the_node_has_run_with_another_folder_or_with_non
         start(meanwhile.as_deref());
         assert_eq!(start(Some(&host.folder())).read(), None);
     }
+}
+
+#[test]
+fn notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes() {
+    let host = Host::new();
+    // Each start has a new data folder, and so finds no attribute.
+    let start = |notes: Option<&Path>| {
+        let data = TempDir::new().unwrap();
+        DataFolder::lock(data.path()).unwrap().open_notes(notes, &host.credential).unwrap().voter
+    };
+    start(Some(&host.folder())).write(Some(LOG)).unwrap();
+    start(None);
+
+    let found = start(Some(&host.folder())).read();
+    expect_failure("a stale note is believed", || assert_eq!(found, None, "a stale note is believed"));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A forced quorum that gives entries up, beside stores that were written under those (voter-recovery rule).
 
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
 
@@ -175,4 +176,21 @@ fn a_write_outranks_those_that_were_given_up_although_they_followed_a_forced_quo
     cluster.write(guest, block, "wednesday");
     create_disks(&mut cluster, "later");
     assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+/// The forced log has reached that epoch's number by the time that the stores rejoin.
+#[test]
+fn a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [stale, first, second] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::Resyncs);
+    go_back_to(&mut cluster, stale, |cluster| {
+        cluster.wait_until(|cluster| !cluster.member(stale).state.is_present());
+        cluster.run_for(cluster.lease());
+    });
+
+    let is_trusted = |node| cluster.state().trusts(cluster.id(node), cluster.slot_id(block));
+    expect_failure("passes for current", || {
+        assert!(!is_trusted(first) && !is_trusted(second), "a store passes for current");
+    });
 }

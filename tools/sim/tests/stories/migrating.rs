@@ -1,8 +1,10 @@
 //! Reads at a migration's destination agree with each other before it has the disk, whatever the source does.
 
 use paddock_gateway::WaitReason;
+use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+use paddock_wire::ReplyBody;
 
 use crate::{MOMENT, monday, orphan_tuesday};
 
@@ -151,4 +153,21 @@ fn a_destination_reads_once_a_stalled_write_of_the_source_has_ended() {
     assert!(cluster.stalls(read));
     cluster.release(stall);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_destination_that_is_broken_into_cannot_write_behind_an_absent_source_that_is_not_barred() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.stop(source.gateway, Ending::PowerLoss);
+    assert_eq!(cluster.read(destination, block), "monday");
+
+    let forgery = cluster.forgery(block, "forged");
+    let answers = cluster.replicas(block).map(|node| cluster.forge(destination.gateway, node, forgery));
+
+    let is_barred = cluster.state().is_barred("web-1", cluster.gateway_id(source.gateway));
+    expect_failure("has written behind the source", || {
+        let is_stored = answers.iter().any(ReplyBody::is_done);
+        assert!(is_barred || !is_stored, "the destination has written behind the source");
+    });
 }
