@@ -252,7 +252,7 @@ fn only_a_forced_readmission_lets_a_process_in_that_still_has_its_old_connection
     let _old_connection = rig.open_at("g1").unwrap();
     rig.run("disk take-over vm --yes");
     rig.run("gateway readmit g1");
-    assert!(rig.refusal_at("g1").contains("--force"));
+    assert!(rig.refusal_at("g1").contains("`paddock gateway readmit g1 --disk vm`, and `--force`"));
     rig.run("gateway readmit g1 --disk vm --force");
     rig.open_at("g1").unwrap().write(0, &[1]).unwrap();
 }
