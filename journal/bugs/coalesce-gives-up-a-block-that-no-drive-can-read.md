@@ -23,3 +23,7 @@ and with them other hosts' reads of its newer snapshots. Guests' I/O does not wa
 `a_block_that_no_drive_could_read_during_a_coalesce_comes_back_too`, `a_block_that_no_drive_could_read_during_a_flattening_comes_back_too` and
 `a_move_deletes_no_copy_that_its_drive_may_yet_read_while_there_is_no_good_one`. `a_coalesce_that_waits_for_an_unreadable_block_ends_once_the_drive_is_replaced` shows the way out.
 The restamp shares the coalesce's code, and has no test of its own.
+
+## Attack
+
+The fix was read for the deletions at the end of a transfer and of a move. Both wait for an unreadable copy. Nothing was found.

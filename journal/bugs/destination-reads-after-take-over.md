@@ -20,3 +20,7 @@ None.
 ## Test
 
 *sim* `a_guest_that_has_moved_and_only_reads_is_answered_no_more_once_its_disk_has_been_taken`
+
+## Attack
+
+By reading: with a source, with none, and with the destination attached in order to read. Beside a source that has a claim each read waits for the log, and otherwise the generation ends. Nothing was found.

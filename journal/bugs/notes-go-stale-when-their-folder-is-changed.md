@@ -20,3 +20,4 @@ None.
 ## Test
 
 `notes_are_not_believed_after_the_node_has_run_with_another_folder_or_with_none`.
+The case without attributes is open: `notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes` is an expected failure.

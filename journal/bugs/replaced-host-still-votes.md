@@ -37,3 +37,5 @@ Three staged tests broke the first form of the fix, and the second and third poi
 - A new host with a copy of the drive had a claim from the start: `a_new_host_with_a_copy_of_the_first_host_s_drive_revokes_it_before_it_votes`.
 
 Voters that the newcomer never reached can still form a majority with the former host. That takes a `force-quorum` beside voters that were not in fact gone.
+
+The revocation at a rejoin was read for late and repeated arrivals of either host, also within one entry. Nothing was found. The gap above [now has a test](unreached-voters-elect-a-replaced-host.md).

@@ -27,3 +27,7 @@ that snapshot, if it is removed. One more field in a disk's history.
 
 *sim* `a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_another_host`,
 `a_disk_that_is_rolled_back_waits_neither_on_its_own_host_nor_for_later_snapshots`
+
+## Attack
+
+The fix was read for a later snapshot that is coalesced into the restored layer, a second roll-back, and the snapshot's removal. A coalesce keeps the earlier generation, so the wait lasts. Nothing was found.

@@ -19,3 +19,8 @@ A few bytes in the commit of a deletion. After a forced quorum that gives entrie
 ## Test
 
 `a_store_that_handed_a_slot_over_under_entries_that_were_given_up_is_not_trusted` and `a_store_that_deleted_a_disk_under_entries_that_were_given_up_is_not_trusted`.
+
+## Attack
+
+By reading: every job that deletes records the entry first, and the record is replaced only together with the rejoin that was judged by it. The record does not name the entry's own term, so
+an uncommitted entry of the forced log at the same position would pass for it. A leader has one entry in flight and begins with an empty one, so that takes two or more uncommitted entries from different terms. This was not staged.

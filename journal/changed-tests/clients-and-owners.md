@@ -34,3 +34,5 @@ By someone who did not write these changes, from the differences in the cluster 
 - The outside recorder no longer needs `--force` at its readmissions.
 - `only_a_forced_readmission_lets_a_process_that_has_lost_a_disk_open_it_again` was renamed in this review to `..._lets_a_process_in_that_still_has_its_old_connection`, and expects the refusal's new wording.
 - Not reviewed: the audit's guests, the test of a full cluster, that of a slow replica, and the flags of an export's description.
+- By a second reviewer: the flags of an export's description are as strict. One bit differs, that for several connections, and all bytes are still compared.
+- The renamed test of a forced readmission looked only for `--force` in the refusal. It requires the whole command again.

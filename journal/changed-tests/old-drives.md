@@ -47,7 +47,8 @@ in which the operator only gave up a verifier.
 It failed in two seeds with "I/O waited for n1 to be reported gone". In both, the operator had accepted a loss, the slot had one whole copy, and the hung node was one of the other two replicas. A rebuild after an accepted
 loss asks every replica that is not `Out` for what it has left, so that wait is intended. The trial used to be skipped after any loss of data, but an acceptance for nodes that are only `Out` records none.
 It now allows a wait in just such a slot, and only for one of its replicas. `waits_after_an_accepted_loss_for_a_hung_replica_that_has_yet_to_be_asked` requires the wait, and then the right answer.
-The reviewer below made this change, and nobody else has checked it yet.
+The reviewer below made this change, and a second one found it sound by reading. The allowance ends once the slot has two trusted copies, and names the replicas for which the rebuild itself waits.
+The check that an accepted loss excuses only earlier writes in the audit of copies is stricter than before.
 
 ## Review
 

@@ -58,3 +58,5 @@ By somebody who wrote none of these changes. Each was compared with its earlier 
 | The tests that replaced those of attestation, and the bookkeeping of `bad_drives.rs` | Not compared. |
 | The two ignored consensus tests | They hide no known bug. One only measures waits. The other, of 2,000 nodes, was ignored for its size before this rule. |
 | `a_corrupt_or_torn_file_counts_as_an_old_drive` | As strict, and not flaky: these tests use no clock and only seeded randomness. It had failed because of the new rule for nodes that never catch up. |
+
+A second reviewer read the changes that came with this review. Two expected failures became plain tests with the same assertions, and the stories' helper for lost entries stages the same for three nodes.
