@@ -56,6 +56,8 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | **Checking** | |
+| [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
+| [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and formats? |
 | [The checks of the promises](promise-checks.md) | Which promises held against real processes, at which commit? |
 | [The simulator](simulator.md) | What did it find, and where was it wrong? |
 | [Guests that reconnect](reconnecting-guests.md) | Why did a million seeds miss that a reconnecting guest could overwrite its successor? |

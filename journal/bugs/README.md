@@ -1,3 +1,159 @@
 # Bugs
 
-One file for each bug: how it showed, what caused it, how it was fixed, and which test shows it.
+One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
+[changed-tests/](../changed-tests) lists the tests that were changed after they failed, with their reviews.
+
+## Open
+
+- [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
+- [Clients over TCP, or behind a proxy, cannot be told apart](clients-at-one-address-cannot-be-told-apart.md)
+- [A hostile destination can write while the source is absent, and the source is not barred](destination-writes-behind-an-absent-source.md)
+- [Intact drives that are put back are not trusted (open)](drives-that-are-put-back-are-not-trusted.md)
+- [A gateway that keeps opening a disk for new clients keeps its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
+- [Moves can fill a node beyond 90%](moves-fill-a-node.md)
+- [A node does not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
+- [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
+- [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
+- [After a gateway's crash, reads during a reboot cause a bulk catch-up](reads-cause-a-bulk-catch-up.md)
+- [In a full cluster with a node away, reads can wait for space](reads-wait-in-a-full-cluster.md)
+- [In a full cluster, removing a snapshot can free nothing](removed-snapshot-frees-nothing-in-a-full-cluster.md)
+- [A request without `Paddock-Seen` that is held up on its way can hit newer writes](request-without-position-is-judged-late.md)
+- [A node whose file system is nearly full refuses writes again after a restart](restart-forgets-what-was-deleted.md)
+- [A take-over does not wait for a removed node that may still have a lease](retired-node-is-not-waited-for.md)
+- [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
+- [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
+- [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
+- [A snapshot can stay pending while its disk's gateway is reported gone but still serves](snapshot-pending-while-its-owner-is-reported-gone.md)
+- [A stalled read holds up its disk's release or switch-over](stalled-read-holds-up-a-release.md)
+- [A store that only recorded an epoch of an abandoned history passes for current](store-with-an-abandoned-epoch-passes-for-current.md)
+- [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
+- [A table page that cannot be read for a while is given up](unreadable-table-page-is-given-up.md)
+- [A credential whose serial the log has never seen can escape its revocation](unused-credential-escapes-revocation.md)
+- [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
+- [`paddock wait` can succeed, and status say "three copies", while a recent write has two](wait-passes-with-two-copies.md)
+
+## Fixed
+
+Where a part remains, the file says so, and the README has it as [a known issue](../../README.md#known-issues).
+
+- [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)
+- [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)
+- [An accepted loss in an image changed its clones and snapshots under their clients](accepted-loss-changes-running-clones.md)
+- [After `accept-loss`, a further loss was accepted silently, even that of the last whole copy](accepted-loss-covers-later-losses.md)
+- [The API's description lacked the bodies of 15 requests](api-description-lacks-bodies.md)
+- [The API dropped unknown fields, so a mistyped limit removed all limits](api-drops-unknown-fields.md)
+- [`disk apply` overwrote a VM's writes, and took a wrong snapshot](apply-overwrites-a-guests-writes.md)
+- [`disk attach` let a replaced VM overwrite its successor's data](attaching-let-a-replaced-vm-write.md)
+- [One old drive and one absent node gave two histories](attester-is-deceived.md)
+- [After a stall, a guest's backlog grows for as long as a neighbour is in use](backlog-never-drains.md)
+- [One bad sector in the event log kept a node from starting](bad-sector-in-the-event-log-stops-the-start.md)
+- [After a blackout of 600 nodes the state grew fivefold, and one entry could hold up ordering](blackout-swells-the-state.md)
+- [After a blackout, two whole zones ordered nothing without an operator](blackout-without-a-zone-needs-an-operator.md)
+- [A catch-up took the square of the node's slots](catch-up-takes-the-square-of-the-slots.md)
+- [A client that ended while its gateway was down left its disk held](client-that-ended-with-its-gateway-kept-its-disk.md)
+- [A coalesce gave up a block that no drive could read at that moment](coalesce-gives-up-a-block-that-no-drive-can-read.md)
+- [The copies of a damaged last write differed until its generation ended](copies-of-a-damaged-last-write-differ.md)
+- [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
+- [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)
+- [A node's service could not use a data folder under /home](data-folder-under-home-is-refused.md)
+- [A guest that had moved and only read was still answered after its disk was taken](destination-reads-after-take-over.md)
+- [Until its first write, a migrated guest could read one block in two ways](destination-reads-change-their-mind.md)
+- [A gateway that lagged gave a dirty bitmap that called changed blocks unchanged](dirty-bitmap-from-a-stale-view.md)
+- [`replace-drive` refused a node that had only just died](drive-of-a-dead-node-is-not-replaced.md)
+- [A write of a guest that had ended at a migration's source appeared between two reads at the destination](ended-source-writes-behind-the-destination.md)
+- [While epochs keep coming, a busy gateway completes no request](epochs-starve-a-busy-gateway.md)
+- [While epochs keep coming, a resync over a slow link never ends](epochs-starve-a-slow-resync.md)
+- [Writes were ignored after a forced quorum that gave up an earlier one](era-is-used-twice.md)
+- [The runbook for an expired credential could not work, and nothing warned of the expiry](expired-credential-cannot-be-renewed.md)
+- [`disk export` of a disk mixed two moments](export-mixes-two-moments.md)
+- [A failed import removed whatever disk had its name by then](failed-import-removes-another-disk.md)
+- [One failed read destroys good blocks](failed-read-destroys-good-blocks.md)
+- [After a forced quorum, new writes were acknowledged and then ignored](forced-quorum-ignores-later-writes.md)
+- [Damage that a gateway forged on its own disk hid the lost blocks of others](forged-damage-hides-real-damage.md)
+- [A gateway forges commits of the write-ahead log, and erases other hosts' disks](gateway-forges-commits-of-the-write-ahead-log.md)
+- [A gateway could hold up `wait` for ever, and status did not name it](gateway-forges-damage-and-blocks-wait.md)
+- [A gateway forges digests, so that resyncs copy nothing](gateway-forges-digests.md)
+- [A hypervisor that could not reach the cluster never finished booting, and `dpkg` hung on it](gateway-holds-up-boot-and-dpkg.md)
+- [A gateway that has outlived its contacts never starts again](gateway-outlives-its-contacts.md)
+- [A gateway's evidence of a rollback protected only its own reads](gateway-s-evidence-protects-too-little.md)
+- [Hanging up on a client's last connection could release its disk](hang-up-released-a-live-client-s-disk.md)
+- [Over TLS, the gateway hung up on a healthy client with many connections](healthy-tls-client-was-hung-up-on.md)
+- [A voter whose event log hangs counts as voting](hung-event-log-goes-unnoticed.md)
+- [An idle VM lost its disk two minutes after its gateway had restarted](idle-vm-lost-its-disk.md)
+- [An interrupted import left half a disk, or barred its own host](interrupted-import-leaves-half-a-disk-or-a-bar.md)
+- [An interrupted `paddock init` could not be repeated](interrupted-set-up-cannot-be-repeated.md)
+- [The disk of a killed import or apply looked whole](killed-import-looks-whole.md)
+- [A command took effect twice, or long after it had failed](late-command-discards-newer-writes.md)
+- [A closed connection's write landed after a failover to a connection that was already open](late-write-after-a-failover.md)
+- [A write that was sent ahead of its handshake could land on newer data](late-write-sent-ahead-of-the-handshake.md)
+- [Through a proxy or tunnel, a dead connection's write landed on newer data](late-write-through-a-proxy.md)
+- [A gateway that was out of descriptors let a closed connection's write land](late-write-when-out-of-descriptors.md)
+- [A lost last block could never be overwritten if the disk ended within it](lost-last-block-cannot-be-overwritten.md)
+- [`maintenance begin` approves a reboot that stalls guests](maintenance-ignores-a-replica-that-is-behind.md)
+- [A guest got EIO for blocks that had two good copies](merged-reads-fail-together.md)
+- [A node whose block device was missing stored in memory](missing-device-becomes-a-file-in-memory.md)
+- [A new disk is placed on two dead nodes](new-disk-on-dead-nodes.md)
+- [When no thread could be started, one `paddock status` aborted every node](node-aborts-when-out-of-threads.md)
+- [A node acknowledged writes after it had named its final watermark](node-acknowledges-after-its-goodbye.md)
+- [A node ended when it was out of descriptors for a moment](node-ends-when-out-of-descriptors.md)
+- [A node started before its drive was mounted, and rejoined as empty](node-starts-before-its-drive-is-mounted.md)
+- [A node that was behind gave a revoked admin, or a withdrawn token, a new credential](node-that-is-behind-obeys-the-revoked.md)
+- [A node's note was believed, whoever had written it](note-is-believed-whoever-wrote-it.md)
+- [A voter believed a stale note after `notes` was changed and changed back](notes-go-stale-when-their-folder-is-changed.md)
+- [A replaced host could go on writing after `take-over` had returned](old-host-writes-after-take-over.md)
+- [One bad sector in the write-ahead log cost a restarting node all its slots](one-bad-sector-costs-every-slot.md)
+- [One empty drive and plain restarts ended in `DATA_LOST`, although all the data existed](one-empty-drive-and-restarts-need-an-operator.md)
+- [One crash with an old drive gave a stale read, or lost an acknowledged write for good](one-old-drive-gives-a-stale-read.md)
+- [One token admitted two hosts as the same node](one-token-admits-twin-nodes.md)
+- [An orphan write came back with a drive, after reads had settled that it never happened](orphan-write-comes-back-with-a-drive.md)
+- [Read errors at a start made a voter erase its event log](read-errors-at-a-start-erase-the-event-log.md)
+- [Read errors at a start make a node erase its store](read-errors-at-a-start-erase-the-store.md)
+- [In a full cluster, reads never end after a drive is replaced](reads-hang-beside-a-wiped-node-in-a-full-cluster.md)
+- [An epoch that a drive had recorded still counted after a forced quorum](recorded-epoch-after-a-forced-quorum.md)
+- [The record of an epoch stalled a node whose file system was full](recorded-epoch-stalls-a-full-node.md)
+- [A removed node joins again when its drive is emptied](removed-node-comes-back.md)
+- [A repeated request got another answer once its disk had been removed](repeated-request-gets-another-answer.md)
+- [`replace-drive` does not check the other copies](replace-drive-checks-nothing.md)
+- [A replaced process still voted, so two hosts of one name split the cluster](replaced-host-still-votes.md)
+- [A TCP client that reconnected before the gateway saw the break stayed awaited](replaced-tcp-connection-stayed-awaited.md)
+- [After a failed write, a restarted node acknowledged what only its page cache had](restart-trusts-the-page-cache.md)
+- [A restored first node answered at once, and could then stop the sound majority](restored-founder-answers.md)
+- [Resuming a roll ends its wave's longer grace](resumed-roll-ends-grace.md)
+- [A resync that once took two seconds for an answer never stored anything again](resync-collapses-on-a-slow-link.md)
+- [A process that found that it was reverted said so in one unconfirmed heartbeat](reverted-process-tells-of-it-only-once.md)
+- [A node that died while a credential was revoked was never reported gone](revocation-hides-a-death.md)
+- [A flood of commands kept a revocation out, and a late one shut a new host out](revocation-is-kept-out-or-comes-late.md)
+- [`credential revoke` printed "revoked" for a mistyped name or role](revocation-of-nobody-reports-success.md)
+- [A revoked admin kept its power through what it had begun](revoked-admin-finishes-what-it-began.md)
+- [A revoked node could make admins and gateways distrust every other node, for good](revoked-node-accuses-the-others.md)
+- [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
+- [A roll cannot go on after a node has died in its reboot](roll-cannot-go-on-after-a-death.md)
+- [A roll takes a hang for a reboot, and has two zones down at once](roll-takes-a-hang-for-a-reboot.md)
+- [A disk that is rolled back to an unreconciled snapshot could read two ways](rollback-to-an-unreconciled-snapshot-reads-two-ways.md)
+- [Two bad sectors in the last commit lost an acknowledged write silently](rot-in-the-last-commit-loses-a-write.md)
+- [Two processes of one host could write one disk by accident](second-process-wrote-a-disk.md)
+- [The service's user could take over any folder, and so the host](service-user-takes-over-any-folder.md)
+- [A SIGTERM in the first moment of a process was lost](sigterm-at-start-is-lost.md)
+- [A slow zone made a gateway grow by 32 MiB for each of its nodes and each worker](slow-zone-fills-gateway-memory.md)
+- [A table page whose write the drive dropped is believed](stale-table-page-is-believed.md)
+- [Stalled disks block a healthy one](stalled-disks-block-a-healthy-one.md)
+- [A start gave up a block of the write-ahead log that it could not read](start-gives-up-an-unreadable-block-of-the-log.md)
+- [After two lost drives, status said to start nodes, although none was absent](status-asks-to-start-running-nodes.md)
+- [A store that had deleted data under entries that were given up was trusted](store-deleted-data-in-an-abandoned-history.md)
+- [A store outgrew its file system's largest file, and its node never started again](store-outgrows-the-largest-file.md)
+- [A joining host with another cluster's event log stopped or erased the whole cluster](stranger-s-event-log-erases-the-cluster.md)
+- [A client that took a disk after the hold did not always bar the idle VM on its host](successor-did-not-bar-the-idle-vm.md)
+- [A connection that was to be hung up on waited for a stalled slot, and held up every other](superseded-connection-waits-for-a-stalled-slot.md)
+- [Several copies lie on one host, and status says "three copies"](three-copies-on-one-host.md)
+- [A torn write passes for a whole one, and a block reads as another guest's data](torn-write-passes-for-a-whole-one.md)
+- [Two short reboots put a node out](two-short-reboots-move-data.md)
+- [A gateway that never said hello could write a disk that was attached to another](unlisted-gateway-writes-after-attach.md)
+- [A snapshot that was not yet reconciled could read two ways](unreconciled-snapshot-reads-two-ways.md)
+- [A vhost-user queue stopped for good when the hypervisor mapped its memory anew](vhost-queue-stopped-when-memory-was-remapped.md)
+- [A vhost-user socket that was asked for during a shortage of descriptors never appeared](vhost-socket-never-appears.md)
+- [vhost-user-blk wrote zeroes to the disk when a hypervisor's memory was lost](vhost-wrote-zeroes-from-lost-memory.md)
+- [Voters at new addresses never rejoined](voters-at-new-addresses-never-rejoin.md)
+- [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
+- [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)
+- [A wiped or corrupt voter took an old one's word](wiped-voter-believes-an-old-one.md)
+- [After a clock had been wrong, a revocation revoked nothing, or no host could join](wrong-clock-defeats-revocation.md)
