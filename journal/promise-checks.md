@@ -32,3 +32,41 @@ The checker was unchanged. It ran all 34 scenarios with seed 3101, and the eight
 
 With loss of power the checker allows two waits as the price of a right answer, although they break V23, V24 and V29 as they are listed: reads may wait for a node that stays away after a blackout,
 and a bad drive may need the operator. `old_drives` needed `accept-loss` once, and `mix_with_old_drives` needed it twice and `force-quorum` once. No guest got old data or an error for that.
+
+## At `78ea753`, "Let a readmitted program that is no hypervisor open its disk again", with the fix for the stalled slot
+
+The unchanged checker ran `one_slot_stalls`, `mix`, `mix_with_moves` and `mix_with_old_drives` with seeds 3401 to 3403. Eleven runs held, and none of 88,422 reads was wrong.
+[A ported copy](changed-tests/audit.md) ran `backups`, which held, and `full_stores`.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V23, V29 | `mix_with_old_drives`, seed 3402 | With no loss of power, ten slots waited for `accept-loss`. One node had an old drive, and another was killed in the moment of its rejoin. | [Broken by a fix's cost](bugs/one-empty-drive-and-restarts-need-an-operator.md#attack). |
+| V23, V32 | `full_stores`, ported | Another host's read of a snapshot waited while nodes were too full to catch up. | New, and [open](bugs/snapshot-cannot-be-read-in-a-full-cluster.md). |
+
+That commit also gives up part of V36, which this checker does not try: after `gateway readmit`, a replaced program that still runs and is not known as a hypervisor writes again.
+
+## At `c1427ad`, "Give power-off an example, and expect no offer of several writing connections"
+
+The unchanged checker ran every scenario but `backups` with seed 3501, and the eight with loss of power with seed 3601. None of 209,935 reads was wrong. 31 runs held, and 10 did not.
+Seven of those failed as at `9870e01`: `requests`, `full_stores`, `minority_with_two_replicas`, `reads_while_a_zone_reboots`, `moves_into_small_nodes`, `old_drive_is_put_back` and `wait_means_three_copies`.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V23, V29 | `mix_with_moves` | With no loss of power, seven slots waited for `accept-loss`. One node had an old drive, and another was killed and then stopped, each time just after its start. | Taken for the same cost as above; not proved. |
+| V23, V38 | `mix`, with loss of power | A migration's destination was cut off for longer than the hold of 2 s. It was then barred, and its new guest was refused. | Not diagnosed. Probably the source's guest had closed all its connections and opened the disk again, which [takes it](../docs/ownership.md) after a hold. |
+| V3 | `stale_epochs` | Inconclusive: the checker's own writes to a node no longer fit the data protocol. | The ported copy held. |
+
+The ported `backups`, `requests` and `full_stores` held too. With loss of power, `old_drives` and `mix_with_old_drives` each needed `accept-loss` twice.
+
+**These runs missed a wrong answer.** Someone else ran the same checker's `mix` with seed 2 at about that time, and found [a write that was overtaken while it waited](bugs/waiting-write-was-overtaken.md) (V2, V20). It is fixed.
+
+## The audit
+
+All 116 scenarios of [the audit](../tools/audit/README.md) ran at least once, with data in memory: 63 at `9870e01`, and the last 56 at `78ea753` with the fix for the stalled slot. 141 runs passed, with 6,840,238 requests.
+Three failed, of `every_drive_is_replaced` and `stores_on_whole_devices`, because [`replace-drive` refused a node that had just stopped](bugs/drive-of-a-dead-node-is-not-replaced.md). Both failed again after
+the first half of that fix, and each passed twice with the whole of it. The soak and the separate machines were not run.
+
+## What no check of this round reached
+
+The outside checker has nothing for V44, V45, V54, V55, V57, V61 and V62, only killed processes for V13, and only `inspect` for V56. The audit covers parts of V44, V45, V55 and V61.
+The rest is left to the project's own tests.

@@ -22,3 +22,8 @@ of lost stamps, which is also what a store says that has lost a later commit. St
 
 `one_empty_drive_needs_no_operator_after_every_process_was_restarted_beside_an_absent_replica`,
 `lost_stamps_that_are_reported_again_after_a_restart_of_every_node_are_not_lost_data`, `no_wait_for_a_node_that_never_returns_after_a_clean_shutdown_of_every_host`.
+
+## Attack
+
+[The check of the promises](../promise-checks.md) still met this wait twice with no loss of power, each time with one old drive. In both runs another replica had been killed within a second of
+a rejoin, and stayed unverified. That is the wait which `a_node_that_is_killed_in_the_moment_of_its_rejoin_waits_for_its_verifier` shows, but here the verifier had lost data, so it took the operator. No fix was tried.
