@@ -60,6 +60,15 @@ The ported `backups`, `requests` and `full_stores` held too. With loss of power,
 
 **These runs missed a wrong answer.** Someone else ran the same checker's `mix` with seed 2 at about that time, and found [a write that was overtaken while it waited](bugs/waiting-write-was-overtaken.md) (V2, V20). It is fixed.
 
+## At `ed80fde`, "Hold a stopped node's last report against no gateway", and `cfbaf59`, "Index the bugs, and record what their fixes cost together"
+
+At the first, the unchanged checker ran `mix` with seeds 2 and 3701 to 3706. All seven runs held, with 67,907 reads. At the second it ran `mix`, `mix_with_bit_rot` and `mix_with_full_stores`
+with seeds 3801 and 3802, with 63,725 reads. Five held.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V12, V39 | `mix_with_bit_rot`, seed 3802 | Unanswered writes of ended connections were missing from a later snapshot, and then showed on the disk. | New, and [open](bugs/unanswered-write-lands-after-a-snapshot.md). |
+
 ## The audit
 
 All 116 scenarios of [the audit](../tools/audit/README.md) ran at least once, with data in memory: 63 at `9870e01`, and the last 56 at `78ea753` with the fix for the stalled slot. 141 runs passed, with 6,840,238 requests.

@@ -10,6 +10,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what tha
 - [A hostile destination can write while the source is absent, and the source is not barred](destination-writes-behind-an-absent-source.md)
 - [Intact drives that are put back are not trusted (open)](drives-that-are-put-back-are-not-trusted.md)
 - [A gateway that keeps opening a disk for new clients keeps its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
+- [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
 - [Moves can fill a node beyond 90%](moves-fill-a-node.md)
 - [A node does not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)

@@ -146,6 +146,33 @@ fn another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up(
 }
 
 #[test]
+fn a_dead_connection_s_write_does_not_land_after_a_snapshot_that_was_taken_without_its_gateway() {
+    let (mut cluster, dead, block) = monday(Sim::new());
+    let (host, everyone) = ([dead.gateway], cluster.everyone());
+    let io = cluster.intercept(Traffic::Io, &host, &everyone);
+    let write = cluster.begin_write(dead, block, "tuesday");
+    assert!(cluster.stalls(write));
+    cluster.abandon(dead);
+    let guest = cluster.reconnect(dead, "web-1").unwrap();
+
+    let owner = cluster.gateway_id(guest.gateway);
+    let cut = cluster.intercept(Traffic::Everything, &host, &everyone);
+    cluster.wait_until(|cluster| !cluster.state().gateway(owner).unwrap().live);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    cluster.lose(io);
+    cluster.lose(cut);
+
+    let on_disk = cluster.read(guest, block);
+    let reader = cluster.open(cluster.gateway(2), clone);
+    let in_snapshot = cluster.read(reader, clone);
+    expect_failure("after the snapshot", || {
+        assert_eq!(on_disk, in_snapshot, "the write landed after the snapshot")
+    });
+}
+
+#[test]
 fn a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [_, absent @ ..] = cluster.replicas(block);
