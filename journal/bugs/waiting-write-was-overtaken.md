@@ -20,3 +20,9 @@ Later requests for those blocks wait for the reconciliation too, even a write of
 ## Test
 
 The story `a_write_that_waits_for_its_clone_s_base_to_be_reconciled_is_not_overtaken_by_a_later_one`, with a mutant.
+
+## Attack
+
+The scheduler, the deferred pieces, the change of generation and every back-off were read for another way to overtake a write. Only reads give up their locks now.
+The kept lock cannot deadlock with the reconciliation, since transfers take no locks. A consistency check's restamp keeps its lock too, so guests' writes to its blocks wait with it.
+One sibling was found: [a write outlasted its host's claim](claim-released-before-its-last-write.md).

@@ -110,9 +110,16 @@ impl DiskAttachment {
         matches!(self.stage, Stage::Detached(_)) && !self.has_guests() && self.backoff.is_none()
     }
 
-    /// Whether no write of the host's clients can start any more, unless they submit another.
-    pub(crate) fn is_quiesced_for_clients(&self) -> bool {
-        self.deferred.is_empty() && (self.is_background || !self.stage.may_write())
+    /// Whether no write of the host's clients can land any more, unless they submit another. A background
+    /// attachment outlasts its clients, so there it depends on whether one of their writes `is_running`.
+    pub(crate) fn is_quiesced_for_clients(&self, is_running: impl FnOnce() -> bool) -> bool {
+        let is_writing = || !self.has_outlasted_clients() || is_running();
+        self.deferred.is_empty() && !(self.stage.may_write() && is_writing())
+    }
+
+    /// Whether this is a background attachment that no client uses now.
+    pub(crate) fn has_outlasted_clients(&self) -> bool {
+        self.is_background && self.demand == Demand::None
     }
 
     /// Asks for a new generation, which fences a write that must fail. Does nothing if the token's generation

@@ -164,10 +164,11 @@ impl Gateway {
 
     pub(super) fn propose_claim(&mut self, name: &str) {
         let Some(claimant) = self.claimants.get_mut(name) else { return };
-        let attachment = self.cx.view.disk_named(name).and_then(|disk| self.disks.get(&disk.id));
-        let again_at =
-            claimant.propose(&mut self.cx, attachment.is_none_or(DiskAttachment::is_quiesced_for_clients));
-        if let Some(at) = again_at {
+        let is_quiesced = self.cx.view.disk_named(name).is_none_or(|disk| {
+            let is_running = || self.operations.has_guest_write(disk.id);
+            self.disks.get(&disk.id).is_none_or(|attachment| attachment.is_quiesced_for_clients(is_running))
+        });
+        if let Some(at) = claimant.propose(&mut self.cx, is_quiesced) {
             self.claim_timers.insert((at, name.to_owned()));
         }
         if claimant.is_unused(&self.cx) {

@@ -140,6 +140,39 @@ fn a_write_that_a_fenced_source_holds_for_a_guest_that_has_ended_does_not_appear
 }
 
 #[test]
+fn a_destination_waits_for_the_last_write_of_a_guest_that_joined_a_background_attachment() {
+    let (mut cluster, crashed, block) = monday(Sim::new());
+    let [host, second, third] = cluster.replicas(block);
+    let gateway = cluster.gateway_id(host);
+    cluster.stop(crashed.gateway, Ending::PowerLoss);
+    cluster.command(Command::TakeOver { disk: block.disk });
+    // The consistency check cannot end, so the node keeps the disk attached for the snapshot.
+    let check = cluster.intercept(Traffic::Io, &[host], &[second, third]);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_some_and(|it| it.gateway == gateway));
+    let source = cluster.open(host, block);
+    cluster.release(check);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.snapshots.is_empty());
+    let destination = open_at_destination(&mut cluster, block);
+
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept(Traffic::Io, &[destination.gateway], &[host]);
+    let stall = cluster.intercept(Traffic::Io, &[host], &[second, third]);
+    cluster.begin_write(source, block, "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.close(source);
+    cluster.run_for(MOMENT);
+    let read = cluster.begin_read(destination, block);
+    cluster.run_for(MOMENT);
+    cluster.release(stall);
+
+    let first = cluster.finish(read).unwrap();
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read(destination, block), first, "the block has changed between two reads");
+}
+
+#[test]
 fn a_destination_reads_once_a_stalled_write_of_the_source_has_ended() {
     let (mut cluster, source, block) = monday(Sim::new());
     let [reached, second, third] = cluster.replicas(block);
