@@ -12,7 +12,7 @@
 | `a_gateway_that_keeps_restarting_gets_no_new_hold_until_a_client_reconnects`; one case of `a_disk_in_use_is_refused_by_its_owner_s_name_*` | They required a hold to expire under a running gateway. | `a_hold_runs_only_while_the_gateway_is_absent_and_then_begins_anew`; the case reports the gateway gone first. |
 | `two_connections_to_a_disk_on_a_host_with_several_workers_*` | Its two writers were two processes. | They are connections of one process, and both earlier ones must read the later write. |
 | `Cluster::open` in every story | A new guest after a gateway's crash wrote beside an old process that still ran. | It ends those processes first. Stories about a guest that still runs use `try_open`. |
-| The simulator's last guest | A disk had to come free with no take-over. | It still must, unless its clients share an address and ended with no connection. |
+| The simulator's last guest | A disk had to come free with no take-over. | It still must, unless its clients share an address, and the claim's gateway may have missed an end: at some time in the run it stopped, a connection to the disk was lost there, or an open was withdrawn. |
 | The simulator's virtual machines and snapshot load | A second client of a host now gets a read-only export. | It gives up, as QEMU does. A guest that reconnects and may not write fails the run. |
 | The audit's guests | Their threads overwrote each other over up to ten connections. | They send the same requests over one. A single client has a process of its own, or borrows its guest's in order to write beside it. A destination's readers end before its guest starts. In `cloned_gateway` the clone's guests have the originals' processes. |
 | `a_cluster_warns_while_writes_still_fit_and_a_discard_returns_the_space` | qemu-io discarded while the test's own client had the disk open. | That client closes between its fills. The checks are the same. |
@@ -36,3 +36,5 @@ By someone who did not write these changes, from the differences in the cluster 
 - Not reviewed: the audit's guests, the test of a full cluster, that of a slow replica, and the flags of an export's description.
 - By a second reviewer: the flags of an export's description are as strict. One bit differs, that for several connections, and all bytes are still compared.
 - The renamed test of a forced readmission looked only for `--force` in the refusal. It requires the whole command again.
+- By a third reviewer: that test is as strict now. Only its name and the refusal's wording differ from the original, and the command and the flag are both required.
+- The simulator's last guest now takes a disk over only in the cases that its row names, and the row was made exact. On a host with such a fault, an address that stays awaited by mistake is still caught only by the stories.

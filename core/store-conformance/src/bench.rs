@@ -84,7 +84,8 @@ impl<E: Engine> Bench<E> {
     /// The versions and the data, whatever the cause of any damage.
     pub fn read(&mut self, object: ObjectId, range: BlockRange) -> Result<Blocks, OpError> {
         self.attempt(read(object, range)).map(|done| match done {
-            Done::Blocks(blocks) => Blocks { has_unreadable: false, ..blocks },
+            Done::Blocks(blocks) if blocks.has_damage() => Blocks { has_unreadable: false, ..blocks },
+            Done::Blocks(blocks) => blocks,
             Done::Ok => panic!("a read gave no blocks"),
         })
     }

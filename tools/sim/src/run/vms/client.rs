@@ -134,6 +134,9 @@ impl Vms {
         let Some(client) = self.clients.remove(&id) else { return };
         trace!(world, Events, "vm {id} stops");
         world.end_client(process_identity(id));
+        if matches!(client.connection, Connection::Opening { .. }) {
+            self.disks[client.disk].unseen_ends.insert(client.host);
+        }
         if let Role::Guest { guest, .. } = client.role {
             // With no guest to wait for, a destination that opened now would be a new client like any other.
             let role = Role::Destination { guest, is_ready: false };
@@ -148,6 +151,7 @@ impl Vms {
     pub(super) fn hang_up(&mut self, world: &mut World, id: u64, ending: Ending) {
         if let Some(connection) = self.clients[&id].connection.id() {
             world.end_connection(connection, ending);
+            self.note_unseen_end(id);
             self.disconnect(world, id);
         }
         if self.clients[&id].role == Role::Starting {
@@ -167,10 +171,16 @@ impl Vms {
                 writes.len()
             );
             world.abandon_connection(connection);
+            self.note_unseen_end(id);
             let arrival = world.now() + self.rng.any_scale(self.reconnect_gap.min(world.lease() * 4) * 2);
             self.actions.at(arrival, Action::LateWrites(host, connection, writes));
             self.disconnect(world, id);
         }
+    }
+
+    fn note_unseen_end(&mut self, id: u64) {
+        let Client { disk, host, .. } = self.clients[&id];
+        self.disks[disk].unseen_ends.insert(host);
     }
 
     fn disconnect(&mut self, world: &World, id: u64) {

@@ -71,6 +71,8 @@ struct NamedDisk {
     is_being_removed: bool,
     /// The claims under which a client has sent a write, each by its host and the position at which it began.
     written_claims: BTreeSet<(HostId, Position)>,
+    /// The hosts whose gateway may have missed a client's end: a connection was lost there, or the gateway stopped.
+    unseen_ends: BTreeSet<HostId>,
     /// A guest of [`Phase::LastGuests`] has read the disk through.
     is_checked: bool,
 }
@@ -97,6 +99,7 @@ impl Vms {
             empty_snapshots: Vec::new(),
             is_being_removed: false,
             written_claims: BTreeSet::new(),
+            unseen_ends: BTreeSet::new(),
             is_checked: false,
         };
         let mut actions = EventQueue::new();
@@ -215,7 +218,8 @@ impl Vms {
         Some(format!("a request to {name} on {host} has not ended"))
     }
 
-    /// Stops every client. A disk whose process could not close it must come free with no take-over.
+    /// Stops every client. A disk whose process could not close it must come free with no take-over, unless that
+    /// process was known only by its address.
     pub(super) fn replace_guests(&mut self, world: &mut World) {
         self.stop_where(world, |_| true);
         if self.phase != Phase::GivenUp {
@@ -237,6 +241,9 @@ impl Vms {
     }
 
     fn lose_gateway(&mut self, world: &mut World, host: HostId) {
+        for disk in &mut self.disks {
+            disk.unseen_ends.insert(host);
+        }
         for id in self.clients_where(|client| client.host == host) {
             // A machine that loses power takes its guests with it.
             if world.host(host).powered {

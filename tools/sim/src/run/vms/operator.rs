@@ -4,7 +4,7 @@
 //! clients share an address and so cannot be told apart: it then never runs two guests of one disk on one host, and
 //! ends a host's old guests before it readmits that host.
 
-use paddock_membership::{Access, Command, Disk, Hold};
+use paddock_membership::{Access, Claim, Command, Disk, Hold};
 use paddock_types::OBJECT_BYTES;
 
 use super::client::{Client, Connection, Role};
@@ -191,14 +191,18 @@ impl Vms {
     }
 
     /// Takes one step towards starting a last guest on a random host: opens access, lifts the host's bar, or starts
-    /// the guest. It takes the disk only from clients at an address, whose end no gateway can see.
+    /// the guest. It takes the disk only from clients at an address, and only if their gateway may have missed an end.
     pub(super) fn start_last_guest(&mut self, world: &mut World, at: usize) {
         let (head, named) = (world.head().clone(), &self.disks[at]);
         let is_due = !named.is_checked && self.clients.values().all(|client| client.disk != at);
         let Some(disk) = head.disk_named(&named.name).filter(|_| is_due) else { return };
         let Some(host) = self.free_host(world, disk, at) else { return };
         let gateway = world.host(host).gateway();
-        if self.share_addresses && disk.ownership.claims().any(|claim| claim.hold == Hold::Suspended) {
+        let is_awaited = |claim: &Claim| {
+            let mut hosts = self.disks[at].unseen_ends.iter();
+            claim.hold == Hold::Suspended && hosts.any(|&host| world.host(host).gateway() == claim.host())
+        };
+        if self.share_addresses && disk.ownership.claims().any(is_awaited) {
             world.command_anywhere(Command::TakeOver { disk: disk.id });
         } else if disk.access != Access::Anyone {
             world.command_anywhere(Command::SetAccess { disk: disk.id, access: Access::Anyone });
