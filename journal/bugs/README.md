@@ -28,6 +28,7 @@ One file for each bug: how it showed, what caused it, how it was fixed, what tha
 - [A stalled read holds up its disk's release or switch-over](stalled-read-holds-up-a-release.md)
 - [A store that only recorded an epoch of an abandoned history passes for current](store-with-an-abandoned-epoch-passes-for-current.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
+- [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
 - [A table page that cannot be read for a while is given up](unreadable-table-page-is-given-up.md)
 - [A credential whose serial the log has never seen can escape its revocation](unused-credential-escapes-revocation.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
@@ -138,6 +139,7 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [A slow zone made a gateway grow by 32 MiB for each of its nodes and each worker](slow-zone-fills-gateway-memory.md)
 - [A table page whose write the drive dropped is believed](stale-table-page-is-believed.md)
 - [Stalled disks block a healthy one](stalled-disks-block-a-healthy-one.md)
+- [A host released its claim while its guest's last write could still land](claim-released-before-its-last-write.md)
 - [A start gave up a block of the write-ahead log that it could not read](start-gives-up-an-unreadable-block-of-the-log.md)
 - [After two lost drives, status said to start nodes, although none was absent](status-asks-to-start-running-nodes.md)
 - [A store that had deleted data under entries that were given up was trusted](store-deleted-data-in-an-abandoned-history.md)

@@ -16,7 +16,7 @@ try again and again. So does a backfill, if the unreadable copy is the outgoing 
 ## Cost
 
 Blocks on the wire have one more byte. That work waits for as long as the drive fails: until it reads the block, or is replaced. Behind a waiting coalesce wait the disk's later reconciliations,
-and with them other hosts' reads of its newer snapshots. Guests' I/O does not wait.
+and with them other hosts' reads of its newer snapshots. The disk's own guest does not wait, but a guest on a clone of such a snapshot does.
 
 ## Test
 
@@ -27,3 +27,6 @@ The restamp shares the coalesce's code, and has no test of its own.
 ## Attack
 
 The fix was read for the deletions at the end of a transfer and of a move. Both wait for an unreadable copy. Nothing was found.
+
+A second attack staged the wait of newer snapshots, which [is open](waiting-coalesce-holds-up-new-snapshots.md). It also found by reading, and did not stage, one gap in a move:
+a backfill that has already decided to copy a corrupt block does not wait for another block that first fails to be read in its second pass.

@@ -21,3 +21,7 @@ The operator removes that file, or puts it back if no other voter has the events
 
 `as_root_a_page_of_the_event_log_that_no_voter_could_read_for_one_start_is_not_erased`, `a_log_that_could_not_be_read_is_overwritten_by_no_scrub_and_no_snapshot`
 and `a_drive_that_fails_all_reads_does_not_make_the_log_look_damaged`.
+
+## Attack
+
+Read for an overwrite by a scrub or a snapshot, and for a sound log that passes for an unreadable one. Nothing was found beyond the two cases under Cost.

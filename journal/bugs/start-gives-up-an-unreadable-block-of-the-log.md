@@ -22,3 +22,8 @@ There is one spare page, so a start is refused while two such blocks are unreada
 ## Test
 
 `a_block_in_the_log_that_one_start_cannot_read_is_kept_for_later` and the five tests after it, in `core/store/tests/store/read_errors.rs`.
+
+## Attack
+
+Read for a crash during the first checkpoint, an unreadable spare page, a shadow that ends during the replay, and a stray whose object is removed. None loses data.
+One gap was seen and not staged: if an interrupted checkpoint had already moved the block, reads still go to the unreadable page, and not to the good copy in the extent.
