@@ -199,3 +199,36 @@ the wait that promise 7 describes, and it is open.
 Of seeds 700,000,000 to 700,079,999, none failed a check, but 700004415 and 700062612 had not ended after 25 s, while most seeds take under one. In both traces a gateway
 sends space reservations to full replicas at a very high rate. Both seeds pass at e6a9d88, and both still run on without the change to shadow extents. So either
 264c7af, fe4e034, bb6ceb7, 06bbb0f or 5c3cb7c causes this, or one of them changes the runs so that they meet an older fault. It is open.
+
+## 15,000 seeds at 9870e01 and 00da9170
+
+| Commit | Kind | Seeds | Outcome |
+| --- | --- | --- | --- |
+| 9870e01 | Ordinary | 3,000 | 71001141 failed, and [the check was wrong](changed-tests/old-drives.md). |
+| 00da9170 | Ordinary | 6,000 | None failed. |
+| 9870e01 | `--aim late-rollbacks` | 6,000 | 72003432 and 72005934 failed. Five more lost a write from both drives, which is a known issue. |
+
+Both aimed seeds fail at 00da9170 too. We diagnosed them from their traces (`--trace data`), and changed no check, so such runs still fail.
+
+**`EIO` after the operator had given up every node with the data (72003432).** This is the limit of promise 7 for a node that has only the versions of some blocks. The run differs between the commits, but the cause is the same.
+
+| | At 9870e01 | At 00da9170 |
+| --- | --- | --- |
+| The block | 944 in slot 127132 | 1007 in slot 229815 |
+| Its last write | Acknowledged by n2 and n4 at 37.5 s | Sent only to n13 at 25.3 s, and never acknowledged |
+| Kept only the stamp, as a rebuild that does not fit does after an accepted loss | n5 and n6 | n6 and n12 |
+| Had the data or was sent it, went `Out`, and was given up | n2 at 39.9 s, n15 at 40.8 s, n4 at 43.4 s | n13 at 37.0 s |
+| The read fails | 50.9 s | 45.8 s |
+
+After the last of those acceptances the slot was rebuilt from stamps alone, and the nodes reported the block as damaged. n4 and n13 came back within two seconds with their drives intact. That did not help, because
+[the copy of a node that was given up is discarded](../docs/design.md#the-no-silent-loss-rule). So an operator who accepts a loss too soon in a full cluster gets `EIO` for data that waiting would have saved.
+
+The simulator records a version as erased only when a fault takes a drive (`world/erased.rs`). To explain this run it would also have to record, at each acceptance, the versions whose data only the given-up nodes have.
+It should read those from the drives at that moment, so that it cannot excuse data that the cluster dropped by itself. The snapshot and VM loads ask only `may_be_damaged`, and would need that record too.
+
+**A wait that the simulator could not explain (72005934).** n7's drive went back to one that had recorded epoch 3, and n3 had left in epoch 4. So the rejoin rule makes n3 a verifier of n7, and the cluster followed the rule.
+
+The only disk had been removed, and a new one was created in the entry that logged n7's rejoin, just before it. `judge_rejoin` looks for trusted slots among those that the node had before the entry, and found none. So the simulator closed n7's loss
+as repaired, and then judged the wait by `settled_in`, which still described the drive from before the rollback.
+
+The check would have to count the slots that the same entry creates, or set `settled_in` back with the drive. Neither was tried. The wait is safe but of no use here, since the slot was made after n3 had left and held nothing.

@@ -37,7 +37,6 @@ No story covered a verifier that hands its place to another node. `an_old_drive_
 
 The simulator's excuse for a write that both drives have lost also counts a drive whose node has yet to rejoin, although that loss may still be noticed. That was left, since its count of copies can run at such a moment.
 
-Of the fresh seeds, one still fails at `00da9170`: seed 72003432 with `--aim late-rollbacks` gets an `EIO` that the simulator cannot explain. It has no corruption, full drives, and many accepted losses.
-Probably a full replica kept only a block's stamp, and a later acceptance gave up the nodes with its data. Promise 7 has that limit, but the simulator records it only for drives that are erased. That is not proven.
+Of the fresh seeds, two still fail at `00da9170`. [Neither is a wrong answer](../fresh-seeds.md#15000-seeds-at-9870e01-and-00da9170): one meets a stated limit, and one a wait that the rejoin rule demands.
 
 The scripts that first showed the stale reads and lost writes pass, with notes and without.
