@@ -67,7 +67,7 @@ with seeds 3801 and 3802, with 63,725 reads. Five held.
 
 | Promise | Scenario | What happened | Outcome |
 | --- | --- | --- | --- |
-| V12, V39 | `mix_with_bit_rot`, seed 3802 | Unanswered writes of ended connections were missing from a later snapshot, and then showed on the disk. | New, and [open](bugs/unanswered-write-lands-after-a-snapshot.md). |
+| V12, V39 | `mix_with_bit_rot`, seed 3802 | Unanswered writes of ended connections were missing from a later snapshot, and then showed on the disk. | New, and [fixed in part](bugs/unanswered-write-lands-after-a-snapshot.md) after this check. |
 
 ## The audit
 

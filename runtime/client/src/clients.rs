@@ -275,7 +275,8 @@ impl Clients {
             self.to_hang_up.push_back((now + SUPERSEDED_TIMEOUT, client.usage.id));
             tracing::info!(
                 disk = self.disks.by_key[client.usage.disk].name,
-                "hanging up on a connection that writes where another has been at work since it was opened"
+                "hanging up on a connection that writes where another has been at work since it was opened, \
+                 or whose write a snapshot has overtaken"
             );
         }
         self.to_send.push(key);

@@ -133,7 +133,7 @@ impl ClientContext<'_> {
         tag
     }
 
-    /// Forgets a request that the core has not started, and that gets no answer.
+    /// Forgets a request that the core has given up, and that gets no answer.
     pub(crate) fn withdraw(&mut self, ticket: usize) {
         self.worker.in_flight.remove(ticket);
         self.usage.in_flight -= 1;

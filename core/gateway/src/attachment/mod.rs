@@ -134,7 +134,8 @@ impl DiskAttachment {
         self.fenced_through = request;
     }
 
-    /// Takes out the deferred I/O that may never start: its client was fenced, or the host has lost the disk.
+    /// Takes out the deferred I/O that may never start: its client was fenced, its request `is_abandoned`, or
+    /// the host has lost the disk.
     ///
     /// The same goes for a write at a migration's source whose client `has_left`. The destination does not wait
     /// for a source that has lost its attachment, and may have read the block since.
@@ -142,6 +143,7 @@ impl DiskAttachment {
         &mut self,
         me: Attachment,
         disk: Option<&Disk>,
+        is_abandoned: impl Fn(u64) -> bool,
         has_left: impl Fn(u64) -> bool,
     ) -> Vec<Requester> {
         let has_claim = disk.is_some_and(|disk| disk.ownership.claims().any(|claim| claim.by == me));
@@ -151,6 +153,7 @@ impl DiskAttachment {
             !has_claim
                 || requester.guest_request().is_some_and(|request| {
                     request <= self.fenced_through
+                        || is_abandoned(request)
                         || (is_source && piece.purpose.writes() && has_left(request))
                 })
         };
@@ -195,6 +198,19 @@ impl DiskAttachment {
         self.stage.may_write()
             && !cx.view.is_switching_over(disk)
             && (self.is_background || self.demand != Demand::None)
+    }
+
+    /// Whether the view shows a new snapshot that this gateway did not quiesce the disk for. Ask before
+    /// [`observe`](Self::observe).
+    pub(crate) fn has_missed_snapshot(&self, me: Attachment, disk: &Disk) -> bool {
+        let has_quiesced = match self.stage {
+            Stage::Sealing(_) => disk.attachment == Some(me),
+            Stage::Detaching(_) => true,
+            _ => false,
+        };
+        let known = self.io_target().and_then(IoTarget::fencing_token).map(|token| token.generation);
+        let latest = disk.history.snapshots.last().map(|snapshot| snapshot.sealed);
+        !has_quiesced && known.is_some() && latest > known
     }
 
     /// Takes in what the view says of the disk. Returns whether the [`IoTarget`] has changed, in which case

@@ -26,6 +26,8 @@ pub(crate) struct GuestRequest {
     pub tag: u64,
     pub flow: FlowId,
     pub writes: bool,
+    /// No further piece may start, and the request is not answered.
+    pub is_abandoned: bool,
     pub submitted_at: Time,
     parts: SmallVec<[Part; 1]>,
     remaining: usize,
@@ -50,7 +52,17 @@ impl GuestRequest {
             Io::Status { .. } | Io::Changes { .. } => Outcome::Extents(Vec::new()),
         };
         let (writes, parts) = (io.writes(), SmallVec::new());
-        Self { client, tag, flow, writes, submitted_at: now, parts, remaining: 0, outcome }
+        Self {
+            client,
+            tag,
+            flow,
+            writes,
+            is_abandoned: false,
+            submitted_at: now,
+            parts,
+            remaining: 0,
+            outcome,
+        }
     }
 
     /// Cuts the request into pieces, none of which carries the data of more than `max_blocks`.

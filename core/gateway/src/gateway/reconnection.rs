@@ -104,6 +104,31 @@ impl Gateway {
         true
     }
 
+    /// Gives up the unanswered writes of connections that have ended, or that a newer one may have replaced.
+    /// They would otherwise land after a snapshot that was taken without this gateway, and lacks them.
+    ///
+    /// Such a write may be an orphan on one replica. But the disk became unclean when this gateway lost it,
+    /// and was checked before the snapshot, so the disk and the snapshot agree on whether it happened.
+    pub(super) fn abandon_writes_of_ended_connections(&mut self, export: &str) {
+        let writes = (self.requests.iter())
+            .filter(|(_, request)| request.writes && self.scheduler.export_of(request.flow) == export)
+            .map(|(number, request)| (number, request.client));
+        for (number, client) in Vec::from_iter(writes) {
+            let has_left = self.has_client_left(number);
+            let has_newer = self.guard(client).is_some_and(|guard| !guard.newer.is_empty());
+            if has_left || has_newer {
+                self.requests.get_mut(number).expect("it was just listed").is_abandoned = true;
+                if let Some(guard) = self.guard(client) {
+                    guard.is_superseded = true;
+                }
+            }
+        }
+    }
+
+    pub(super) fn is_abandoned(&self, request: u64) -> bool {
+        self.requests.get(request).is_some_and(|request| request.is_abandoned)
+    }
+
     fn guard(&mut self, client: ClientId) -> Option<&mut ReconnectGuard> {
         self.clients.get_mut(&client)?.guard.as_mut()
     }

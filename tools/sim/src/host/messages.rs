@@ -110,8 +110,8 @@ pub(crate) enum Effect {
     QuorumStatus(Arc<QuorumStatus>),
     Opened(ClientId, Result<Export, OpenError>),
     Done(u64, Result<Outcome, IoError>),
-    /// The gateway has not started a request, and hangs up on its connection.
-    Superseded(ClientId),
+    /// The gateway has not started or not finished a request, and hangs up on its connection.
+    Superseded(ClientId, u64),
     /// A request to a disk with limits has succeeded. The flag says whether the gateway enforced them.
     Metered {
         tag: u64,

@@ -133,6 +133,11 @@ impl World {
         self.observations.push_back(Observation::HungUp(id));
     }
 
+    /// Whether the client still uses the connection.
+    pub(super) fn is_in_use(&self, id: ClientId) -> bool {
+        self.connections.by_id.get(&id).is_some_and(|connection| connection.state != State::Dead)
+    }
+
     pub(super) fn lose_connections(&mut self, host: HostId) {
         self.connections.by_id.retain(|_, connection| connection.host != host);
     }

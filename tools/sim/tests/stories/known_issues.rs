@@ -8,6 +8,7 @@ use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 use paddock_types::OBJECT_BLOCKS;
 
 use crate::full_cluster::{SMALL_BYTES, fill};
+use crate::missed_snapshots::{read_elsewhere, snapshot_without_gateway};
 use crate::resyncing::catch_up_beside_a_rebalance;
 use crate::{minutes, monday, set_intent, seven_nodes};
 
@@ -146,27 +147,17 @@ fn another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up(
 }
 
 #[test]
-fn a_dead_connection_s_write_does_not_land_after_a_snapshot_that_was_taken_without_its_gateway() {
+fn a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_its_connection_is_dead() {
     let (mut cluster, dead, block) = monday(Sim::new());
-    let (host, everyone) = ([dead.gateway], cluster.everyone());
-    let io = cluster.intercept(Traffic::Io, &host, &everyone);
+    let io = cluster.intercept(Traffic::Io, &[dead.gateway], &cluster.everyone());
     let write = cluster.begin_write(dead, block, "tuesday");
     assert!(cluster.stalls(write));
     cluster.abandon(dead);
+
+    let clone = snapshot_without_gateway(&mut cluster, dead, block, io);
+    let in_snapshot = read_elsewhere(&mut cluster, clone);
     let guest = cluster.reconnect(dead, "web-1").unwrap();
-
-    let owner = cluster.gateway_id(guest.gateway);
-    let cut = cluster.intercept(Traffic::Everything, &host, &everyone);
-    cluster.wait_until(|cluster| !cluster.state().gateway(owner).unwrap().live);
-    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
-    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
-    let clone = cluster.clone_disk(block, "daily", "web-2");
-    cluster.lose(io);
-    cluster.lose(cut);
-
     let on_disk = cluster.read(guest, block);
-    let reader = cluster.open(cluster.gateway(2), clone);
-    let in_snapshot = cluster.read(reader, clone);
     expect_failure("after the snapshot", || {
         assert_eq!(on_disk, in_snapshot, "the write landed after the snapshot")
     });
