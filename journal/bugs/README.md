@@ -10,7 +10,6 @@ One file for each bug: how it showed, what caused it, how it was fixed, what tha
 - [A hostile destination can write while the source is absent, and the source is not barred](destination-writes-behind-an-absent-source.md)
 - [Intact drives that are put back are not trusted (open)](drives-that-are-put-back-are-not-trusted.md)
 - [A gateway that keeps opening a disk for new clients keeps its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
-- [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
 - [Moves can fill a node beyond 90%](moves-fill-a-node.md)
 - [A node does not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
@@ -28,11 +27,11 @@ One file for each bug: how it showed, what caused it, how it was fixed, what tha
 - [A stalled read holds up its disk's release or switch-over](stalled-read-holds-up-a-release.md)
 - [A store that only recorded an epoch of an abandoned history passes for current](store-with-an-abandoned-epoch-passes-for-current.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
-- [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
 - [A table page that cannot be read for a while is given up](unreadable-table-page-is-given-up.md)
 - [A credential whose serial the log has never seen can escape its revocation](unused-credential-escapes-revocation.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
 - [`paddock wait` can succeed, and status say "three copies", while a recent write has two](wait-passes-with-two-copies.md)
+- [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
 
 ## Fixed
 
@@ -52,6 +51,7 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [After a blackout of 600 nodes the state grew fivefold, and one entry could hold up ordering](blackout-swells-the-state.md)
 - [After a blackout, two whole zones ordered nothing without an operator](blackout-without-a-zone-needs-an-operator.md)
 - [A catch-up took the square of the node's slots](catch-up-takes-the-square-of-the-slots.md)
+- [A host released its claim while its guest's last write could still land](claim-released-before-its-last-write.md)
 - [A client that ended while its gateway was down left its disk held](client-that-ended-with-its-gateway-kept-its-disk.md)
 - [A coalesce gave up a block that no drive could read at that moment](coalesce-gives-up-a-block-that-no-drive-can-read.md)
 - [The copies of a damaged last write differed until its generation ended](copies-of-a-damaged-last-write-differ.md)
@@ -139,7 +139,6 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [A slow zone made a gateway grow by 32 MiB for each of its nodes and each worker](slow-zone-fills-gateway-memory.md)
 - [A table page whose write the drive dropped is believed](stale-table-page-is-believed.md)
 - [Stalled disks block a healthy one](stalled-disks-block-a-healthy-one.md)
-- [A host released its claim while its guest's last write could still land](claim-released-before-its-last-write.md)
 - [A start gave up a block of the write-ahead log that it could not read](start-gives-up-an-unreadable-block-of-the-log.md)
 - [After two lost drives, status said to start nodes, although none was absent](status-asks-to-start-running-nodes.md)
 - [A store that had deleted data under entries that were given up was trusted](store-deleted-data-in-an-abandoned-history.md)
@@ -150,6 +149,7 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [Several copies lie on one host, and status says "three copies"](three-copies-on-one-host.md)
 - [A torn write passes for a whole one, and a block reads as another guest's data](torn-write-passes-for-a-whole-one.md)
 - [Two short reboots put a node out](two-short-reboots-move-data.md)
+- [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
 - [A gateway that never said hello could write a disk that was attached to another](unlisted-gateway-writes-after-attach.md)
 - [A snapshot that was not yet reconciled could read two ways](unreconciled-snapshot-reads-two-ways.md)
 - [A vhost-user queue stopped for good when the hypervisor mapped its memory anew](vhost-queue-stopped-when-memory-was-remapped.md)
