@@ -11,7 +11,7 @@ use rustix::process::Signal;
 
 use crate::error::cannot;
 use crate::process::{ProcessTable, Run};
-use crate::subnet::Subnet;
+use crate::subnet::{Subnet, SubnetLock};
 use crate::{Error, Manifest, Options, Process, provision};
 
 /// After this long, a process that was asked to stop is killed.
@@ -25,6 +25,8 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Cluster {
     dir: PathBuf,
     lifetime: Lifetime,
+    /// Held by the handle that made the cluster, since its nodes do not listen as soon as they are launched.
+    subnet_lock: Option<SubnetLock>,
 }
 
 /// How long a cluster's processes live.
@@ -60,13 +62,13 @@ impl Cluster {
         let (dir, program) = (dir.as_ref(), program.as_ref());
         fs::create_dir_all(dir).map_err(cannot("create", dir))?;
         let program = program.canonicalize().map_err(cannot("find", program))?;
-        let cluster = Self { dir: dir.canonicalize().map_err(cannot("find", dir))?, lifetime };
+        let mut cluster =
+            Self { dir: dir.canonicalize().map_err(cannot("find", dir))?, lifetime, subnet_lock: None };
 
         let lock = cluster.lock()?;
-        let mut subnet_lock = None;
         let mut manifest = match cluster.manifest() {
             Err(Error::NoCluster(_)) => {
-                let subnet = subnet_lock.insert(Subnet::lock_unused()?).subnet;
+                let subnet = cluster.subnet_lock.insert(Subnet::lock_unused()?).subnet;
                 provision::cluster(&cluster.dir, &program, subnet, options)?
             }
             existing => existing?,
@@ -86,7 +88,7 @@ impl Cluster {
         let dir = dir.as_ref();
         let dir = dir.canonicalize().map_err(|_| Error::NoCluster(dir.to_owned()))?;
         Manifest::load(&dir)?;
-        Ok(Self { dir, lifetime: Lifetime::Detached })
+        Ok(Self { dir, lifetime: Lifetime::Detached, subnet_lock: None })
     }
 
     /// Absolute, and without symbolic links.

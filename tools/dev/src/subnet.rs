@@ -32,10 +32,11 @@ impl Subnet {
     /// Chooses at random, because a cluster that is down has no sockets by which its subnet could be
     /// recognised and avoided.
     pub(crate) fn lock_unused() -> Result<SubnetLock, Error> {
-        let used = subnets_with_sockets();
         let any = || Self::containing(Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 0));
-        let mut unused = std::iter::repeat_with(any).take(1000).filter(|subnet| !used.contains(subnet));
-        unused.find_map(Self::lock).ok_or(Error::NoAddresses)
+        let mut locked = std::iter::repeat_with(any).take(1000).filter_map(Self::lock);
+        // The sockets are listed under the lock. Another cluster could otherwise start, and give its lock up, between
+        // the two.
+        locked.find(|lock| !subnets_with_sockets().contains(&lock.subnet)).ok_or(Error::NoAddresses)
     }
 
     fn lock(self) -> Option<SubnetLock> {
