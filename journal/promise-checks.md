@@ -69,6 +69,26 @@ with seeds 3801 and 3802, with 63,725 reads. Five held.
 | --- | --- | --- | --- |
 | V12, V39 | `mix_with_bit_rot`, seed 3802 | Unanswered writes of ended connections were missing from a later snapshot, and then showed on the disk. | New, and [fixed in part](bugs/unanswered-write-lands-after-a-snapshot.md) after this check. |
 
+## At `7f4bed1`, "Bring the index of bugs up to date", after the last change to a node or a gateway
+
+The unchanged checker ran 32 scenarios with seed 4101, the eight with loss of power with seed 4201, and `mix_with_bit_rot` with seed 3802, which had shown the late write. The ported copy ran
+`backups` and `stale_epochs`. None of the first set's 123,965 reads was wrong. 36 runs held. The other seven failed as at `9870e01`: `requests`, `full_stores`, `minority_with_two_replicas`,
+`reads_while_a_zone_reboots`, `moves_into_small_nodes`, `old_drive_is_put_back` and `wait_means_three_copies`.
+
+With loss of power, `old_drives` needed `accept-loss` once, and `mix_with_old_drives` needed it four times and `force-quorum` once. That run and seed 3802 were first cut off by too short a time limit,
+and were run again. The simulator's seeds 81,000,000 to 81,001,499 had no failure, and 62 were checked in part.
+
+## Tests of real clusters that failed only beside other load
+
+None of these tests was changed.
+
+| Test | What happened | Cause |
+| --- | --- | --- |
+| `a_guest_migrates_there_and_back_*`, `a_small_month_*`, `no_request_in_a_vhost_user_queue_*` | Each missed a bound on time once, under a load average of 130 on 32 cores. | Taken for a lack of CPU; not proved. They passed in the next run. |
+| `a_gateway_that_is_stopped_and_started_*`, and the same for `killed` | A gateway took over a second to start, so QEMU's second try came too early, and its third after 3 s. That happened in 4 of about 270 runs, all beside builds or seeds. | Not found. A start takes 20 ms otherwise. Asking the contacts for revocations can take a second, but no run with that traced showed the delay. |
+| Any | Two clusters got the same addresses, once. | The subnet's lock ended before the nodes listened. It is now held, and has no test. |
+| `a_paused_gateway_that_wakes_*` | The paused gateway vanished, once. | Not found. `paddock dev` now logs the signal that ended a process. |
+
 ## The audit
 
 All 116 scenarios of [the audit](../tools/audit/README.md) ran at least once, with data in memory: 63 at `9870e01`, and the last 56 at `78ea753` with the fix for the stalled slot. 141 runs passed, with 6,840,238 requests.
