@@ -15,7 +15,7 @@ try again and again. So does a backfill, if the unreadable copy is the outgoing 
 
 ## Cost
 
-Blocks on the wire have one more byte. That work waits for as long as the drive fails: until it reads the block, or is replaced. Behind a waiting coalesce wait the disk's later reconciliations,
+A reply with blocks has one more byte. That work waits for as long as the drive fails: until it reads the block, or is replaced. Behind a waiting coalesce wait the disk's later reconciliations,
 and with them other hosts' reads of its newer snapshots. The disk's own guest does not wait, but a guest on a clone of such a snapshot does.
 
 ## Test

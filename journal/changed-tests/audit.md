@@ -10,4 +10,4 @@ The outside checker was always run unchanged first, and its failures are recorde
 | `requests` | Its 64 connections overwrite each other. The port names its program in `shared_writers`. | **No.** It shows only that the setting works. By default V17 is broken. |
 | `full_stores` | An overwrite may meet a hang-up. The port judges the repeated write instead. | For space, yes. It no longer notices the hang-up. |
 | `backups` | It exports while a zone is away. The port passes `--unreconciled` then. | For the bytes, yes. It no longer notices that a plain export waits. |
-| `stale_epochs` | A write to a node has one more field. | Yes. Its control, a current write, is still accepted. |
+| `stale_epochs` | A write to a node has one more field. | Yes. Its control, a current write, is still accepted. Writes have lost that field again, so the port is no longer needed. |

@@ -66,6 +66,8 @@ pub struct Blocks {
     pub spans: SmallVec<[Span; 1]>,
     /// In a store's answer: its drive failed to read one of the damaged blocks. Unlike a corrupt block, that
     /// one may come back, so its bytes must not be deleted while there is no good copy.
+    /// Only a reply carries it, since nobody else can know.
+    #[serde(skip)]
     pub has_unreadable: bool,
     /// The blocks that have data, end to end; empty if only versions were asked for.
     /// It travels behind the encoded message, so that it is never copied to be encoded.
