@@ -1,23 +1,29 @@
-# A request without `Paddock-Seen` that is held up on its way can hit newer writes
+# A request without `Paddock-Seen` that was held up on its way could hit newer writes
 
 ## How it showed
 
-By reading, and then in its test: a roll-back that a program sends without that header, and that reaches the node after a VM has written, discards those writes.
+By reading, and then in its test: a roll-back that a program sent without that header, and that reached the node after a VM had written, discarded those writes.
 
 ## Cause
 
-A node cannot tell when a request was made, unless the request says so.
+The node judged the request by the state in which it read it.
 
-## What was tried
+## Fix
 
-The commands and the client library always send the header. For other programs the node goes by the moment at which it reads the request, and drops one whose connection has
-closed. Going by the moment at which the connection was opened would refuse sound requests on connections that are kept open. Requiring the header would break every
-existing client of `/v1`.
+A client has no keys until the node has answered its TLS hello, since there is no resumption and no early data. So the node notes its position before that answer, and judges the
+request by it. Whatever happens after the request was sent is later in the log.
+
+A connection takes one request. The position of the previous answer would not do for a second: a client may pipeline, or keep the connection for minutes.
+
+The node may have been behind at the handshake, and the client may have seen the change at another node. So the refusal is a 503, and stays out of the log.
+
+This is all that a node can know. A program that decides on a roll-back, and only sends or repeats it after a write, sends the same bytes at the same time as one that decides after the
+write. Only `Paddock-Seen` tells those apart. A proxy that ends TLS has the admin's credential, and is such a program.
 
 ## Cost
 
-None.
+A TLS handshake for each request. A request without the header can get 503 `held_up` from a node that was behind, and must be sent again.
 
 ## Test
 
-`a_roll_back_that_names_no_position_and_is_held_up_spares_what_was_written_since`, which is expected to fail.
+`a_roll_back_that_names_no_position_and_is_held_up_spares_what_was_written_since` and `a_removal_that_names_no_position_and_arrives_late_is_refused_and_may_be_sent_again`.

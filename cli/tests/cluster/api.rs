@@ -17,10 +17,10 @@ pub(crate) struct Api {
     node: SocketAddr,
 }
 
-/// A request whose head has been sent, and whose body has not.
+/// A request of which only a part has been sent.
 pub(crate) struct Begun {
     stream: StreamOwned<ClientConnection, TcpStream>,
-    body: String,
+    rest: String,
 }
 
 impl Api {
@@ -34,29 +34,43 @@ impl Api {
     }
 
     pub(crate) fn begin(&self, request: &str, headers: &[&str], body: &str) -> Begun {
+        let mut stream = self.connect();
+        _ = stream.write_all(head(request, headers, body).as_bytes()).and_then(|()| stream.flush());
+        Begun { stream, rest: body.to_owned() }
+    }
+
+    /// Gets through the handshake, as if a proxy then held up all of the request.
+    pub(crate) fn hold_up(&self, request: &str, headers: &[&str]) -> Begun {
+        let mut stream = self.connect();
+        stream.conn.complete_io(&mut stream.sock).unwrap();
+        Begun { stream, rest: head(request, headers, "") }
+    }
+
+    fn connect(&self) -> StreamOwned<ClientConnection, TcpStream> {
         let socket = TcpStream::connect(self.node).unwrap();
         socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         let tls = ClientConnection::new(
             Arc::new(self.credential.client_config()),
             NODE_HOST_NAME.try_into().unwrap(),
         );
-        let mut stream = StreamOwned::new(tls.unwrap(), socket);
-        let headers: String = headers.iter().map(|header| format!("{header}\r\n")).collect();
-        let head = format!(
-            "{} HTTP/1.1\r\nhost: node\r\nconnection: close\r\ncontent-type: application/json\r\n\
-             content-length: {}\r\n{headers}\r\n",
-            request.replacen(' ', " /v1", 1),
-            body.len()
-        );
-        _ = stream.write_all(head.as_bytes()).and_then(|()| stream.flush());
-        Begun { stream, body: body.to_owned() }
+        StreamOwned::new(tls.unwrap(), socket)
     }
+}
+
+/// It does not ask the node to close the connection, which a node must do by itself.
+fn head(request: &str, headers: &[&str], body: &str) -> String {
+    let headers: String = headers.iter().map(|header| format!("{header}\r\n")).collect();
+    format!(
+        "{} HTTP/1.1\r\nhost: node\r\ncontent-type: application/json\r\ncontent-length: {}\r\n{headers}\r\n",
+        request.replacen(' ', " /v1", 1),
+        body.len()
+    )
 }
 
 impl Begun {
     pub(crate) fn finish(mut self) -> (u16, Value) {
         let mut answer = Vec::new();
-        _ = self.stream.write_all(self.body.as_bytes()).and_then(|()| self.stream.read_to_end(&mut answer));
+        _ = self.stream.write_all(self.rest.as_bytes()).and_then(|()| self.stream.read_to_end(&mut answer));
         let answer = String::from_utf8(answer).unwrap();
         let Some((head, body)) = answer.split_once("\r\n\r\n") else { return (0, Value::Null) };
         (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_default())

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use paddock_credentials::Identity;
 use paddock_membership::{Caller, Command, Event, ProposalId, Provenance};
 use paddock_net::enrolment::{Enrolling, Request};
-use paddock_net::{Accepted, AdminStream, Dispatcher, Lane};
+use paddock_net::{Accepted, AdminConnection, Dispatcher, Lane};
 use tokio::sync::mpsc;
 
 use crate::enrolment;
@@ -17,17 +17,17 @@ const MAX_WAITING_ADMINS: usize = 256;
 pub(crate) struct NodeDispatcher {
     shared: Arc<Shared>,
     data: Arc<DataPath>,
-    admin: mpsc::Sender<(AdminStream, Identity)>,
+    admin: mpsc::Sender<AdminConnection>,
     /// Gives all introductions of one credential one id, which its bearer cannot guess.
     introductions: RandomState,
 }
 
 /// Yields the connections that presented an admin's credential.
-pub struct AdminListener(mpsc::Receiver<(AdminStream, Identity)>);
+pub struct AdminListener(mpsc::Receiver<AdminConnection>);
 
 impl AdminListener {
-    /// A connection can outlive its credential, so check [`Handle::is_revoked`](crate::Handle::is_revoked) at each request.
-    pub async fn accept(&mut self) -> (AdminStream, Identity) {
+    /// A connection can outlive its credential, so check [`Handle::is_revoked`](crate::Handle::is_revoked) at its request.
+    pub async fn accept(&mut self) -> AdminConnection {
         match self.0.recv().await {
             Some(connection) => connection,
             None => std::future::pending().await,
@@ -63,11 +63,8 @@ impl Dispatcher for NodeDispatcher {
         }
     }
 
-    fn admin(&self, stream: AdminStream, admin: Identity) {
-        // A node with no view has nothing to tell. Hanging up sends the client to the next node.
-        if self.shared.plane.views.latest().is_some() {
-            _ = self.admin.try_send((stream, admin));
-        }
+    fn admin(&self, connection: AdminConnection) {
+        _ = self.admin.try_send(connection);
     }
 
     fn enrol(&self, request: Request) -> Enrolling<'_> {

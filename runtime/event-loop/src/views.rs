@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use paddock_credentials::{Identity, RevokedNodes, Role};
 use paddock_membership::View;
 use paddock_net::Directory;
-use paddock_types::{Epoch, NodeId, Position};
+use paddock_types::{Epoch, Generation, NodeId, Position};
 use tokio::sync::watch;
 
 /// For how many of the latest epochs the time of their start is kept.
@@ -106,6 +106,10 @@ impl Directory for Views {
     fn is_revoked(&self, identity: &Identity) -> bool {
         self.revoked_nodes.contains(identity)
             || self.latest().is_some_and(|view| view.is_revoked(&identity.subject(), identity.serial.0))
+    }
+
+    fn position(&self) -> Option<Generation> {
+        Some(self.latest()?.latest_generation())
     }
 
     fn revoked_nodes(&self) -> Option<Vec<(String, u64)>> {

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use mio::{Events, Poll, Token, Waker};
 use paddock_credentials::{Authority, Identity, Role};
 use paddock_net::enrolment::{Enrolling, Refusal, Request};
-use paddock_net::{Accepted, AdminStream, Directory, Dispatcher, Endpoint, Lane, LinkEvent, Links, Listener};
+use paddock_net::{
+    Accepted, AdminConnection, Directory, Dispatcher, Endpoint, Lane, LinkEvent, Links, Listener,
+};
 use paddock_types::NodeId;
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
@@ -123,7 +125,7 @@ impl Dispatcher for OneThread {
         _ = self.1.wake();
     }
 
-    fn admin(&self, _: AdminStream, _: Identity) {}
+    fn admin(&self, _: AdminConnection) {}
 
     fn enrol(&self, _: Request) -> Enrolling<'_> {
         Box::pin(async { Err(Refusal::NotAnIssuer) })

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use paddock_credentials::{Credential, Denied, Identity, Role};
-use paddock_types::NodeId;
+use paddock_types::{Generation, NodeId};
 use rustls::{ClientConfig, ServerConfig};
 
 use crate::{Lane, enrolment, revocations};
@@ -29,6 +29,11 @@ pub trait Directory: Send + Sync {
     /// Whether the credential was revoked because another host has taken the node's name.
     fn is_replaced(&self, _identity: &Identity) -> bool {
         false
+    }
+
+    /// How far this process has the log, in the form of the API's positions. `None` if it has none of it yet.
+    fn position(&self) -> Option<Generation> {
+        None
     }
 
     /// The names of the revoked nodes, each with its highest revoked serial. `None` if that is not known yet.

@@ -16,8 +16,9 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::listener::TlsStream;
 use crate::session::identity_of;
-use crate::{AdminStream, Dispatcher, LinkError};
+use crate::{Dispatcher, LinkError};
 
 pub(crate) const ENROL: &[u8] = b"paddock/enrol/1";
 pub(crate) const RENEW: &[u8] = b"paddock/renew/1";
@@ -155,7 +156,7 @@ fn exchange(
 }
 
 /// The issuing node's side of the exchange.
-pub(crate) async fn answer(mut stream: AdminStream, dispatcher: &dyn Dispatcher) -> Result<(), LinkError> {
+pub(crate) async fn answer(mut stream: TlsStream, dispatcher: &dyn Dispatcher) -> Result<(), LinkError> {
     let mut request = Vec::new();
     (&mut stream).take(MAX_REQUEST_BYTES).read_to_end(&mut request).await?;
     let WireRequest { token, public_key } =

@@ -23,4 +23,4 @@ pub use frames::MAX_FRAME_BYTES;
 pub use lane::Lane;
 pub use link::{LinkError, Loss};
 pub use links::{LinkEvent, LinkId, Links, Released};
-pub use listener::{Accepted, AdminStream, Dispatcher, Listener};
+pub use listener::{Accepted, AdminConnection, Dispatcher, Listener};

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_credentials::Identity;
-use paddock_types::Peer;
+use paddock_types::{Generation, Peer};
 use rustls::ServerConfig;
 use rustls::server::{Accepted as Hello, Acceptor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -44,13 +44,21 @@ pub trait Dispatcher: Send + Sync + 'static {
     /// Passes a node's or a gateway's connection to the [`Links`](crate::Links) of its lane.
     fn link(&self, lane: Lane, accepted: Accepted);
     /// Passes an admin's connection to the HTTP API.
-    fn admin(&self, stream: AdminStream, admin: Identity);
+    fn admin(&self, connection: AdminConnection);
     /// Issues or refuses a credential.
     fn enrol(&self, request: Request) -> Enrolling<'_>;
 }
 
+pub(crate) type TlsStream = tokio_rustls::server::TlsStream<TcpStream>;
+
 /// An admin's connection, ready for HTTP/1.1.
-pub type AdminStream = tokio_rustls::server::TlsStream<TcpStream>;
+pub struct AdminConnection {
+    pub stream: TlsStream,
+    pub admin: Identity,
+    /// How far this node had the log just before it answered the client's hello, if it had any. A client has no keys
+    /// without that answer, so all its requests were sent later, however long they took to arrive.
+    pub opened_at: Option<Generation>,
+}
 
 /// A node's or a gateway's connection, on its way to the thread that serves its lane.
 pub struct Accepted {
@@ -153,9 +161,10 @@ async fn authenticate(
     } else {
         // A peer that offers a lane of another version ends up here too. TLS then tells it that there is no
         // protocol in common.
+        let opened_at = endpoint.directory().position();
         let stream = handshake_here(stream, hello, tls.admin.clone()).await?;
         let admin = identity_of(stream.get_ref().1)?;
-        dispatcher.admin(stream, admin);
+        dispatcher.admin(AdminConnection { stream, admin, opened_at });
     }
     Ok(())
 }
@@ -179,7 +188,7 @@ async fn handshake_here(
     stream: TcpStream,
     hello: Hello,
     config: Arc<ServerConfig>,
-) -> Result<AdminStream, LinkError> {
+) -> Result<TlsStream, LinkError> {
     match StartHandshake::from_parts(hello, stream).into_stream(config).into_fallible().await {
         Ok(stream) => Ok(stream),
         Err((error, stream)) => Err(close_refused(stream, error.into()).await),

@@ -13,7 +13,8 @@ use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tokio::io::AsyncWriteExt;
 use tracing::warn;
 
-use crate::{AdminStream, Directory, LinkError};
+use crate::listener::TlsStream;
+use crate::{Directory, LinkError};
 
 pub(crate) const PROTOCOL: &[u8] = b"paddock/revoked/1";
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,7 +63,7 @@ fn ask(contact: SocketAddr, config: Arc<ClientConfig>) -> io::Result<Vec<(String
 }
 
 /// The node's side of the exchange. One that knows nothing yet hangs up, so that it does not count as an answer.
-pub(crate) async fn answer(mut stream: AdminStream, directory: &dyn Directory) -> Result<(), LinkError> {
+pub(crate) async fn answer(mut stream: TlsStream, directory: &dyn Directory) -> Result<(), LinkError> {
     if let Some(nodes) = directory.revoked_nodes() {
         stream.write_all(&postcard::to_stdvec(&nodes).expect("names can be encoded")).await?;
     }

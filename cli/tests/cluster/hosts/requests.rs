@@ -1,7 +1,5 @@
 //! What becomes of requests to the admin API that are delayed, repeated or mistyped.
 
-use paddock_known_issue::expect_failure;
-
 use super::Site;
 use crate::api::Api;
 use crate::rig::until;
@@ -121,15 +119,28 @@ fn every_body_in_the_api_s_description_refuses_unknown_fields() {
 
 #[test]
 fn a_roll_back_that_names_no_position_and_is_held_up_spares_what_was_written_since() {
-    expect_failure("the write is gone", || {
-        let site = Site::with_nodes(3);
-        site.run("disk create vm 4M");
-        site.run("disk snapshot vm empty");
-        let held_up = site.api().begin("POST /disks/vm/snapshots/empty/rollback", &[], "{}");
+    let site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    site.run("disk snapshot vm empty");
+    let held_up = site.api().begin("POST /disks/vm/snapshots/empty/rollback", &[], "{}");
 
-        site.write_and_close("vm", b"monday");
-        held_up.finish();
+    site.write_and_close("vm", b"monday");
+    held_up.finish();
 
-        assert!(site.client("n2", "vm").read(0, 6).unwrap() == b"monday", "the write is gone");
-    });
+    assert!(site.client("n2", "vm").read(0, 6).unwrap() == b"monday", "the write is gone");
+}
+
+#[test]
+fn a_removal_that_names_no_position_and_arrives_late_is_refused_and_may_be_sent_again() {
+    let site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    let key = ["idempotency-key: 77be"];
+    let held_up = site.api().hold_up("DELETE /disks/vm", &key);
+
+    site.write_and_close("vm", b"monday");
+    let (status, problem) = held_up.finish();
+
+    assert_eq!((status, problem["code"].as_str()), (503, Some("held_up")));
+    site.run("disk info vm");
+    assert_eq!(site.api().call("DELETE /disks/vm", &key, "").0, 200);
 }

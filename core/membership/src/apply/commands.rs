@@ -92,7 +92,7 @@ impl State {
     }
 
     /// Whether anything has happened after `seen` that voids the command.
-    fn has_overtaken(&self, command: &Command, seen: Position) -> bool {
+    pub fn has_overtaken(&self, command: &Command, seen: Position) -> bool {
         if let Command::RevokeAll { subject, .. } = command {
             return self.credentials.all_revoked_at.get(subject).is_some_and(|&at| at > seen);
         }

@@ -37,6 +37,8 @@ pub(crate) struct Cluster {
     pub(super) handle: Handle,
     /// The admin on the other end of the connection.
     pub(super) caller: Option<Caller>,
+    /// A position that the log had reached before the request was sent.
+    pub(super) opened_at: Generation,
 }
 
 /// A command that has taken effect, and a view that includes it.
@@ -80,13 +82,14 @@ pub(super) struct IdempotencyKeyHeader(
     /// and nothing is changed.
     Option<String>,
     /// What `GET /position` answered before the request was first sent. However long the request is delayed, it
-    /// then takes effect at most once, and not on anything that was opened or changed since.
+    /// then takes effect at most once, and not on anything that was opened or changed since. Without it,
+    /// each copy of the request spares what was opened or changed after that copy was sent.
     Option<u64>,
 );
 
 impl Cluster {
     pub(crate) fn new(handle: Handle) -> Self {
-        Self { handle, caller: None }
+        Self { opened_at: handle.view().latest_generation(), handle, caller: None }
     }
 
     /// A view that includes every change committed before this call. It is obtained by committing a no-op
@@ -97,7 +100,7 @@ impl Cluster {
         let view = self.handle.view();
         view.check_caller(self.caller.as_ref())?;
         if self.caller.as_ref().is_some_and(|caller| view.serial_of(&caller.subject) < Some(caller.serial)) {
-            let provenance = self.provenance(None, &view)?;
+            let provenance = self.provenance(view.latest_generation());
             let introduction = Event::Command(Command::Introduce, provenance);
             self.commit(ProposalId(rand::random()), introduction).await.ok_or_else(no_quorum)??;
         }
@@ -181,7 +184,15 @@ impl Cluster {
         view: &View,
         command: Command,
     ) -> Result<(), ApiError> {
-        let provenance = self.provenance(key.seen, view)?;
+        if key.seen > Some(view.latest_generation()) {
+            return Err(bad_position().into());
+        }
+        let provenance = self.provenance(key.seen.unwrap_or(self.opened_at));
+        // This node may have been behind when the connection was opened, and the client may know of the change. So
+        // the refusal stays out of the log, where it would also decide the client's next copy of the request.
+        if key.seen.is_none() && view.has_overtaken(&command, provenance.seen) {
+            return Err(held_up().into());
+        }
         let event = Event::Command(command, provenance);
         // The voters silently drop an event that is too large or of too new a format, so it is refused here.
         self.handle.view().admits(&event)?;
@@ -196,13 +207,9 @@ impl Cluster {
         Ok(self.commit(key.id, event).await.ok_or_else(|| no_quorum().with_unknown_outcome())??)
     }
 
-    /// A command is judged by the state that the client saw, or else by the current one.
-    fn provenance(&self, seen: Option<Generation>, current: &View) -> Result<Provenance, Problem> {
-        if seen > Some(current.latest_generation()) {
-            return Err(bad_position());
-        }
-        let (era, seen) = Era::and_position(seen.unwrap_or(current.latest_generation()));
-        Ok(Provenance { seen, era: Some(era), caller: self.caller.clone() })
+    fn provenance(&self, seen: Generation) -> Provenance {
+        let (era, seen) = Era::and_position(seen);
+        Provenance { seen, era: Some(era), caller: self.caller.clone() }
     }
 
     /// `None` if the event was not seen in the log in time. It is then withdrawn, but may be committed all the same.
@@ -303,6 +310,12 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
 
 fn forgotten() -> Problem {
     Problem::new(Kind::Failed, "forgotten", "the command took effect, but its result is no longer known")
+}
+
+fn held_up() -> Problem {
+    Problem::new(Kind::Unreachable, "held_up", "the request may be out of date, and was not carried out")
+        .because("what it names has been opened or changed, perhaps after it was sent")
+        .next("if it is still wanted, send it again")
 }
 
 fn bad_position() -> Problem {

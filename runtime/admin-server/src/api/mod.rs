@@ -30,7 +30,7 @@ use hyper_util::service::TowerToHyperService;
 use paddock_admin_types::NODES_HEADER;
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::Identity;
-use paddock_daemon::{AdminListener, Handle};
+use paddock_daemon::{AdminConnection, AdminListener, Handle};
 use paddock_membership::Caller;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
@@ -63,12 +63,17 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
         .layer(middleware::map_response(error::explain_rejection))
         .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header));
     loop {
-        let (stream, admin) = listener.accept().await;
+        // A node with no view had nothing to tell. Hanging up sends the client to the next node.
+        let AdminConnection { stream, admin, opened_at: Some(opened_at) } = listener.accept().await else {
+            continue;
+        };
         let caller = Caller { subject: admin.subject(), serial: admin.serial.0 };
-        let router = router.clone().with_state(Cluster { handle: handle.clone(), caller: Some(caller) });
+        let router =
+            router.clone().with_state(Cluster { handle: handle.clone(), caller: Some(caller), opened_at });
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin.clone()), router));
         let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+        // One request for each connection, since only the handshake shows how old a request can be.
+        http.keep_alive(false).timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
         let (connection, handle) = (http.serve_connection(TokioIo::new(stream), service), handle.clone());
         tokio::spawn(async move {
             let revoked = async {
@@ -144,7 +149,7 @@ fn routes() -> OpenApiRouter<Cluster> {
     OpenApiRouter::with_openapi(Description::openapi()).nest("/v1", version_1)
 }
 
-/// The TLS handshake checks for revocation only once, and a connection may outlive its credential. So every
+/// The TLS handshake checks for revocation only once, and a connection may outlive its credential. So the
 /// request is checked again. That goes by what this node knows: what needs a quorum is also checked in the log's order.
 async fn refuse_revoked(
     State(handle): State<Handle>,

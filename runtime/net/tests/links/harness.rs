@@ -12,7 +12,9 @@ use bytes::Bytes;
 use mio::{Events, Poll};
 use paddock_credentials::{Authority, Credential, Identity, NODE_HOST_NAME, Role};
 use paddock_net::enrolment::{Enrolling, Refusal, Request};
-use paddock_net::{Accepted, AdminStream, Directory, Dispatcher, Endpoint, Lane, LinkEvent, Links, Listener};
+use paddock_net::{
+    Accepted, AdminConnection, Directory, Dispatcher, Endpoint, Lane, LinkEvent, Links, Listener,
+};
 use paddock_types::NodeId;
 use rustls::{ClientConnection, StreamOwned};
 use tokio::sync::oneshot;
@@ -165,7 +167,7 @@ impl Dispatcher for Seen {
         self.accepted.lock().unwrap().push(accepted);
     }
 
-    fn admin(&self, _: AdminStream, _: Identity) {
+    fn admin(&self, _: AdminConnection) {
         self.admins.fetch_add(1, Ordering::SeqCst);
     }
 
