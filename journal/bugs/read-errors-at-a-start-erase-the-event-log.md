@@ -15,7 +15,7 @@ A file that could not all be read is renamed to `events.unreadable-NUMBER` when 
 
 ## Cost
 
-The operator removes that file, or puts it back if no other voter has the events. The node allocates a new spare file. A crash between two renames, or a file system that cannot exchange names, still loses the old file.
+The operator removes that file, or puts it back if no other voter has the events. The node allocates a new spare file.
 
 ## Test
 
@@ -24,4 +24,4 @@ and `a_drive_that_fails_all_reads_does_not_make_the_log_look_damaged`.
 
 ## Attack
 
-Read for an overwrite by a scrub or a snapshot, and for a sound log that passes for an unreadable one. Nothing was found beyond the two cases under Cost.
+Read for an overwrite by a scrub or a snapshot, and for a sound log that passes for an unreadable one. Only [the way of setting it aside](unreadable-event-log-is-lost-in-a-crash.md) was wrong.
