@@ -33,5 +33,5 @@ The stories in `forced_quorums.rs`, `a_node_of_the_abandoned_history_stops_howev
 ## Attack
 
 The two siblings were staged as stories, and fixed. The mutant `forced_history_reuses_ids` was applied by hand, and its story failed.
-A store that has only recorded an epoch or two of the abandoned history can still pass for current. It has then deleted nothing, and its stamps lose against later ones.
+A store that had only recorded an epoch of the abandoned history [passed for current](store-with-an-abandoned-epoch-passes-for-current.md) too.
 Writes that went to a disk or a layer that only the abandoned history had are lost, as `force-quorum` warns.

@@ -10,7 +10,7 @@ A store was found to be ahead of the log only by its rejoins and its recorded ep
 
 ## Fix
 
-Before it deletes a slot or a layer, a store records the last entry that its node has installed, as an era's first term and a position. If the log has not had that entry, the store is untrusted until it is rebuilt.
+Before it deletes a slot or a layer, a store records the last entry that its node has installed, by its era, its term and its position. If the log has not had that entry, the store is untrusted until it is rebuilt.
 
 ## Cost
 
@@ -22,5 +22,5 @@ A few bytes in the commit of a deletion. After a forced quorum that gives entrie
 
 ## Attack
 
-By reading: every job that deletes records the entry first, and the record is replaced only together with the rejoin that was judged by it. The record does not name the entry's own term, so
-an uncommitted entry of the forced log at the same position would pass for it. A leader has one entry in flight and begins with an empty one, so that takes two or more uncommitted entries from different terms. This was not staged.
+By reading: every job that deletes records the entry first, and the record is replaced only together with the rejoin that was judged by it. But the record did not name the entry's own term,
+and [another entry could pass for it](forced-log-s-own-entry-passes-for-a-lost-one.md).

@@ -1,21 +1,22 @@
-# A store that only recorded an epoch of an abandoned history passes for current
+# A store that only recorded an epoch of an abandoned history passed for current
 
 ## How it showed
 
-By reading, and then in a story. No wrong answer has been shown: such a store has deleted nothing, and its stamps lose against later ones.
+By reading, and then in a story. The store had served under entries that a forced quorum gave up, and status showed no loss.
 
 ## Cause
 
-A recorded epoch is only a number, which the forced log uses again. A store names its history only [when it rejoins or deletes](store-deleted-data-in-an-abandoned-history.md).
+A recorded epoch was only a number, which the forced log uses again. A store named its history only [when it rejoined or deleted](store-deleted-data-in-an-abandoned-history.md).
 
-## What was tried
+## Fix
 
-No fix was built. A store could name its history with each epoch too. Nearly every store that served under the lost entries would then be untrusted, and the operator would have to accept the loss of intact data.
+The store records its node's last entry together with each epoch, in the same commit.
 
 ## Cost
 
-None.
+About ten bytes for each recorded epoch. After a forced quorum that gives up a node's departure, every store that had heard of it is rebuilt, and two of them in a slot need `accept-loss`.
+That was so before whenever the forced log had not yet reached the epoch's number. A forced quorum that gives nothing up costs no more.
 
 ## Test
 
-`a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted`, an expected failure.
+`a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted`

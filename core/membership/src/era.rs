@@ -49,6 +49,8 @@ pub(crate) struct EraStart {
     pub(crate) term: u64,
     pub(crate) position: Position,
     pub(crate) epoch: Epoch,
+    /// What [`State::mark`] was at the end of the era before.
+    pub(crate) follows: HistoryMark,
 }
 
 impl State {
@@ -58,22 +60,22 @@ impl State {
 
     /// The era of this history's entry at `position`, which must be no later than the state's own.
     pub fn era_at(&self, position: Position) -> Era {
-        Era::of_term(self.mark_at(position).era_term)
-    }
-
-    /// Names the state's last entry.
-    pub fn mark(&self) -> HistoryMark {
-        self.mark_at(self.position)
-    }
-
-    fn mark_at(&self, position: Position) -> HistoryMark {
         let start = self.eras.iter().rfind(|start| start.position <= position);
-        HistoryMark { era_term: start.map_or(0, |start| start.term), position }
+        Era::of_term(start.map_or(0, |start| start.term))
     }
 
-    /// Whether the entry is in this state's history.
+    /// Names the last entry that had events, or began an era. No other entry changes the state.
+    pub fn mark(&self) -> HistoryMark {
+        self.mark
+    }
+
+    /// Whether an entry that was once committed is in this state's history.
+    ///
+    /// A forced log may end in entries that were never committed. But a leader appends events only when all its
+    /// earlier entries are. So of an era's entries with events, only the last can have taken the place of another.
     pub(crate) fn has_had(&self, mark: HistoryMark) -> bool {
-        mark.position <= self.position && self.mark_at(mark.position) == mark
+        let mut ends = self.eras.iter().map(|start| start.follows).chain([self.mark]);
+        ends.any(|end| end.era_term == mark.era_term && (mark.position < end.position || mark == end))
     }
 
     /// Whether the entry is of an era that this history has neither shared nor skipped. Stamps of that era could

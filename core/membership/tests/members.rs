@@ -418,8 +418,54 @@ fn a_store_is_refused_if_it_has_served_in_an_era_that_this_history_has_neither_s
         (term_of(3, 7), true),
     ] {
         let mut arrival = cluster.arrival("n1", "");
-        arrival.proof.relies_on = HistoryMark { era_term, position };
+        arrival.proof.relies_on = HistoryMark { era_term, term: era_term, position };
         let expected = if is_refused { Err(Refusal::OtherHistory { name: "n1".into() }) } else { Ok(()) };
         assert_eq!(cluster.arrive(arrival), expected, "term {era_term}");
+    }
+}
+
+/// The forced log ends in entries that two deposed leaders never committed.
+#[test]
+fn a_store_is_not_trusted_if_the_forced_log_has_another_entry_in_the_place_of_the_one_that_it_relies_on() {
+    let append = |cluster: &mut Cluster, term, events: Vec<Event>| {
+        let proposals = events.into_iter().map(|event| cluster.propose(event)).collect();
+        cluster.state.apply(&Entry { position: cluster.state.position().next(), term, proposals });
+    };
+    for has_deleted in [false, true] {
+        let [mut abandoned, mut forced] = [(); 2].map(|()| Cluster::new(3, 3).with_disks(1));
+        append(&mut abandoned, 3, Vec::new());
+        if has_deleted {
+            let removal = Command::RemoveDisk { disk: abandoned.disk("d1").id, force: true };
+            let removal = Event::command(removal, abandoned.state.position());
+            append(&mut abandoned, 3, vec![removal]);
+        }
+        for term in [2, 4, Era::default().next_term()] {
+            append(&mut forced, term, Vec::new());
+        }
+
+        let mut arrival = forced.arrival("n1", "");
+        arrival.proof.relies_on = abandoned.state.mark();
+        forced.arrive(arrival).unwrap();
+        let slot = forced.state.slots_of(id("n1")).next().unwrap();
+        assert_eq!(forced.state.trusts(id("n1"), slot), !has_deleted);
+    }
+}
+
+#[test]
+fn a_store_is_not_trusted_if_the_forced_log_ends_in_other_events_at_the_position_that_it_relies_on() {
+    for abandoned_term in [1, 2] {
+        let [mut abandoned, mut forced] = [(); 2].map(|()| Cluster::new(3, 3).with_disks(1));
+        for (cluster, term) in [(&mut abandoned, abandoned_term), (&mut forced, 1)] {
+            let proposals = vec![cluster.propose(Event::Barrier)];
+            cluster.state.apply(&Entry { position: cluster.state.position().next(), term, proposals });
+        }
+        let (position, term) = (forced.state.position().next(), Era::default().next_term());
+        forced.state.apply(&Entry { position, term, proposals: Vec::new() });
+
+        let mut arrival = forced.arrival("n1", "");
+        arrival.proof.relies_on = abandoned.state.mark();
+        forced.arrive(arrival).unwrap();
+        let slot = forced.state.slots_of(id("n1")).next().unwrap();
+        assert_eq!(forced.state.trusts(id("n1"), slot), abandoned_term == 1);
     }
 }

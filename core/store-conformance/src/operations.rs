@@ -53,9 +53,14 @@ pub(crate) fn restarts_and_checkpoints_leave_the_watermark_alone<E: Engine>() {
 
 pub(crate) fn what_a_store_can_prove_outlasts_restarts_and_checkpoints_until_its_next_boot<E: Engine>() {
     let mut bench = Bench::<E>::new(E::tiny(settings::<E>(64 * MIB)));
-    let relies_on = HistoryMark { era_term: 1 << 32, position: Position(20) };
-    bench.store.rely_on(relies_on);
+    let at_boot = HistoryMark { era_term: 1 << 32, term: 1 << 32, position: Position(20) };
+    bench.store.rely_on(at_boot);
     bench.apply(Op::Boot { epoch: Epoch(5) });
+    bench.lose_power();
+    assert_eq!(bench.store.proof().relies_on, at_boot);
+
+    let relies_on = HistoryMark { position: Position(30), ..at_boot };
+    bench.store.rely_on(relies_on);
     bench.apply(Op::RecordEpoch { epoch: Epoch(7) });
     for sequence in 1..300 {
         bench.apply(write(object(0, 0, 0), 0..10, version(sequence, Data)));

@@ -1,17 +1,24 @@
 //! Begins an era, after a forced quorum. `crate::era` explains why.
 
+use paddock_types::HistoryMark;
+
 use super::Change;
-use crate::Transfer;
 use crate::era::{Era, EraStart};
+use crate::{Entry, Transfer};
 
 impl Change<'_> {
-    /// Call this before applying the events of an entry of `term`.
-    pub(super) fn follow_era(&mut self, term: u64) {
-        let era = Era::of_term(term);
+    /// Call this before applying the entry's events.
+    pub(super) fn follow_era(&mut self, entry: &Entry) {
+        let Entry { position, term, .. } = *entry;
+        let (era, follows) = (Era::of_term(term), self.state.mark);
         if era <= self.state.era() {
+            if !entry.proposals.is_empty() {
+                self.state.mark = HistoryMark { term, position, ..follows };
+            }
             return;
         }
-        self.state.eras.push(EraStart { term, position: self.state.position, epoch: self.epoch });
+        self.state.mark = HistoryMark { era_term: term, term, position };
+        self.state.eras.push(EraStart { term, position, epoch: self.epoch, follows });
         // The stores may have data of disks and layers that this log has never heard of.
         self.state.last_id = self.state.last_id.max(era.first_number());
         // Any disk may have been written in a later generation than its own, and by a writer that never quiesced.

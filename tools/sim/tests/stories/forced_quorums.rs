@@ -1,6 +1,5 @@
 //! A forced quorum that gives entries up, beside stores that were written under those (voter-recovery rule).
 
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
 
@@ -190,7 +189,5 @@ fn a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted() {
     });
 
     let is_trusted = |node| cluster.state().trusts(cluster.id(node), cluster.slot_id(block));
-    expect_failure("passes for current", || {
-        assert!(!is_trusted(first) && !is_trusted(second), "a store passes for current");
-    });
+    assert!(!is_trusted(first) && !is_trusted(second), "a store passes for current");
 }
