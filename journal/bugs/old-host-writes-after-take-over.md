@@ -29,4 +29,4 @@ These commands take up to one heartbeat interval longer, and about a lease if tw
 A destination that had only read [was still answered](destination-reads-after-take-over.md), which is fixed.
 
 By reading: a node becomes `Away` only by its goodbye or by the lease rule. One that is being removed becomes `Out` as soon as it has no slots, and was then not waited for,
-although it may have a lease. That would matter only if it were cut off, handed its last slot over and retired within one lease, together with another replica. It is now [waited for, with one gap](retired-node-is-not-waited-for.md).
+although it may have a lease. That would matter only if it were cut off, handed its last slot over and retired within one lease, together with another replica. It is now [waited for](retired-node-is-not-waited-for.md).

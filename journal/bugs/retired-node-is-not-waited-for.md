@@ -1,4 +1,4 @@
-# A take-over does not wait for a removed node that may still have a lease
+# A take-over did not wait for a removed node that might still have a lease
 
 ## How it showed
 
@@ -6,17 +6,18 @@ By reading, and then in a test of the state machine. No host was seen to be serv
 
 ## Cause
 
-A node that is being removed becomes `Out` as soon as it has no slots, and is never reported gone. Only nodes that were present were waited for.
+A node that is being removed becomes `Out` as soon as it has no slots, and was then never reported gone. At first only nodes that were present were waited for. A first fix also counted
+such a node while one voter had heard from it lately, which missed a voter that had just started, or that alone was cut off from the node.
 
-## What was tried
+## Fix
 
-Such a node now counts until it has installed the command, or the leader has not heard from it for two leases. That leaves a leader that has just started, or that alone was cut off from the node.
-Waiting whenever there is no report would hold every take-over up for ever once two nodes have been removed. A whole fix would log the end of a retired node's lease.
+The voters go on watching a node that has retired, and log its goodbye or its silence like any other node's. That entry makes no epoch. Until it is logged, the node counts as one that may serve.
 
 ## Cost
 
-A take-over just after a removal can wait for up to two leases.
+One more entry for each removal. A take-over just after a removal can wait for about a lease, if a second node is silent too.
 
 ## Test
 
-`a_fence_waits_for_a_node_that_has_retired_until_its_lease_must_have_ended`, and the expected failure `a_fence_waits_for_a_node_that_has_just_retired_although_there_is_no_report_of_it`.
+`a_fence_waits_for_a_node_that_has_just_retired_although_there_is_no_report_of_it`, `a_fence_waits_for_a_node_that_has_retired_until_its_lease_must_have_ended`,
+and *sim* `the_end_of_a_removed_node_s_lease_is_logged`.

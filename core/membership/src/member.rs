@@ -50,6 +50,12 @@ impl Member {
         self.rejoins_while_behind >= Self::FLAPPING_REJOINS
     }
 
+    /// Whether the node may still serve. One that retires is `Out` at once, but may not have heard of that, and
+    /// keeps its lease until it has left like any other (lease rule).
+    pub fn may_have_lease(&self) -> bool {
+        self.absence.is_none()
+    }
+
     /// Its address without the port. Nodes that share this fail together.
     pub fn host(&self) -> Option<&str> {
         host_of(&self.address)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, GatewayId, NodeId, Peer, Position, Utilization, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, Member, State, Traffic};
+use crate::{Format, State, Traffic};
 
 /// The latest report that the voters have received from each process.
 pub type Reports = BTreeMap<Peer, ReceivedReport>;
@@ -27,19 +27,10 @@ pub(crate) fn store_of(reports: &Reports, node: NodeId) -> Option<StoreReport> {
 
 impl State {
     /// Whether a quorum of some slot may still serve requests that the entry at `position` has fenced. One node
-    /// is no quorum, and a node that has been reported gone has lost its lease (lease rule). One that has retired
-    /// is never reported gone, and counts until it has been silent for well over a lease.
+    /// is no quorum, and a node that has been reported gone has lost its lease (lease rule).
     pub fn may_ignore_fence(&self, position: Position, reports: &Reports) -> bool {
         let has_installed = |node| store_of(reports, node).is_some_and(|store| store.installed >= position);
-        let was_heard_lately = |node| {
-            let heard = reports.get(&Peer::Node(node));
-            heard.is_some_and(|heard| heard.age < 2 * self.settings().lease)
-        };
-        let may_have_lease = |node, member: &Member| {
-            member.state.is_present() || (member.absence.is_none() && was_heard_lately(node))
-        };
-        self.members().filter(|&(node, member)| may_have_lease(node, member) && !has_installed(node)).count()
-            > 1
+        self.members().filter(|&(node, member)| member.may_have_lease() && !has_installed(node)).count() > 1
     }
 }
 

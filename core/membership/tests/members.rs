@@ -5,7 +5,6 @@ mod cluster;
 use std::time::Duration;
 
 use cluster::*;
-use paddock_known_issue::expect_failure;
 use paddock_membership::*;
 use paddock_types::Losses;
 use paddock_types::*;
@@ -274,8 +273,14 @@ fn a_fence_waits_for_a_node_that_has_retired_until_its_lease_must_have_ended() {
     let (mut cluster, fence) = with_a_retired_node_behind_a_fence();
     assert!(cluster.state.may_ignore_fence(fence, &cluster.reports));
 
+    // The other voters may still hear it.
     cluster.reports.get_mut(&Peer::Node(id("n1"))).unwrap().age = 2 * cluster.state.settings().lease;
+    assert!(cluster.state.may_ignore_fence(fence, &cluster.reports));
+
+    let epoch = cluster.state.epoch();
+    cluster.stop("n1");
     assert!(!cluster.state.may_ignore_fence(fence, &cluster.reports));
+    assert_eq!((cluster.member("n1").state, cluster.state.epoch()), (MemberState::Out, epoch));
 }
 
 /// A voter that has just started has no such report.
@@ -285,7 +290,7 @@ fn a_fence_waits_for_a_node_that_has_just_retired_although_there_is_no_report_of
     cluster.reports.remove(&Peer::Node(id("n1")));
 
     let waits = cluster.state.may_ignore_fence(fence, &cluster.reports);
-    expect_failure("is not waited for", || assert!(waits, "the retired node is not waited for"));
+    assert!(waits, "the retired node is not waited for");
 }
 
 #[test]

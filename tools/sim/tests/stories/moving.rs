@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Command, Intent};
+use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
 
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
@@ -150,4 +150,16 @@ fn moves_go_on_at_once_when_a_cap_that_was_far_too_low_is_raised() {
     cluster.command(Command::CapRecovery(Some(1 << 30)));
 
     assert!(cluster.comes_within(Duration::from_secs(10), has_moved));
+}
+
+#[test]
+fn the_end_of_a_removed_node_s_lease_is_logged() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    let [removed, ..] = cluster.replicas(block);
+    set_intent(&mut cluster, removed, Intent::Remove);
+    cluster.wait_until(|cluster| cluster.member(removed).state == MemberState::Out);
+    assert!(cluster.member(removed).may_have_lease());
+
+    cluster.intercept(Traffic::Everything, &[removed], &cluster.everyone());
+    cluster.wait_until(|cluster| !cluster.member(removed).may_have_lease());
 }
