@@ -1,4 +1,4 @@
-# A gateway that keeps opening a disk for new clients keeps its eviction out of date
+# A gateway that kept opening a disk for new clients kept its eviction out of date
 
 ## How it showed
 
@@ -9,15 +9,19 @@ crashing does the same while an operator sits at the prompt.
 
 [The command rule](../../docs/design.md#the-command-rule) spares whatever was opened since.
 
-## What was tried
+## Fix
 
-The log cannot tell such a client from a VM that was started after the operator gave up on the command, and that one must be spared. So the two promises exclude each other. A revocation is never
-voided by a gateway, and ends its proposals.
+No rule can mend the plain command. Take two runs. In one, a hostile gateway lists a new client just before the eviction is logged. In the other, the eviction is held up, the operator gives up
+on it and starts a VM on that host, and then it is logged. Both have the same log. The first needs the eviction applied, and the second needs it refused.
+
+So the operator says which is meant. `gateway evict --force` spares no client. Nothing that a gateway can propose voids it, and a later `readmit`, `attach` or `migrate` to that host does.
+The refusal of a command that is out of date names it.
 
 ## Cost
 
-None.
+One more field in the command. A forced eviction that got no answer can still hit a VM that is started on that host later, unless the host is readmitted first. There is no forced `take-over` of one disk: a
+late one could hit a guest on another host, which the operator never meant.
 
 ## Test
 
-`a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted`, which is expected to fail.
+`a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted`, `a_readmission_calls_off_a_forced_eviction_that_is_still_on_its_way`

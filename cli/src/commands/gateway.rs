@@ -24,6 +24,9 @@ pub(crate) enum Command {
     #[command(after_help = "Example:\n  paddock gateway evict hv-17 --yes")]
     Evict {
         name: String,
+        /// Also take the disks that it opens after this command was given, for a host that keeps doing so
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -55,14 +58,14 @@ impl Command {
                 let header = ["NAME", "STATE", "RUNS", "DISKS", "BARRED FROM"];
                 context.show(&gateways, table(header, gateways.iter().map(row)));
             }
-            Self::Evict { name, confirmation } => {
+            Self::Evict { name, force, confirmation } => {
                 let client = context.client()?.as_of_now()?;
                 client.gateway(&name)?;
                 confirmation.ask(
                     format!("Any VM that still runs on {name} will get I/O errors from now on."),
                     &name,
                 )?;
-                let gateway = client.evict_gateway(&name)?;
+                let gateway = client.evict_gateway(&name, force)?;
                 context.show(&gateway, format!("{name} has no disks now, and is {}", bars(&gateway)));
             }
             Self::Readmit { name, disk, force } => {

@@ -279,7 +279,7 @@ fn a_cancelled_or_taken_over_migration_keeps_nobody_from_a_disk_that_only_its_de
 #[test]
 fn a_host_that_was_taken_over_or_evicted_repeats_no_write_until_an_admin_readmits_it() {
     let rig = two_hosts(LONG_HOLD);
-    for command in ["disk take-over vm --yes", "gateway evict g1 --yes"] {
+    for command in ["disk take-over vm --yes", "gateway evict g1 --yes", "gateway evict g1 --force --yes"] {
         let mut old_guest = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
         rig.pause(&["g1"]).unwrap();
         old_guest.begin("write -q -P 1 0 4k");

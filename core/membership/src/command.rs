@@ -151,9 +151,11 @@ pub enum Command {
     /// Stands in for a request that a node refused before it became a command, so that no other copy of the request
     /// can take effect, and a repeat is refused alike. The text is the node's, and means nothing here.
     Refuse(String),
-    /// Takes every disk of the host from it, and bars the host from those disks.
+    /// Takes every disk of the host from it, and bars the host from those disks. With `force` that includes
+    /// the disks that it has opened since the command was given, so only a later command can void this one.
     Evict {
         host: GatewayId,
+        force: bool,
     },
     /// Lifts the host's bar on the disk of this name, or all its bars. The operator thereby says that the
     /// old guests have stopped. A hypervisor that lost one of those disks shows otherwise, and stays barred

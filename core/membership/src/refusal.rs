@@ -16,7 +16,8 @@ pub enum Refusal {
     #[error(
         "nothing was changed, because the request is out of date\n  \
          cause: what it names was opened or changed after the request was made\n  \
-         next:  look at it again, and repeat the command if you still mean it"
+         next:  look at it again, and repeat the command if you still mean it; \
+         if a host keeps opening its disks, paddock gateway evict HOST --force"
     )]
     Overtaken,
     #[error(

@@ -3,7 +3,6 @@
 mod cluster;
 
 use cluster::{Cluster, GIB, id, seconds};
-use paddock_known_issue::expect_failure;
 use paddock_membership::{
     Access, Caller, Command, Entry, Event, Intent, Outcome, Proposal, Provenance, Refusal,
 };
@@ -79,7 +78,7 @@ fn a_late_take_over_eviction_or_forced_removal_spares_a_guest_that_came_or_came_
         }
         let commands = [
             Command::TakeOver { disk },
-            Command::Evict { host: g1.gateway },
+            Command::Evict { host: g1.gateway, force: false },
             Command::RemoveDisk { disk, force: true },
         ];
         let late = commands.map(|it| cluster.give(it));
@@ -239,14 +238,27 @@ fn a_late_copy_of_a_revocation_or_withdrawal_spares_the_token_that_was_made_afte
 
 #[test]
 fn a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted() {
-    expect_failure("the eviction is refused", || {
-        let mut cluster = Cluster::new(3, 3).with_disks(1);
-        let g1 = cluster.hello("g1", 1);
-        cluster.list_clients(g1, &[1]).unwrap();
-        let eviction = cluster.give(Command::Evict { host: g1.gateway });
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let g1 = cluster.hello("g1", 1);
+    cluster.list_clients(g1, &[1]).unwrap();
+    let eviction = cluster.give(Command::Evict { host: g1.gateway, force: true });
 
-        cluster.list_clients(g1, &[2]).unwrap();
+    cluster.list_clients(g1, &[2]).unwrap();
+    let g1 = cluster.hello("g1", 2);
+    cluster.list_clients(g1, &[3]).unwrap();
 
-        assert!(cluster.deliver(&eviction).is_ok(), "the eviction is refused");
-    });
+    assert!(cluster.deliver(&eviction).is_ok(), "the eviction is refused");
+    assert!(cluster.list_clients(g1, &[4]).is_err());
+}
+
+#[test]
+fn a_readmission_calls_off_a_forced_eviction_that_is_still_on_its_way() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let g1 = cluster.hello("g1", 1);
+    let eviction = cluster.give(Command::Evict { host: g1.gateway, force: true });
+
+    cluster.command(Command::Readmit { host: g1.gateway, disk: None, force: false }).unwrap();
+    cluster.open(g1).unwrap();
+
+    assert_eq!(cluster.deliver(&eviction), Err(Refusal::Overtaken));
 }

@@ -97,7 +97,7 @@ fn a_hold_runs_only_while_the_gateway_is_absent_and_then_begins_anew() {
 fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
     let takings: [fn(&mut Cluster, [Attachment; 3]); 6] = [
         |cluster, _| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
-        |cluster, [first, ..]| cluster.command(Command::Evict { host: first.gateway }).unwrap(),
+        |cluster, [first, ..]| cluster.command(Command::Evict { host: first.gateway, force: false }).unwrap(),
         |cluster, [_, second, _]| {
             cluster.run_for(seconds(122));
             cluster.open(second).unwrap();

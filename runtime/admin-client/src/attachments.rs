@@ -33,9 +33,9 @@ impl Client {
         self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))
     }
 
-    /// Takes over every disk of the host.
-    pub fn evict_gateway(&self, name: &str) -> Result<Gateway> {
-        self.send(&Request::new(Method::POST, format!("/gateways/{}/evict", escaped(name))))
+    /// Takes over every disk of the host, and with `force` even those that it opens meanwhile.
+    pub fn evict_gateway(&self, name: &str, force: bool) -> Result<Gateway> {
+        self.send(&Request::new(Method::POST, format!("/gateways/{}/evict?force={force}", escaped(name))))
     }
 
     /// Lifts the host's bar on one disk, or all its bars.

@@ -127,7 +127,7 @@ impl State {
                     readers.any(|reader| reader.claim.since > seen)
                 })
             }
-            Command::Evict { host } => self.claims.of_host(host).any(was_opened),
+            Command::Evict { host, force: false } => self.claims.of_host(host).any(was_opened),
             Command::Readmit { host, ref disk, .. } => self.was_barred_after(seen, host, disk.as_deref()),
             Command::EndMaintenance { ref nodes } => nodes
                 .iter()
@@ -173,10 +173,10 @@ impl Command {
                 SetAccess { access: Access::Only(host), .. }
                 | Migrate { to: Some(host), .. }
                 | Readmit { host, .. },
-                Evict { host: other },
+                Evict { host: other, .. },
             )
             | (
-                Evict { host },
+                Evict { host, .. },
                 Migrate { to: Some(other), .. } | SetAccess { access: Access::Only(other), .. },
             ) => host == other,
             (_, RemoveDisk { disk, .. }) => self.assigned_disk() == Some(*disk),

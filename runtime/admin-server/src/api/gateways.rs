@@ -16,6 +16,14 @@ use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+pub(super) struct Eviction {
+    /// Also take the disks that the host opens after this request was made, instead of refusing it as out of date.
+    #[serde(default)]
+    force: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub(super) struct Readmission {
     /// Lift only the bar on the disk of this name.
     disk: Option<String>,
@@ -44,14 +52,16 @@ pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String
 /// Take every disk from a host, even under running VMs, and bar the host from them
 #[utoipa::path(
     post, path = "/gateways/{name}/evict", operation_id = "evict_gateway",
-    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Gateway))
+    params(("name" = String, Path), Eviction, IdempotencyKeyHeader), responses((status = OK, body = Gateway))
 )]
 pub(super) async fn evict(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
+    Query(Eviction { force }): Query<Eviction>,
     key: IdempotencyKey,
 ) -> JsonResult<Gateway> {
-    let view = cluster.command(key, |view| Ok(Command::Evict { host: find_gateway(view, &name)? })).await?;
+    let view =
+        cluster.command(key, |view| Ok(Command::Evict { host: find_gateway(view, &name)?, force })).await?;
     cluster.await_fence(&view).await?;
     run_blocking(move || gateway_response(&view, &name)).await
 }

@@ -45,7 +45,9 @@ impl CommandCheck {
             Command::TakeOver { disk } | Command::RemoveDisk { disk, force: true } => {
                 claims.any(|(id, claim)| id == disk && claim.since > seen)
             }
-            Command::Evict { host } => claims.any(|(_, claim)| claim.host() == host && claim.since > seen),
+            Command::Evict { host, force: false } => {
+                claims.any(|(_, claim)| claim.host() == host && claim.since > seen)
+            }
             _ => false,
         }
     }

@@ -119,7 +119,7 @@ impl Step<'_> {
                     Command::TakeOver { disk: id } | Command::RemoveDisk { disk: id, force: true },
                     _,
                 ) => id == disk.id,
-                Event::Command(Command::Evict { host }, _) => host == claim.host(),
+                Event::Command(Command::Evict { host, .. }, _) => host == claim.host(),
                 Event::Command(Command::AcceptLoss { .. }, _) => {
                     let mut slots = self.later.losses_accepted_since(self.earlier);
                     // No client is cut off where nothing is known to be lost.
@@ -161,7 +161,7 @@ impl Step<'_> {
                 || self.earlier.is_barred(name, host)
                 || (self.has_listed(disk.id, host) && self.any(|event| matches!(event, Event::Command(..))))
                 || self.any(
-                    |event| matches!(*event, Event::Command(Command::Evict { host: it }, _) if it == host),
+                    |event| matches!(*event, Event::Command(Command::Evict { host: it, .. }, _) if it == host),
                 );
             if !has_cause {
                 return Err((name.into(), host, OwnershipError::BarredWithoutCause));

@@ -109,7 +109,7 @@ fn a_guest_that_has_moved_and_only_reads_is_answered_no_more_once_its_disk_has_b
 
         let host = cluster.gateway_id(moved.gateway);
         cluster.command(if evicts {
-            Command::Evict { host }
+            Command::Evict { host, force: false }
         } else {
             Command::TakeOver { disk: block.disk }
         });

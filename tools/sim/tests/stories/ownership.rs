@@ -114,7 +114,7 @@ fn a_disk_is_not_attached_to_a_host_whose_replaced_guest_came_over_tcp_until_it_
 fn an_evicted_host_s_disk_opens_elsewhere_at_once_and_never_again_for_its_guest() {
     let (mut cluster, old, block) = gateway_down();
     let host = cluster.gateway_id(old.gateway);
-    order(&mut cluster, Command::Evict { host });
+    order(&mut cluster, Command::Evict { host, force: false });
     let new = cluster.open(cluster.gateway(2), block);
     assert_eq!(cluster.read(new, block), "monday");
     cluster.close(new);

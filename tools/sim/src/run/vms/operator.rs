@@ -129,7 +129,9 @@ impl Vms {
                 }
                 None
             }
-            Intervention::Evict => Some(Command::Evict { host: world.host(self.rng.any(used)?).gateway() }),
+            Intervention::Evict => {
+                Some(Command::Evict { host: world.host(self.rng.any(used)?).gateway(), force: false })
+            }
             Intervention::Readmit => {
                 let gateways = world.hosts.iter().map(|host| host.gateway());
                 let host =
