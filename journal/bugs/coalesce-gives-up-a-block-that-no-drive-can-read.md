@@ -30,3 +30,5 @@ The fix was read for the deletions at the end of a transfer and of a move. Both 
 
 A second attack staged the wait of newer snapshots, which [is open](waiting-coalesce-holds-up-new-snapshots.md). It also found by reading, and did not stage, one gap in a move:
 a backfill that has already decided to copy a corrupt block does not wait for another block that first fails to be read in its second pass.
+That deletes no copy that the slot relies on. The first pass has heard all three replicas, and has copied each older block that any of them could read, or waited for it. So such a block was written during the move,
+and the incoming replica missed it. The joint quorum then put it on both replicas that stay, and they keep its bytes. The same holds for a write between the backfill's end and the handover.

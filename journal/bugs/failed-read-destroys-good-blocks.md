@@ -14,7 +14,7 @@ A failed read of many pages counted as damage to all of them, and the next check
 - A damaged block keeps its bytes and its checksum until a write or a repair replaces it. Every later read of the block tries them again, even a read of versions alone, as a resync or the recheck of
   listed damage makes. If they pass, the block is sound again.
 - A table page that cannot be read is tried once a second, and the operations that need it wait. A failure counts only if the drive has just read a superblock, so a drive that fails all reads loses
-  nothing. After ten failures the page is given up, with the stamps of its 168 blocks. The rest of the object stays.
+  nothing. After ten failures the slot is rebuilt, which replaces at most the page's 168 blocks. The rest of the object stays.
 
 ## Cost
 
@@ -30,4 +30,4 @@ and `a_table_page_that_stays_unreadable_costs_only_its_own_blocks`; and the stor
 ## Attack
 
 Both forms of the outside script behave. Read how a block heals while an orphan is undone, and found nothing. A move [deleted an unreadable copy](coalesce-gives-up-a-block-that-no-drive-can-read.md), which is mended.
-[A table page is still given up](unreadable-table-page-is-given-up.md). The simulator's random faults still include no failed reads.
+[A table page was still given up](unreadable-table-page-is-given-up.md), which is mended too. The simulator's random faults still include no failed reads.

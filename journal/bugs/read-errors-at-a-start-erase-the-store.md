@@ -14,7 +14,7 @@ torn write, and unreadable frames for the end of the log.
 Recovery counts a page as unreadable only after three failures, between which the drive has read a superblock. If it reads none, the start fails. The start also fails, naming the page and writing nothing, if an
 unreadable page would otherwise cost the store, a commit, or more than one block of logged data. One unreadable page of the last commit costs its block, and no longer the commit. A node that does format a corrupt store logs a warning.
 
-A single such block [keeps its page](start-gives-up-an-unreadable-block-of-the-log.md). [A table page can still be given up](unreadable-table-page-is-given-up.md).
+A single such block [keeps its page](start-gives-up-an-unreadable-block-of-the-log.md). [So does a table page](unreadable-table-page-is-given-up.md).
 
 ## Cost
 

@@ -26,4 +26,5 @@ There is one spare page, so a start is refused while two such blocks are unreada
 ## Attack
 
 Read for a crash during the first checkpoint, an unreadable spare page, a shadow that ends during the replay, and a stray whose object is removed. None loses data.
-One gap was seen and not staged: if an interrupted checkpoint had already moved the block, reads still go to the unreadable page, and not to the good copy in the extent.
+One gap was found: if an interrupted checkpoint had already moved the block, reads still went to the unreadable page. A start now looks for a good copy in the extent first:
+`a_block_that_an_interrupted_start_has_moved_does_not_need_its_page_of_the_log`.

@@ -1,26 +1,31 @@
-# A table page that cannot be read for a while is given up
+# A table page that could not be read for a while was given up
 
 ## How it showed
 
-In the store alone. A start cannot read a table page that its replay needs, although the drive reads others. The page's 168 blocks are given up and their slot is listed as lost, even if the page could be read later.
-A running store does the same after ten seconds of tries. The slot is rebuilt, so data is lost only if this was its last copy, and never silently.
+In the store alone. A start could not read a table page that its replay needed, although the drive read others. The page's 168 blocks were given up and their slot was listed as lost, even if the page could be read later.
+A running store did the same after ten seconds of tries. The slot was rebuilt, so data was lost only if this was its last good copy, and never silently.
 
 ## Cause
 
-The stamps in the page decide every read and write of its blocks. A store that lacks them can neither serve nor be repaired there, until it has given them up.
+The stamps in the page decide every read and write of its blocks. A store that lacked them could neither serve nor be repaired there, until it had given them up.
 
-## What was tried
+## Fix
 
-Refusing the start was tried. It keeps the page, but one lasting bad sector then keeps all of a node's copies out of service, and `one_bad_sector_in_a_table_does_not_keep_a_store_from_starting` fails.
-After a blackout every read of the node's slots would wait for an operator. It would also leave the running store's case as it is. So it was taken out again.
+Listing the loss and giving the page up are now two steps.
 
-The fix that is left is to list the loss at once, and give the page up only when the rebuild has all its sources or an operator has accepted the loss. The store would have to keep a page's
-replayed changes without the page, and a rebuild would have to work around it. That has not been built.
+- The store lists the slot, so that the node is not trusted with it, and keeps the page. An operation that needs the page fails, and has it tried again within a second.
+  What a start replays into the page stays in the manifest as deltas, also through compactions. See `core/store/src/unreadable.rs`.
+- The rebuild first reads those blocks from both other replicas. If none is damaged there, the store tries the page once more and gives it up, and the rebuild goes on as before.
+  Otherwise the page is kept, and the rebuild looks again every two seconds. After `accept-loss` it asks no other replica.
+
+Refusing the start was tried first. One lasting bad sector then kept all of a node's copies out of service.
 
 ## Cost
 
-None.
+Such a rebuild reads up to 672 KiB more from each source, and begins two seconds later. It waits for as long as a source has damage in those blocks and the page cannot be read.
+Meanwhile the node refuses writes to them. Two replicas with an unreadable page in one slot still need `accept-loss`, even if both pages come back, but then lose nothing.
+The other replicas' copies are checked a moment before they are fetched, so a block is still lost if all of them fail in that moment. No format changes.
 
 ## Test
 
-`a_table_page_that_one_start_cannot_read_is_kept_for_later`, which is expected to fail.
+`a_table_page_that_one_start_cannot_read_is_kept_for_later` and the two tests after it, the last five in `core/store/tests/store/tables.rs`, and the stories in `unreadable_stamps.rs`.

@@ -129,7 +129,7 @@ impl StoppedNode {
             slots: self.store.slots().count(),
             objects: self.store.objects().count(),
             data_bytes: self.store.data_bytes(),
-            lost_stamps: *self.store.lost() != Losses::None,
+            lost_stamps: self.store.lost() != Losses::None,
         }
     }
 

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::{io, iter};
 
 use bytes::Bytes;
-use paddock_store_api::Device;
-use paddock_types::{BlockRange, Digest, DigestKey, ObjectId};
+use paddock_store_api::{Device, Outcome};
+use paddock_types::{BlockRange, Digest, DigestKey, Losses, ObjectId};
 use smallvec::SmallVec;
 
 use crate::commit::{Verdict, Written};
@@ -16,13 +16,14 @@ use crate::index::{Change, Index, Record};
 use crate::keys::{Key, Kind};
 use crate::layout::{EXTENT_PAGES, Extent, Place, TABLE_PAGES};
 use crate::manifest::{Manifest, ManifestLocation};
-use crate::pages::read_pages;
+use crate::pages;
 use crate::shadow::{Shadow, ShadowProgress, Shadows};
 use crate::space::Space;
 use crate::stray::Strays;
 use crate::superblock::Superblock;
 use crate::table::{self, Entry, Loaded, TablePage};
 use crate::table_cache::{PageState, TableCache};
+use crate::unreadable::UnreadablePages;
 
 /// A pending hole takes far less memory than a page. This many count as one.
 const HOLES_PER_PAGE: u64 = 32;
@@ -34,6 +35,7 @@ pub(crate) struct Contents {
     pub(crate) index: Index,
     pub(crate) manifest: Manifest,
     pub(crate) tables: TableCache,
+    pub(crate) unreadable: UnreadablePages,
     table_key: Key,
     pub(crate) block_key: Key,
     pub(crate) digest_key: DigestKey,
@@ -65,6 +67,7 @@ impl Contents {
             index,
             manifest,
             tables: TableCache::default(),
+            unreadable: UnreadablePages::default(),
             table_key: superblock.key(Kind::Table),
             block_key: superblock.key(Kind::Block),
             digest_key: superblock.keys.digests,
@@ -84,6 +87,11 @@ impl Contents {
         self.strays
             .pages
             .retain(|&(object, _), _| self.index.get(object).is_some_and(|it| it.extent.is_some()));
+        if matches!(change, Change::Object(..) | Change::Remove(..)) {
+            for page in self.unreadable.forget_unused(&self.index) {
+                self.manifest.append(&Change::DeltasFlushed(page));
+            }
+        }
         if self.tables.delta_pages.is_in_cycle() {
             self.tables.flush_next();
         }
@@ -131,11 +139,20 @@ impl Contents {
     }
 
     fn set_entry(&mut self, object: ObjectId, record: Record, block: u16, entry: Entry, may_use_delta: bool) {
-        if let Some(page) = record.page(table::part_of(block))
-            && self.tables.set(page, block, entry, may_use_delta)
-        {
-            self.change(&Change::Delta(Delta { object, page, block, entry }));
+        if let Some(page) = record.page(table::part_of(block)) {
+            self.set(Delta { object, page, block, entry }, may_use_delta);
         }
+    }
+
+    /// Changes one entry of a table page that has been loaded, or found unreadable.
+    pub(crate) fn set(&mut self, delta: Delta, may_use_delta: bool) {
+        let Delta { page, block, entry, .. } = delta;
+        if let Some(unreadable) = self.unreadable.get_mut(page) {
+            unreadable.newer.insert(block, entry);
+        } else if !self.tables.set(page, block, entry, may_use_delta) {
+            return;
+        }
+        self.change(&Change::Delta(delta));
     }
 
     /// Applies a write whose blocks went to a shadow. If it completes the object, its record names the shadow
@@ -210,7 +227,7 @@ impl Contents {
     ) -> PageState {
         let pages = table::parts_of(range).filter_map(|part| Some((part, record.page(part)?)));
         pages.fold(PageState::Cached, |worst, (part, page)| {
-            let state = self.tables.touch(page);
+            let state = self.touch_page(page);
             if state == PageState::NotLoaded {
                 absent(part, page);
             }
@@ -218,13 +235,21 @@ impl Contents {
         })
     }
 
-    /// Takes a table page from the device, unless its object has lost it meanwhile. A page that does not
-    /// match the object's record counts as corrupt.
-    pub(crate) fn loaded(&mut self, object: ObjectId, part: u8, page: u64, bytes: &[u8]) {
+    pub(crate) fn touch_page(&mut self, page: u64) -> PageState {
+        if self.unreadable.get(page).is_some() { PageState::Unreadable } else { self.tables.touch(page) }
+    }
+
+    /// Takes the outcome of the last try to read a table page, unless its object has lost the page meanwhile. A
+    /// page that does not match the object's record counts as corrupt.
+    pub(crate) fn loaded(&mut self, object: ObjectId, part: u8, page: u64, outcome: Outcome) {
         let Some(record) = self.index.get(object).filter(|record| record.page(part) == Some(page)) else {
             return;
         };
-        let loaded = match self.decode(object, page, bytes) {
+        if matches!(outcome, Outcome::Unreadable) {
+            return self.unreadable.insert(object, part, page);
+        }
+        let loaded = match self.decode(object, page, &pages::from_outcome(outcome, 1)) {
+            loaded if self.unreadable.get(page).is_some() => return self.heal(record, page, loaded),
             Loaded::Intact(found) | Loaded::Repaired(found)
                 if !self.is_current(object, record, part, &found) =>
             {
@@ -233,6 +258,20 @@ impl Contents {
             loaded => loaded,
         };
         self.tables.insert(page, loaded);
+    }
+
+    /// Brings a page that was unreadable up to date, and has the next checkpoint write it. A page that came back
+    /// corrupt stays unreadable, since a failing drive may yet return other bytes.
+    fn heal(&mut self, record: Record, page: u64, loaded: Loaded) {
+        let (Loaded::Intact(mut found) | Loaded::Repaired(mut found)) = loaded else { return };
+        let unreadable = self.unreadable.get(page).expect("only unreadable pages heal");
+        for (&block, &entry) in &unreadable.newer {
+            found.set(block, entry);
+        }
+        if self.is_current(unreadable.object, record, unreadable.part, &found) {
+            self.unreadable.remove(page);
+            self.tables.create(page, found);
+        }
     }
 
     pub(crate) fn decode(&self, object: ObjectId, page: u64, bytes: &[u8]) -> Loaded {
@@ -265,16 +304,34 @@ impl Contents {
         let mut absent = Vec::new();
         self.touch(record, range, |part, page| absent.push((part, page)));
         for (part, page) in absent {
-            self.loaded(object, part, page, &read_pages(device, page, 1)?);
+            self.loaded(object, part, page, device.perform(&pages::read(page, 1))?);
         }
         Ok(self.touch(record, range, |_, _| {}))
     }
 
-    /// The change that gives up the blocks of the object's corrupt table pages, and keeps all others. Every
-    /// page of the table must have been loaded.
+    /// Whether the device has the block's data in this page.
+    pub(crate) fn has_block_at(
+        &mut self,
+        device: &mut dyn Device,
+        (object, block): (ObjectId, u16),
+        page: u64,
+    ) -> io::Result<bool> {
+        let range = BlockRange::new(block, block + 1);
+        if self.load(device, object, range)? != PageState::Cached {
+            return Ok(false);
+        }
+        let entry = self.entries(self.index.get(object).unwrap_or_default(), range)[0];
+        Ok(entry.matches(self.block_key, object, block, &pages::read_pages(device, page, 1)?))
+    }
+
+    /// The change that gives up the blocks of the object's corrupt and unreadable table pages, and keeps
+    /// all others. Every page of the table must have been tried.
     pub(crate) fn without_corrupt_pages(&self, object: ObjectId, mut record: Record) -> Change {
         for part in 0..TABLE_PAGES {
-            if record.page(part).is_some_and(|page| self.tables.get(page).is_none()) {
+            if record
+                .page(part)
+                .is_some_and(|page| self.tables.get(page).is_none() || self.unreadable.get(page).is_some())
+            {
                 record.parts &= !(1 << part);
                 record.part_digests[usize::from(part)] = 0;
             }
@@ -289,6 +346,12 @@ impl Contents {
         }
         record.extent = record.extent.filter(|_| record.data_blocks > 0);
         Change::Object(object, record)
+    }
+
+    /// The slots that have lost stamps, or have an unreadable table page of which the cluster has not been told.
+    pub(crate) fn losses(&self) -> Losses {
+        let unreported = self.unreadable.iter().filter(|(_, page)| !page.is_reported);
+        unreported.fold(self.index.losses.clone(), |losses, (_, page)| losses.with(page.object.slot))
     }
 
     /// The memory that this segment holds, beside the data that is in the write-ahead log too.
@@ -317,7 +380,7 @@ impl Contents {
         self.frozen = std::mem::take(&mut self.dirty);
         self.frozen.extend(manifest.into_iter().map(|(page, bytes)| (page, Pending::Data(bytes))));
         (self.holes, self.shadowed_pages) = (0, 0);
-        self.manifest.begin_segment(&self.index, &mut self.tables.delta_pages);
+        self.manifest.begin_segment(&self.index, &mut self.tables.delta_pages, &self.unreadable);
         (location, freed)
     }
 

@@ -11,6 +11,7 @@ use crate::layout::PAGE;
 use crate::pages::read_pages;
 use crate::recovery::Recovered;
 use crate::superblock::Superblock;
+use crate::table::part_of;
 use crate::table_cache::PageState;
 
 #[derive(Debug)]
@@ -49,8 +50,8 @@ impl<D: Device> Inspection<D> {
         }
     }
 
-    pub fn lost(&self) -> &Losses {
-        &self.recovered.contents.index.losses
+    pub fn lost(&self) -> Losses {
+        self.recovered.contents.losses()
     }
 
     pub fn data_bytes(&self) -> u64 {
@@ -65,17 +66,22 @@ impl<D: Device> Inspection<D> {
         self.recovered.contents.index.objects.iter().map(|(&object, record)| (object, record.digest))
     }
 
+    /// Where the block's stamp lies, if the block's page of the table exists.
+    pub fn stamp_offset(&self, object: ObjectId, block: u16) -> Option<u64> {
+        Some(self.recovered.contents.index.get(object)?.page(part_of(block))? * PAGE)
+    }
+
     /// The bytes at an [`InspectedBlock::offset`]. The device may keep them elsewhere than in the store's
     /// file.
     pub fn page_at(&mut self, offset: u64) -> io::Result<Bytes> {
         read_pages(&mut self.device, offset / PAGE, 1)
     }
 
-    /// Each block of the range with its data checked, or None if its stamps are lost.
+    /// Each block of the range with its data checked, or None if its stamps are lost or cannot be read.
     pub fn blocks(&mut self, object: ObjectId, range: BlockRange) -> io::Result<Option<Vec<InspectedBlock>>> {
         let Recovered { contents, pending_pages, .. } = &mut self.recovered;
         contents.tables.trim(0);
-        if contents.load(&mut self.device, object, range)? == PageState::Corrupt {
+        if contents.load(&mut self.device, object, range)? != PageState::Cached {
             return Ok(None);
         }
         let record = contents.index.get(object).unwrap_or_default();

@@ -9,7 +9,8 @@
 //!
 //! A large write keeps its data out of the write-ahead log if it replaces no data, or if it can go to a
 //! [`shadow`] extent. [`layout`] says where each of these structures lies, and [`recovery`] reads them back.
-//! A block that it cannot read becomes a [`stray`]. Every checksum is keyed with one of the store's [`keys`].
+//! A block that it cannot read becomes a [`stray`], and a table page is kept as [`unreadable`].
+//! Every checksum is keyed with one of the store's [`keys`].
 
 #![allow(rustdoc::private_intra_doc_links)]
 
@@ -38,6 +39,7 @@ mod superblock;
 mod table;
 mod table_cache;
 mod uncommitted;
+mod unreadable;
 mod validate;
 mod wal;
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use paddock_store_api::{Action, Device, OpenError};
+use paddock_store_api::{Action, Device, OpenError, Outcome};
 use paddock_types::{BlockRange, Losses, ObjectId};
 
 use crate::checkpoint::CheckpointRecord;
@@ -22,7 +22,7 @@ use crate::layout::{
     blocks_of,
 };
 use crate::manifest::Manifest;
-use crate::pages::read_pages;
+use crate::pages::{self, read_pages};
 use crate::parity;
 use crate::reader::Reader;
 use crate::shadow::{Shadow, ShadowProgress};
@@ -142,6 +142,10 @@ impl Recovered {
             if !reader.is_unreadable(page) {
                 contents.move_stray(home, bytes);
                 self.pending_pages.insert(home, page);
+            } else if contents.has_block_at(reader, (object, block), home)? {
+                // A checkpoint that was cut short has moved it.
+                contents.move_stray(home, read_pages(reader, home, 1)?);
+                self.pending_pages.insert(home, home);
             } else if contents.strays.kept_page.is_none() {
                 contents.strays = Strays::new(Some(Kept { page, stray: Some((object, block)) }));
             } else {
@@ -170,9 +174,9 @@ impl Recovered {
             let Delta { object, block, .. } = deltas[0];
             let is_in_use =
                 self.contents.index.get(object).and_then(|it| it.page(part_of(block))) == Some(page);
-            if is_in_use && self.load_part(device, object, part_of(block))? == PageState::Cached {
+            if is_in_use && self.load_part(device, object, part_of(block))? != PageState::Corrupt {
                 for delta in deltas {
-                    let _ = self.contents.tables.set(page, delta.block, delta.entry, false);
+                    self.contents.set(delta, false);
                 }
             } else {
                 self.contents.change(&Change::DeltasFlushed(page));
@@ -186,12 +190,17 @@ impl Recovered {
         let Some(page) = self.contents.index.get(object).and_then(|record| record.page(part)) else {
             return Ok(PageState::Cached);
         };
-        if self.contents.tables.touch(page) == PageState::NotLoaded {
-            let loaded = self.contents.decode(object, page, &read_pages(device, page, 1)?);
-            self.contents.tables.insert(page, loaded);
-            self.unchecked.insert((object, part));
+        if self.contents.touch_page(page) == PageState::NotLoaded {
+            match device.perform(&pages::read(page, 1))? {
+                Outcome::Unreadable => self.contents.unreadable.insert(object, part, page),
+                outcome => {
+                    let loaded = self.contents.decode(object, page, &pages::from_outcome(outcome, 1));
+                    self.contents.tables.insert(page, loaded);
+                    self.unchecked.insert((object, part));
+                }
+            }
         }
-        Ok(self.contents.tables.touch(page))
+        Ok(self.contents.touch_page(page))
     }
 
     /// Corrupt data is taken as it is. The first read finds the block damaged.
@@ -374,7 +383,11 @@ impl Recovered {
             }
         }
         for object in corrupt {
-            self.contents.load(device, object, BlockRange::OBJECT)?;
+            // The object's digest cannot be worked out anew without all its other pages. The corrupt one is then
+            // found again when it is needed.
+            if self.contents.load(device, object, BlockRange::OBJECT)? == PageState::Unreadable {
+                continue;
+            }
             self.contents.change(&Change::Losses(self.contents.index.losses.with(object.slot)));
             self.contents.change(&self.contents.without_corrupt_pages(object, self.record(object)));
         }

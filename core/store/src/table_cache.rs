@@ -36,6 +36,8 @@ pub(crate) enum PageState {
     Cached,
     NotLoaded,
     Corrupt,
+    /// See [`crate::unreadable`].
+    Unreadable,
 }
 
 impl Default for TableCache {

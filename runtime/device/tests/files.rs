@@ -238,7 +238,7 @@ fn a_lost_overflow_file_shows_as_damage_or_as_an_old_drive_as_root() {
         drop(Loop::open(&path, settings(CAPACITY), None));
         let mut store = inspect().unwrap();
         let is_old = store.watermark().store != before.store || store.watermark().commits < before.commits;
-        let mut is_noticed = is_old || *store.lost() != Losses::None;
+        let mut is_noticed = is_old || store.lost() != Losses::None;
         let may_lack_writes = is_noticed;
         for index in 0..120 {
             let Some(blocks) = store.blocks(object(index), range(index)).unwrap() else {

@@ -39,6 +39,9 @@ pub(super) struct Session {
     pub saw_unreadable: bool,
     pub copies_damage: CopiedDamage,
     pub is_stamps_only: bool,
+    /// The session stores nothing. It only reads the blocks whose stamps this node cannot read, to see whether the
+    /// source could replace them. See [`Task::is_probing`](super::task::Task::is_probing).
+    pub is_probe: bool,
 }
 
 /// Why a session was abandoned. What it has stored stays, so the next session has less to do.
@@ -78,6 +81,7 @@ impl Session {
             saw_unreadable: false,
             copies_damage: CopiedDamage::None,
             is_stamps_only: false,
+            is_probe: false,
         };
         // The local digests mean nothing until the data of an earlier assignment is gone.
         cx.ensure_assignment(scope.slot(), assignment);
@@ -144,7 +148,9 @@ impl Session {
                 if theirs.range() == range
                     && theirs.highest_stamp().generation <= cx.view.latest_generation() =>
             {
-                if theirs.is_complete() && with_data {
+                if self.is_probe {
+                    self.saw_damage |= theirs.has_damage();
+                } else if theirs.is_complete() && with_data {
                     self.store(cx, object, theirs);
                 } else if with_data {
                     return Err(Failure::Source);
@@ -169,6 +175,7 @@ impl Session {
         self.check(cx)?;
         self.in_flight -= 1;
         match (job.step, result.map_err(Failure::Store)?) {
+            (Step::Begin, _) if self.is_probe => self.probe(cx),
             (Step::Begin, _) => self.compare_objects(cx, self.scope.objects(), None),
             (Step::CompareRuns { object, theirs }, Done::Blocks(ours)) => {
                 let ours = compare::runs(cx.store.digest_key(), object, &ours);
@@ -197,6 +204,17 @@ impl Session {
             (step, done) => unreachable!("the store answered {step:?} with {done:?}"),
         }
         Ok(())
+    }
+
+    /// After an accepted loss nothing is asked, because the source may be unable to read the same blocks.
+    fn probe(&mut self, cx: &Context<impl BlockStore>) {
+        let id = self.scope.slot();
+        if cx.view.slot(id).is_some_and(|slot| !slot.loss_accepted) {
+            for (object, range) in cx.store.unreadable(id) {
+                let pages = BlockRange::covering(range.iter(), cx.tuning.page_blocks);
+                self.queries.extend(pages.map(|range| Query::Blocks { object, range, with_data: true }));
+            }
+        }
     }
 
     /// Takes the source's summary of a range, and queues finer queries for the parts that differ.

@@ -1,22 +1,24 @@
 //! Table pages that the drive has failed to read.
 //!
-//! Giving up a table page costs the stamps of its blocks for good, so the operations that need the page wait
-//! while it is tried again. Each round begins with a probe: a read of a superblock. A failure counts against
-//! the page only if the probe has succeeded, so a drive that fails all reads loses nothing, however long for.
+//! The operations that need such a page wait while it is tried again. Each round begins with a probe: a read of a
+//! superblock. A failure counts against the page only if the probe has succeeded, so a drive that fails all reads
+//! loses nothing, however long for.
+//!
+//! A page that keeps failing is kept as [`unreadable`](crate::unreadable). Its operations then fail at once, and
+//! each has it tried once more in the next round.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_store_api::Outcome;
-use paddock_types::{ObjectId, Time};
+use paddock_store_api::{Done, OpError, Outcome};
+use paddock_types::{BlockRange, ObjectId, Time};
 
-use super::Store;
-use crate::layout::{PAGE, SUPERBLOCKS};
-use crate::pages;
+use super::{Attempt, Store};
+use crate::layout::{PAGE, SUPERBLOCKS, TABLE_PAGES};
 use crate::table_cache::PageState;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
-/// A page counts as corrupt once it has failed this often.
+/// A page counts as unreadable once it has failed this often.
 const MAX_FAILURES: u8 = 10;
 
 /// A read of one page of an object's table.
@@ -34,6 +36,8 @@ pub(super) struct FailedLoads {
     /// The loads that wait for the next round, by page.
     waiting: BTreeMap<u64, Load>,
     next_round: Time,
+    /// The time that the store was last told.
+    now: Time,
     is_probing: bool,
     /// The rounds alternate between the superblocks, because one of them may be unreadable itself.
     superblock: usize,
@@ -48,8 +52,17 @@ impl FailedLoads {
         if self.waiting.is_empty() || self.is_probing { Time::NEVER } else { self.next_round }
     }
 
+    /// Adds a load to the round that is planned, or else plans one for an interval from now.
+    fn try_later(&mut self, load: Load) {
+        if self.waiting.is_empty() {
+            self.next_round = self.now + ROUND_INTERVAL;
+        }
+        self.waiting.insert(load.page, load);
+    }
+
     /// Begins a round if one is due, and returns the page to probe.
     pub(super) fn begin_round(&mut self, now: Time) -> Option<u64> {
+        self.now = now;
         if now < self.deadline() {
             return None;
         }
@@ -71,7 +84,7 @@ impl Store {
             }
             self.failed_loads.waiting.insert(page, Load { failures: failures + 1, ..load });
         } else {
-            self.contents.loaded(object, part, page, &pages::from_outcome(outcome, 1));
+            self.contents.loaded(object, part, page, outcome);
         }
         self.queue.should_retry = true;
     }
@@ -83,10 +96,65 @@ impl Store {
         }
         for (page, load) in std::mem::take(&mut self.failed_loads.waiting) {
             let current = self.contents.index.get(load.object).and_then(|record| record.page(load.part));
-            if current == Some(page) && self.contents.tables.touch(page) == PageState::NotLoaded {
+            let state = self.contents.touch_page(page);
+            if current == Some(page) && matches!(state, PageState::NotLoaded | PageState::Unreadable) {
                 self.ios.load(load, self.wal.segment);
+                // Too many loads were in flight. No operation would start this one again.
+                if state == PageState::Unreadable && !self.ios.is_loading(page) {
+                    self.failed_loads.waiting.insert(page, load);
+                }
             }
         }
         self.queue.should_retry = true;
+    }
+
+    /// Fails an operation that needs an unreadable page of the object's table.
+    pub(super) fn fail_unreadable(&mut self, object: ObjectId, token: Option<u64>) -> Attempt {
+        self.retry_unreadable(object);
+        self.done.extend(token.map(|token| (token, Err(OpError::Unreadable))));
+        Attempt::Over
+    }
+
+    /// Has the next round try the object's unreadable pages.
+    pub(super) fn retry_unreadable(&mut self, object: ObjectId) {
+        for (page, unreadable) in self.contents.unreadable.iter().filter(|(_, page)| page.object == object) {
+            let load = Load { object, part: unreadable.part, page, failures: MAX_FAILURES - 1 };
+            self.failed_loads.try_later(load);
+        }
+    }
+
+    /// Carries out [`Op::GiveUpUnreadable`](paddock_store_api::Op::GiveUpUnreadable), once the last tries that it
+    /// has asked for have failed.
+    pub(super) fn give_up_unreadable(&mut self, token: u64, object: ObjectId) -> Attempt {
+        let (record, _) = self.fetch(object, BlockRange::OBJECT);
+        let table =
+            record.into_iter().flat_map(|record| (0..TABLE_PAGES).filter_map(move |it| record.page(it)));
+        let (mut has_unreadable, mut has_corrupt) = (false, false);
+        for page in table {
+            match self.contents.touch_page(page) {
+                _ if self.failed_loads.contains(page) || self.ios.is_loading(page) => return Attempt::Later,
+                PageState::NotLoaded => return Attempt::Later,
+                PageState::Cached => {}
+                PageState::Corrupt => has_corrupt = true,
+                // The caller has not looked for other copies of this one.
+                PageState::Unreadable
+                    if self.contents.unreadable.get(page).is_some_and(|it| !it.is_reported) =>
+                {
+                    return self.fail_unreadable(object, Some(token));
+                }
+                PageState::Unreadable => has_unreadable = true,
+            }
+        }
+        if let Some(record) = record.filter(|_| has_unreadable) {
+            if !self.can_log_more() {
+                return Attempt::Later;
+            }
+            if has_corrupt {
+                self.list_loss(object.slot);
+            }
+            tracing::warn!(?object, "gave up a page of stamps that the drive cannot read");
+            self.drop_bad_pages(object, record);
+        }
+        self.answer_when_durable(token, Done::Ok)
     }
 }

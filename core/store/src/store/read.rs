@@ -38,6 +38,7 @@ pub(super) struct Winner {
 enum Obstacle {
     Loading,
     Corrupt(ObjectId),
+    Unreadable(ObjectId),
 }
 
 impl Read<'_> {
@@ -60,6 +61,7 @@ impl Store {
             Ok(resolved) => self.read_data(token, reader, resolved, with_data),
             Err(Obstacle::Loading) => return Attempt::Later,
             Err(Obstacle::Corrupt(object)) => return self.record_loss(object, Some(token)),
+            Err(Obstacle::Unreadable(object)) => return self.fail_unreadable(object, Some(token)),
         }
         Attempt::Over
     }
@@ -103,6 +105,7 @@ impl Store {
                 (None, PageState::Cached) => {}
                 (_, PageState::NotLoaded) => is_loading = true,
                 (_, PageState::Corrupt) => return Err(Obstacle::Corrupt(object)),
+                (_, PageState::Unreadable) => return Err(Obstacle::Unreadable(object)),
             }
         }
         if is_loading {

@@ -78,6 +78,7 @@ impl Store {
                 self.plan(object, old.unwrap_or_default(), blocks)
             }
             (_, PageState::Corrupt) => return self.record_loss(object, Some(token)),
+            (_, PageState::Unreadable) => return self.fail_unreadable(object, Some(token)),
             // The wait may have no end, and reads of the slot would queue behind this write.
             (old, PageState::Cached) if self.ios.waits_for_space() => {
                 let plan = self.plan(object, old.unwrap_or_default(), blocks);
@@ -123,6 +124,7 @@ impl Store {
         let plan = match self.fetch(object, versions.range()) {
             (old, PageState::Cached) => self.plan(object, old.unwrap_or_default(), versions),
             (_, PageState::Corrupt) => return self.record_loss(object, Some(token)),
+            (_, PageState::Unreadable) => return self.fail_unreadable(object, Some(token)),
             (_, PageState::NotLoaded) => return Attempt::Later,
         };
         self.reservations.end_all(requester, object, versions.range());
@@ -157,6 +159,7 @@ impl Store {
         let old = match self.fetch(object, range) {
             (record, PageState::Cached) if self.can_log_more() => record.unwrap_or_default(),
             (_, PageState::Corrupt) => return self.record_loss(object, None),
+            (_, PageState::Unreadable) => return self.fail_unreadable(object, None),
             _ => return Attempt::Later,
         };
         if self.contents.entries(old, range)[0] == read {

@@ -2,9 +2,8 @@
 
 use std::io;
 
-use paddock_known_issue::expect_failure;
 use paddock_store::Store;
-use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, OpenError, Outcome};
+use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, OpError, OpenError, Outcome};
 use paddock_store_conformance::bench::{Dying, MIB, version, write};
 use paddock_store_conformance::model::{self, build, object};
 use paddock_types::Content::{Damaged, Data};
@@ -151,6 +150,23 @@ fn a_start_that_is_cut_short_anywhere_keeps_a_block_that_it_cannot_read_or_is_mo
 }
 
 #[test]
+fn a_block_that_an_interrupted_start_has_moved_does_not_need_its_page_of_the_log() {
+    let mut moved = 0;
+    for changes_left in 0..24 {
+        let (mut bench, pages) = with_a_last_commit();
+        let _ = Store::open(&mut Dying { device: &mut bench.device, changes_left }, bench.settings);
+        let [data, _] = bench.device.page(pages[1]);
+        if bench.device.pages().into_iter().filter(|&it| bench.device.page(it)[0] == data).count() > 1 {
+            moved += 1;
+            bench.device.fail_reads_of(pages[1]);
+            bench.reopen();
+            assert_whole(&mut bench);
+        }
+    }
+    assert!(moved > 0, "no start has moved the block");
+}
+
+#[test]
 fn a_block_in_a_shadow_that_a_start_cannot_read_is_kept_for_later() {
     for is_checkpointed in [false, true] {
         let (mut bench, object) = (Bench::new(settings(1024 * MIB)), object(0, 0, 0));
@@ -197,14 +213,56 @@ fn one_bad_sector_in_a_table_does_not_keep_a_store_from_starting() {
 
 #[test]
 fn a_table_page_that_one_start_cannot_read_is_kept_for_later() {
-    expect_failure("the page's stamps are given up", || {
-        let mut bench = with_an_unreadable_table_page();
+    let mut bench = with_an_unreadable_table_page();
+    bench.reopen();
+    bench.device.restore_reads();
+    bench.reopen();
+    assert!(bench.store.lost() == Losses::None, "the page's stamps are given up");
+    assert_whole(&mut bench);
+}
+
+#[test]
+fn the_replayed_writes_of_an_unreadable_table_page_outlast_starts_and_compactions() {
+    for (heals_at_a_start, replayed) in [(false, 9..10), (true, 9..10), (false, 9..160), (true, 9..160)] {
+        let (mut bench, _) = with_a_last_commit();
         bench.reopen();
+        commit(&mut bench, write(object(0, 0, 0), replayed.clone(), version(2, Data)));
+        bench.device.fail_reads_of(first_table_offset(&bench));
+        for start in 0..3 {
+            bench.lose_power();
+            for round in 0..100 {
+                bench.apply(write(object(1, 0, 0), 0..1, version(start * 100 + round + 1, Data)));
+                bench.apply(Op::DropLayer { slot: SlotId(1), layer: LayerId(0) });
+            }
+        }
         bench.device.restore_reads();
-        bench.reopen();
-        assert!(bench.store.lost() == Losses::None, "the page's stamps are given up");
+        if heals_at_a_start {
+            bench.lose_power();
+        } else {
+            assert_eq!(bench.read(object(0, 0, 0), WRITTEN), Err(OpError::Unreadable));
+        }
+        for _ in 0..2 {
+            assert_whole(&mut bench);
+            let range = BlockRange::new(replayed.start, replayed.end);
+            assert!(bench.read(object(0, 0, 0), range) == Ok(build(range, true, |_| version(2, Data))));
+            bench.lose_power();
+        }
+    }
+}
+
+#[test]
+fn a_page_that_replaces_an_unreadable_one_has_none_of_its_replayed_writes() {
+    let mut bench = with_an_unreadable_table_page();
+    bench.reopen();
+    bench.apply(Op::Boot { epoch: Epoch(2) });
+    bench.apply(Op::GiveUpUnreadable { object: object(0, 0, 0) });
+    bench.device.restore_reads();
+    bench.apply(write(object(0, 0, 0), 0..WRITTEN.end, version(1, Data)));
+    for _ in 0..2 {
+        bench.lose_power();
         assert_whole(&mut bench);
-    });
+        assert_eq!(bench.contents(SlotId(0)).unwrap().blocks.len(), WRITTEN.count().into());
+    }
 }
 
 /// A device that counts its reads, and fails those whose numbers are in `failing`.

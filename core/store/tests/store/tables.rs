@@ -33,6 +33,11 @@ fn assert_only_the_first_page_is_lost(bench: &mut Bench) {
     bench.lose_power();
     assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
     bench.apply(Op::Boot { epoch: Epoch(2) });
+    assert_only_the_first_page_is_blank(bench);
+}
+
+#[track_caller]
+fn assert_only_the_first_page_is_blank(bench: &mut Bench) {
     let left = |block| if block < PAGE_BLOCKS { Version::UNWRITTEN } else { version(1, Data) };
     assert!(bench.read(object(0, 0, 0), TWO_PAGES) == Ok(build(TWO_PAGES, true, left)), "more was lost");
 
@@ -80,10 +85,74 @@ fn a_table_page_that_cannot_be_read_for_some_seconds_costs_nothing() {
     );
 }
 
-#[test]
-fn a_table_page_that_stays_unreadable_costs_only_its_own_blocks() {
+/// A running store that has found its first table page unreadable, and has rejoined since.
+fn with_an_unreadable_page() -> (Bench, u64) {
     let (mut bench, offset, _) = with_a_rewritten_page();
     bench.device.fail_reads_of(offset);
+    assert_eq!(bench.read(object(0, 0, 0), FIRST), Err(OpError::Unreadable));
+    assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
+    bench.apply(Op::Boot { epoch: Epoch(2) });
+    assert_eq!(bench.store.lost(), Losses::None);
+    (bench, offset)
+}
+
+#[track_caller]
+fn assert_nothing_is_lost(bench: &mut Bench) {
+    let expected = build(TWO_PAGES, true, |block| version(if block < 32 { 2 } else { 1 }, Data));
+    assert!(bench.read(object(0, 0, 0), TWO_PAGES) == Ok(expected), "blocks were given up");
+}
+
+#[test]
+fn a_table_page_that_stays_unreadable_costs_only_its_own_blocks() {
+    let (mut bench, _) = with_an_unreadable_page();
+    let first_page = (object(0, 0, 0), BlockRange::new(0, PAGE_BLOCKS));
+    assert_eq!(Vec::from_iter(bench.store.unreadable(SlotId(0))), [first_page]);
+    bench.apply(Op::GiveUpUnreadable { object: object(0, 0, 0) });
+    bench.lose_power();
+    assert_eq!(bench.store.lost(), Losses::None);
+    assert_only_the_first_page_is_blank(&mut bench);
+}
+
+#[test]
+fn a_table_page_that_was_unreadable_for_long_comes_back_without_a_restart() {
+    let (mut bench, _) = with_an_unreadable_page();
+    assert_eq!(bench.attempt(write(object(0, 0, 0), 0..1, version(3, Data))), Err(OpError::Unreadable));
+    bench.apply(write(object(0, 0, 0), 500..501, version(3, Data)));
+    bench.device.restore_reads();
+    assert_eq!(bench.read(object(0, 0, 0), FIRST), Err(OpError::Unreadable));
+    assert_nothing_is_lost(&mut bench);
+}
+
+#[test]
+fn a_table_page_is_tried_once_more_before_it_is_given_up() {
+    let (mut bench, _) = with_an_unreadable_page();
+    bench.device.restore_reads();
+    bench.apply(Op::GiveUpUnreadable { object: object(0, 0, 0) });
+    assert_nothing_is_lost(&mut bench);
+}
+
+#[test]
+fn a_table_page_of_which_the_cluster_has_not_been_told_is_not_given_up() {
+    let (mut bench, offset) = with_an_unreadable_page();
+    bench.device.fail_reads_of(offset + 4096);
+    assert_eq!(bench.attempt(Op::GiveUpUnreadable { object: object(0, 0, 0) }), Err(OpError::Unreadable));
+    assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
+    bench.device.restore_reads();
+    bench.reopen();
+    assert_nothing_is_lost(&mut bench);
+}
+
+#[test]
+fn a_corrupt_table_page_does_not_take_an_unreadable_one_with_it() {
+    let (mut bench, offset, older) = with_a_rewritten_page();
+    bench.apply(write(object(0, 0, 0), 40..41, version(3, Data)));
+    overwrite(&mut bench, offset, older);
+    bench.device.fail_reads_of(offset + 4096);
+    bench.lose_power();
+    assert_eq!(bench.read(object(0, 0, 0), FIRST), Err(OpError::Unreadable));
+
+    bench.device.restore_reads();
+    bench.reopen();
     assert_eq!(bench.read(object(0, 0, 0), FIRST), Err(OpError::LostStamps));
     assert_only_the_first_page_is_lost(&mut bench);
 }

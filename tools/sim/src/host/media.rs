@@ -92,6 +92,11 @@ impl Inspection {
         let layers = disk.history.sealed.iter().copied().chain([layer]).collect();
         self.store.submit(0, Op::Read { slot, layers, index, range, with_data: true });
         self.device.run(Time::ZERO, &mut self.store).expect("a copy's syncs do not fail");
+        // A page of stamps that cannot be read is tried again and again.
+        while !self.store.has_done() && self.store.deadline() < Time::NEVER {
+            self.store.expire(self.store.deadline());
+            self.device.run(Time::ZERO, &mut self.store).expect("a copy's syncs do not fail");
+        }
         match self.store.poll_done().expect("a device without delays finishes a read at once") {
             (_, Ok(Done::Blocks(blocks))) => Some(blocks),
             _ => None,

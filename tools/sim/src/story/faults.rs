@@ -259,6 +259,17 @@ impl Cluster {
         self.world.hosts[node.0].media.device.fail_reads_of(page);
     }
 
+    /// The same for the table page with the block's stamp in the disk's top layer.
+    #[track_caller]
+    pub fn fail_reads_of_stamp(&mut self, node: HostId, block: Block) {
+        let (object, range) = locate(self.disk(block), block.number);
+        let mut device = self.world.host(node).media.device.clone();
+        let store = paddock_store::Inspection::open(device.clone()).expect("the store can be read");
+        let page = store.stamp_offset(object, range.start).expect("the node has the stamp");
+        device.fail_reads_of(page);
+        self.world.put_corrupt(node, device, page);
+    }
+
     pub fn restore_reads(&mut self, node: HostId) {
         self.world.hosts[node.0].media.device.restore_reads();
     }

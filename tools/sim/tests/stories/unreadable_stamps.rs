@@ -1,0 +1,86 @@
+//! A page of stamps that a drive cannot read keeps its blocks until other replicas can replace them (promise 7).
+
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+
+use crate::{minutes, monday};
+
+/// Two blocks are written, and every replica has their stamps on its drive and not in memory.
+fn two_blocks_on_the_drives() -> (Cluster, Guest, Block, [HostId; 3]) {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.write(guest, block.plus(1), "neighbour");
+    cluster.settle();
+    let replicas = cluster.replicas(block);
+    for node in replicas {
+        cluster.stop(node, Ending::Kill);
+        cluster.start(node);
+        cluster.settle();
+    }
+    (cluster, guest, block, replicas)
+}
+
+fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
+    cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
+}
+
+fn find_unreadable(cluster: &mut Cluster, nodes: &[HostId], block: Block) {
+    for &node in nodes {
+        cluster.fail_reads_of_stamp(node, block);
+        cluster.scrub(node);
+    }
+    cluster.wait_until(|cluster| nodes.iter().all(|&node| !is_trusted(cluster, node, block)));
+}
+
+/// Only the first replica has a good copy of the first block, and it cannot read its stamp.
+fn with_an_unreadable_last_good_copy() -> (Cluster, Guest, Block, HostId) {
+    let (mut cluster, guest, block, [last, corrupt @ ..]) = two_blocks_on_the_drives();
+    let repairs = cluster.intercept_all(Traffic::ResyncData);
+    for node in corrupt {
+        cluster.corrupt_block_unnoticed(node, block);
+    }
+    find_unreadable(&mut cluster, &[last], block);
+    cluster.lose(repairs);
+    cluster.run_for(minutes(1));
+    (cluster, guest, block, last)
+}
+
+#[test]
+fn stamps_that_one_drive_cannot_read_are_replaced_from_the_other_replicas() {
+    let (mut cluster, _, block, [failing, ..]) = two_blocks_on_the_drives();
+    find_unreadable(&mut cluster, &[failing], block);
+    cluster.wait_until(|cluster| is_trusted(cluster, failing, block));
+
+    // The drive has replaced the sector that was written again.
+    cluster.restore_reads(failing);
+    assert_eq!(cluster.copy_on(failing, block.plus(1)), Some("neighbour"));
+    cluster.settle();
+}
+
+#[test]
+fn the_last_good_copy_comes_back_although_its_stamp_could_not_be_read_for_a_minute() {
+    let (mut cluster, guest, block, last) = with_an_unreadable_last_good_copy();
+    cluster.restore_reads(last);
+    cluster.wait_until(|cluster| is_trusted(cluster, last, block));
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_rebuild_that_waits_for_an_unreadable_stamp_ends_once_the_lost_block_is_overwritten() {
+    let (mut cluster, guest, block, last) = with_an_unreadable_last_good_copy();
+    assert!(!is_trusted(&cluster, last, block));
+    assert_eq!(cluster.read(guest, block.plus(1)), "neighbour");
+    cluster.write(guest, block, "tuesday");
+    cluster.wait_until(|cluster| is_trusted(cluster, last, block));
+}
+
+#[test]
+fn stamps_that_no_drive_could_read_for_a_minute_are_not_lost() {
+    let (mut cluster, _, block, replicas) = two_blocks_on_the_drives();
+    find_unreadable(&mut cluster, &replicas, block);
+    cluster.run_for(minutes(1));
+
+    cluster.restore_reads(replicas[0]);
+    cluster.accept_loss();
+    cluster.wait_until(|cluster| replicas.iter().all(|&node| is_trusted(cluster, node, block)));
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+}
