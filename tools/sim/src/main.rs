@@ -28,7 +28,7 @@ struct Arguments {
     /// Of those seeds, run only the ones that draw all of these features.
     #[arg(long, value_delimiter = ',')]
     with: Vec<Feature>,
-    /// Make every other fault one of this kind.
+    /// Lift a restriction of the ordinary runs, or make a rare situation common.
     #[arg(long)]
     aim: Option<Aim>,
     /// Defaults to the number of cores.

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::rc::Rc;
 use std::thread;
 
+use clap::ValueEnum;
 use paddock_sim::{Aim, Detail, Fault, Feature, Features, Totals, Trace, Work, run, run_aimed};
 use strum::IntoEnumIterator;
 
@@ -131,6 +132,13 @@ fn one_old_drive_gives_no_wrong_answer_although_every_other_fault_is_a_late_roll
     let totals = run_all_aimed(&[], Some(Aim::LateRollbacks), SEEDS / 2);
     assert!(totals.work[&Work::UnnoticedRollbacks] > SEEDS / 4);
     assert!(totals.lost_twice_seeds.len() as u64 <= SEEDS / 50, "{:?}", totals.lost_twice_seeds);
+}
+
+#[test]
+fn every_promise_holds_whatever_a_run_is_aimed_at() {
+    for &aim in Aim::value_variants() {
+        run_all_aimed(&[], Some(aim), SEEDS / 25);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Checks that a full cluster can be read although nobody frees space, within the limits of promise 4.
 
+use std::collections::BTreeSet;
 use std::iter;
 
 use paddock_membership::Disk;
@@ -24,7 +25,8 @@ impl Run {
     }
 }
 
-/// Whether some read must resolve a dead writer's orphan write, and finds its share of the reserve used up.
+/// Whether each disk that has an unanswered request has a read that must resolve a dead writer's orphan write, and
+/// that finds its share of the reserve used up. Such a read holds up its disk's seal, and so any later request.
 fn may_await_space(world: &World) -> bool {
     let is_stuck = |read: &Operation| {
         let in_a_block = world.guests.sectors.in_a_block();
@@ -33,7 +35,10 @@ fn may_await_space(world: &World) -> bool {
         let disk = world.head().disk(read.disk).filter(|disk| disk.unclean);
         disk.is_some_and(|disk| blocks.any(|block| lacks_space(world, disk, block, bytes)))
     };
-    world.guests.pending.values().any(|operation| operation.kind == Kind::Read && is_stuck(operation))
+    let pending = || world.guests.pending.values();
+    let stuck = pending().filter(|it| it.kind == Kind::Read && is_stuck(it));
+    let disks = BTreeSet::from_iter(stuck.map(|read| read.disk));
+    !disks.is_empty() && pending().all(|operation| disks.contains(&operation.disk))
 }
 
 /// Whether resolving the block needs a write of `bytes` for which some replica has no space. A block whose newest
