@@ -1,24 +1,28 @@
-# A credential whose serial the log has never seen can escape its revocation
+# A credential whose serial the log had never seen could escape its revocation
 
 ## How it showed
 
-By reading, and then in the tests. `credential issue` made a gateway's credential under a fast clock. `credential revoke` printed "revoked", and did not cover its serial.
+By reading, and then in the tests. `credential issue` made a credential under a fast clock. `credential revoke` printed "revoked", and did not cover its serial.
 
 ## Cause
 
-A revocation covers the serials up to the highest that the log knows, or the clock's. The log learned of an issued serial only if an admin used it.
+A revocation covered the serials up to the highest that the log knew, or the clock's. The log learns of an issued serial only when it is used.
 
-## What was tried
+## Fix
 
-A node now tells the log of any higher serial with which a gateway or a node connects. That covers every credential that has been used.
+A certificate also states its *basis*: the highest serial that the log was known to have reached when it was made. For a token's credential that is the token's serial. `credential issue` asks the
+nodes, which needs no quorum, and puts 0 if none answers. A renewal keeps it.
 
-One that was never used stays unknown. To cover every serial that the log did not draw would also kill those that are issued after the revocation, which is how an operator recovers without a quorum.
+A revocation of all a subject's credentials raises the highest serial, and refuses every lower basis from then on. No credential from before it can have a higher one, whatever any clock said. The lists of revoked nodes that admins
+and gateways keep have that bound too.
+
+The basis could not simply be the serial: hosts that replace a node one after another, without a quorum, need rising serials, and only the clock gives those.
 
 ## Cost
 
-A few entries of the log when an issued credential is first used.
+A credential that is issued while no node answers does not work if its subject was ever revoked. The command says so. Certificates, the state, a command's caller and the lists of revoked nodes each have one more number.
 
 ## Test
 
-`a_gateway_whose_credential_was_issued_under_a_fast_clock_is_revoked`. What remains is in
-`a_credential_that_was_issued_under_a_fast_clock_and_never_used_is_revoked`, which is expected to fail.
+`a_credential_that_was_issued_under_a_fast_clock_and_never_used_is_revoked`, `an_admin_does_not_believe_a_revoked_node_that_shows_an_unused_credential_from_a_fast_clock`,
+`a_credential_that_is_issued_after_a_revocation_works_and_can_be_renewed` and `a_revocation_spares_only_credentials_whose_maker_had_heard_of_it_whatever_their_serials`.

@@ -195,8 +195,18 @@ impl Command {
             }
             Self::Issue { role, name, file, authority } => {
                 let authority = Authority::load(&authority).map_err(failed("credential"))?;
-                let credential = authority.issue_with(role, &name, next_serial(context, &authority));
+                let highest = highest_serial(context, &authority);
+                let basis = highest.unwrap_or_default();
+                // A slow clock must not make the new credential look older than the subject's others.
+                let serial = Serial::now().max(Serial(basis.saturating_add(1)));
+                let credential = authority.issue_after(role, &name, serial, Serial(basis));
                 save(context, &credential.map_err(failed("credential"))?, &file)?;
+                if highest.is_none() {
+                    eprintln!(
+                        "no node answered, so this credential does not work if {role} {name} was ever revoked\n  \
+                         next:  in that case, issue it again with PADDOCK_CONFIG set, while a node runs"
+                    );
+                }
             }
         }
         Ok(())
@@ -228,15 +238,11 @@ impl TokenSource {
     }
 }
 
-/// A serial above all that the nodes know, if any answers, so that a wrong clock does not make the new credential
-/// look older than the subject's others, or than its revocation.
-fn next_serial(context: &Context, authority: &Authority) -> Serial {
-    let ask = || {
-        // The configured admin may be the one who is locked out.
-        let credential = authority.issue(Role::Admin, "authority").ok()?;
-        Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()?.highest_serial()
-    };
-    Serial::now().max(Serial(ask().unwrap_or_default().saturating_add(1)))
+/// The highest serial that the nodes know, if any answers.
+fn highest_serial(context: &Context, authority: &Authority) -> Option<u64> {
+    // The configured admin may be the one who is locked out, and any fixed name may have been revoked.
+    let credential = authority.issue(Role::Admin, &format!("authority-{}", Serial::now().0)).ok()?;
+    Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()?.highest_serial()
 }
 
 fn load(file: &Path) -> Outcome<Credential> {

@@ -23,6 +23,8 @@ pub struct Provenance {
 pub struct Caller {
     pub subject: String,
     pub serial: u64,
+    /// The highest serial that the log was known to have reached when the credential was made.
+    pub basis: u64,
 }
 
 /// What an operator can ask of the cluster.

@@ -3,7 +3,7 @@
 mod cluster;
 
 use cluster::Cluster;
-use paddock_membership::{Command, EnrolledAs, Enrolment, Outcome, TokenRefusal};
+use paddock_membership::{Caller, Command, EnrolledAs, Enrolment, Outcome, TokenRefusal};
 
 const NOW: u64 = 1_000;
 const NEXT_YEAR: u64 = 1_000_000;
@@ -47,4 +47,17 @@ fn a_revocation_or_withdrawal_under_a_fast_clock_covers_no_later_token() {
     let serial = cluster.make_token(NOW);
 
     cluster.enrol_ada(serial).unwrap();
+}
+
+#[test]
+fn a_revocation_spares_only_credentials_whose_maker_had_heard_of_it_whatever_their_serials() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.make_token(NOW);
+    let ada = |basis| Caller { subject: "admin/ada".into(), serial: NEXT_YEAR, basis };
+    let before = ada(cluster.state.highest_serial());
+
+    cluster.revoke_ada(0);
+
+    assert!(cluster.state.check_caller(Some(&before)).is_err());
+    assert_eq!(cluster.state.check_caller(Some(&ada(cluster.state.highest_serial()))), Ok(()));
 }

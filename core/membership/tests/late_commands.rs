@@ -185,7 +185,7 @@ fn a_repeat_is_answered_with_its_own_disk_after_that_was_removed_and_its_name_re
 #[test]
 fn a_command_is_refused_if_its_caller_is_revoked_before_it_is_applied() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let caller = Some(Caller { subject: "admin/thief".into(), serial: 7 });
+    let caller = Some(Caller { subject: "admin/thief".into(), serial: 7, basis: 7 });
     let removal = Command::RemoveDisk { disk: cluster.disk("d1").id, force: true };
     let removal = Event::Command(removal, Provenance { seen: cluster.state.position(), era: None, caller });
 

@@ -4,6 +4,7 @@
 //! one node is late, the next is asked as well, and the first answer wins. That is safe because all the copies of a
 //! request carry the same idempotency key.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -20,7 +21,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODES_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, KnownCredentials, Problem, Revocation, Role};
-use paddock_credentials::{Credential, RevokedNodes, Testimony};
+use paddock_credentials::{Credential, RevokedNode, RevokedNodes, Testimony};
 use serde::Serialize;
 use tokio::time::{self, Instant, sleep_until};
 
@@ -98,7 +99,7 @@ impl Transport {
 
     /// Stops believing the nodes among these subjects.
     pub(crate) fn distrust(&self, revocations: &[Revocation]) {
-        self.reconnect_if_any(self.revoked.learn(nodes_among(revocations)));
+        self.reconnect_if_any(self.revoked.learn(&nodes_among(revocations, &BTreeMap::new())));
     }
 
     fn reconnect_if_any(&self, learned: io::Result<bool>) {
@@ -126,9 +127,8 @@ impl Transport {
         while !testimony.is_conclusive()
             && let Ok(Some(answer)) = time::timeout_at(began + REVOCATIONS_TIMEOUT, answers.next()).await
         {
-            if let Some(KnownCredentials { revocations, .. }) = answer {
-                testimony
-                    .add(nodes_among(&revocations).map(|(name, through)| (name.into(), through)).collect());
+            if let Some(KnownCredentials { revocations, min_bases, .. }) = answer {
+                testimony.add(nodes_among(&revocations, &min_bases));
             }
         }
         self.reconnect_if_any(self.revoked.learn_from(&testimony));
@@ -244,10 +244,16 @@ impl Transport {
     }
 }
 
-/// Each revoked node, with its highest revoked serial.
-fn nodes_among(revocations: &[Revocation]) -> impl Iterator<Item = (&str, u64)> {
-    let nodes = revocations.iter().filter(|revocation| revocation.role == Role::Node);
-    nodes.filter_map(|revocation| Some((revocation.name.as_str(), revocation.through?)))
+fn nodes_among(revocations: &[Revocation], min_bases: &BTreeMap<String, u64>) -> Vec<RevokedNode> {
+    let node = |Revocation { name, through, .. }: &Revocation| {
+        let min_basis = min_bases.get(&paddock_credentials::Role::Node.subject(name));
+        Some(RevokedNode {
+            name: name.clone(),
+            through: (*through)?,
+            min_basis: min_basis.copied().unwrap_or_default(),
+        })
+    };
+    revocations.iter().filter(|revocation| revocation.role == Role::Node).filter_map(node).collect()
 }
 
 fn http_client(tls: &rustls::ClientConfig) -> Http {

@@ -1,5 +1,7 @@
 //! Join tokens and revocations.
 
+use std::collections::BTreeMap;
+
 super::json! {
     #[derive(Copy)]
     pub enum Role {
@@ -44,6 +46,9 @@ super::json! {
         /// No token, and no credential that the cluster has seen, has a higher serial.
         pub highest_serial: u64,
         pub revocations: Vec<Revocation>,
+        /// For each `ROLE/NAME` among those, the lowest basis that its credentials may have.
+        #[serde(default)]
+        pub min_bases: BTreeMap<String, u64>,
     }
 }
 

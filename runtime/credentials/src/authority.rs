@@ -14,7 +14,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
-use crate::identity::check_name;
+use crate::identity::{BASIS_ATTRIBUTE, check_name};
 use crate::{
     CertificateRequest, Credential, CredentialError, IssuedCertificate, NODE_HOST_NAME, Role, Serial, secret,
 };
@@ -78,15 +78,27 @@ impl Authority {
         Fingerprint::of(&self.certificate)
     }
 
-    /// Makes a whole credential here, including its private key. Its serial is the time.
+    /// Makes a whole credential here, including its private key. Its serial is the time, and it is revoked from
+    /// the start if all the subject's credentials have ever been.
     pub fn issue(&self, role: Role, name: &str) -> Result<Credential, CredentialError> {
         self.issue_with(role, name, Serial::now())
     }
 
     /// Like [`Self::issue`], with this serial.
     pub fn issue_with(&self, role: Role, name: &str, serial: Serial) -> Result<Credential, CredentialError> {
+        self.issue_after(role, name, serial, Serial(0))
+    }
+
+    /// Like [`Self::issue_with`], for one who has learned that the log has reached the serial `basis`.
+    pub fn issue_after(
+        &self,
+        role: Role,
+        name: &str,
+        serial: Serial,
+        basis: Serial,
+    ) -> Result<Credential, CredentialError> {
         let request = CertificateRequest::new()?;
-        let grant = self.grant(role, name, serial, &request.public_key())?;
+        let grant = self.grant(role, name, serial, basis, &request.public_key())?;
         request.complete(grant)
     }
 
@@ -96,6 +108,7 @@ impl Authority {
         role: Role,
         name: &str,
         serial: Serial,
+        basis: Serial,
         public_key: &[u8],
     ) -> Result<IssuedCertificate, CredentialError> {
         check_name(name)?;
@@ -104,6 +117,7 @@ impl Authority {
             params.not_after = expiry.into();
         }
         params.distinguished_name.push(DnType::OrganizationalUnitName, role.name());
+        params.distinguished_name.push(DnType::from_oid(&BASIS_ATTRIBUTE), basis.0.to_string());
         // X.509 requires a unique serial number for each certificate, but renewals share their [`Serial`]. So
         // the number is the time of issue followed by that serial.
         let number = [Serial::now().0.to_be_bytes(), serial.0.to_be_bytes()].concat();

@@ -5,10 +5,13 @@ use std::time::{Duration, SystemTime};
 
 use paddock_types::{GatewayId, NodeId, Peer, is_plain_name};
 use serde::{Deserialize, Serialize};
+use x509_parser::der_parser::Oid;
 use x509_parser::prelude::{FromDer, X509Certificate};
 
 use crate::CredentialError;
 
+/// X.520's `generationQualifier`, the part of a certificate's subject that holds [`Identity::basis`].
+pub(crate) const BASIS_ATTRIBUTE: [u64; 4] = [2, 5, 4, 44];
 const EXPIRY_WARNING: Duration = Duration::from_secs(31 * 24 * 60 * 60);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +19,9 @@ pub struct Identity {
     pub role: Role,
     pub name: String,
     pub serial: Serial,
+    /// The highest serial that the cluster's log was known to have reached when the credential was made. No clock
+    /// enters into it, so it shows whether the credential is older than a revocation.
+    pub basis: Serial,
     pub expires: SystemTime,
 }
 
@@ -45,7 +51,10 @@ impl Identity {
             let (_, certificate) = X509Certificate::from_der(certificate).ok()?;
             let subject = certificate.subject();
             let expires = certificate.validity().not_after.timestamp().try_into().ok()?;
+            let attribute = Oid::from(&BASIS_ATTRIBUTE).ok()?;
+            let basis = subject.iter_by_oid(&attribute).next();
             Some(Self {
+                basis: Serial(basis.map_or(Some(0), |basis| basis.as_str().ok()?.parse().ok())?),
                 role: Role::named(subject.iter_organizational_unit().next()?.as_str().ok()?)?,
                 name: subject.iter_common_name().next()?.as_str().ok()?.to_owned(),
                 serial: Serial(u64::from_be_bytes(*certificate.raw_serial().last_chunk()?)),

@@ -9,25 +9,49 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Fingerprint, Identity, Role};
 
 /// The list only grows. The default one is kept in memory only.
 #[derive(Debug, Default)]
 pub struct RevokedNodes {
-    /// Lines of a name and a serial. They are only ever appended, so that several processes can share the file.
+    /// One line for each [`RevokedNode`]. They are only ever appended, so that several processes can share the file.
     file: Option<PathBuf>,
-    /// For each name, the serial through which it is revoked.
-    through: Mutex<BTreeMap<String, u64>>,
+    nodes: Mutex<BTreeMap<String, RevokedNode>>,
+}
+
+/// Which of one node's credentials are revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevokedNode {
+    pub name: String,
+    /// Those with this serial or a lower one.
+    pub through: u64,
+    /// And those with a lower [basis](Identity::basis) than this.
+    pub min_basis: u64,
+}
+
+impl RevokedNode {
+    fn covers(&self, identity: &Identity) -> bool {
+        (identity.role, &identity.name) == (Role::Node, &self.name)
+            && (identity.serial.0 <= self.through || identity.basis.0 < self.min_basis)
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let mut words = line.split(' ');
+        let (name, through) = (words.next()?.to_owned(), words.next()?.parse().ok()?);
+        Some(Self { name, through, min_basis: words.next()?.parse().ok()? })
+    }
 }
 
 /// What several nodes have said about who is revoked. One of them may be revoked itself, and keep quiet about that or
 /// accuse the others.
 #[derive(Debug, Default)]
-pub struct Testimony(Vec<Vec<(String, u64)>>);
+pub struct Testimony(Vec<Vec<RevokedNode>>);
 
 impl Testimony {
     /// Adds one node's list.
-    pub fn add(&mut self, revoked: Vec<(String, u64)>) {
+    pub fn add(&mut self, revoked: Vec<RevokedNode>) {
         self.0.push(revoked);
     }
 
@@ -36,7 +60,7 @@ impl Testimony {
         self.agreed().is_some()
     }
 
-    fn agreed(&self) -> Option<&[(String, u64)]> {
+    fn agreed(&self) -> Option<&[RevokedNode]> {
         let is_repeated = |list: &&Vec<_>| self.0.iter().filter(|other| other == list).count() > 1;
         self.0.iter().find(is_repeated).map(Vec::as_slice)
     }
@@ -47,20 +71,18 @@ impl RevokedNodes {
     pub fn load(folder: &Path, cluster: Fingerprint) -> Self {
         let file = folder.join(format!("revoked-{:.16}", cluster.to_string()));
         let text = String::from_utf8_lossy(&fs::read(&file).unwrap_or_default()).into_owned();
-        let list = Self { file: Some(file), through: Mutex::default() };
-        let lines = text.lines().filter_map(|line| line.split_once(' '));
-        list.merge(lines.filter_map(|(name, through)| Some((name, through.parse().ok()?))));
+        let list = Self { file: Some(file), ..Self::default() };
+        list.merge(&Vec::from_iter(text.lines().filter_map(RevokedNode::parse)));
         list
     }
 
     pub fn contains(&self, identity: &Identity) -> bool {
-        identity.role == Role::Node
-            && self.through().get(&identity.name).is_some_and(|&through| identity.serial.0 <= through)
+        self.nodes().get(&identity.name).is_some_and(|node| node.covers(identity))
     }
 
-    /// Adds names with their highest revoked serials, and returns whether any was new. They count even if the file
+    /// Adds the nodes, and returns whether any was new. They count even if the file
     /// cannot be written.
-    pub fn learn<'a>(&self, nodes: impl IntoIterator<Item = (&'a str, u64)>) -> io::Result<bool> {
+    pub fn learn(&self, nodes: &[RevokedNode]) -> io::Result<bool> {
         let lines = self.merge(nodes);
         if let Some(path) = self.file.as_ref().filter(|_| !lines.is_empty()) {
             let mut file = File::options().create(true).append(true).open(path)?;
@@ -74,26 +96,26 @@ impl RevokedNodes {
     /// Like [`learn`](Self::learn). If two nodes agree on a revocation that is new, the other lists are ignored, since
     /// one of them may be the revoked node's.
     pub fn learn_from(&self, testimony: &Testimony) -> io::Result<bool> {
-        fn entry((name, through): &(String, u64)) -> (&str, u64) {
-            (name, *through)
-        }
-        Ok(self.learn(testimony.agreed().unwrap_or_default().iter().map(entry))?
-            || self.learn(testimony.0.iter().flatten().map(entry))?)
+        Ok(self.learn(testimony.agreed().unwrap_or_default())? || self.learn(&testimony.0.concat())?)
     }
 
     /// Returns the lines for what was new. Each begins with a line break, which ends any line that was torn.
-    fn merge<'a>(&self, nodes: impl IntoIterator<Item = (&'a str, u64)>) -> String {
-        let (mut known, mut lines) = (self.through(), String::new());
-        for (name, through) in nodes {
-            if known.get(name) < Some(&through) {
-                known.insert(name.to_owned(), through);
-                lines += &format!("\n{name} {through}");
+    fn merge(&self, nodes: &[RevokedNode]) -> String {
+        let (mut known, mut lines) = (self.nodes(), String::new());
+        for node in nodes {
+            let before = known.get(&node.name);
+            let through = node.through.max(before.map_or(0, |before| before.through));
+            let min_basis = node.min_basis.max(before.map_or(0, |before| before.min_basis));
+            let merged = RevokedNode { name: node.name.clone(), through, min_basis };
+            if before != Some(&merged) {
+                lines += &format!("\n{} {through} {min_basis}", node.name);
+                known.insert(node.name.clone(), merged);
             }
         }
         lines
     }
 
-    fn through(&self) -> MutexGuard<'_, BTreeMap<String, u64>> {
-        self.through.lock().expect("nothing panics under this lock")
+    fn nodes(&self) -> MutexGuard<'_, BTreeMap<String, RevokedNode>> {
+        self.nodes.lock().expect("nothing panics under this lock")
     }
 }

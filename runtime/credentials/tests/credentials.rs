@@ -55,11 +55,18 @@ fn a_reloaded_authority_grants_what_was_asked_and_only_to_the_key_that_asked() {
     first.save(&path).unwrap();
     let request = CertificateRequest::new().unwrap();
 
-    let grant = Authority::load(&path).unwrap().grant(Role::Gateway, "g1", Serial(7), &request.public_key());
+    let grant = Authority::load(&path).unwrap().grant(
+        Role::Gateway,
+        "g1",
+        Serial(7),
+        Serial(5),
+        &request.public_key(),
+    );
 
     let grant = grant.unwrap();
     assert!(CertificateRequest::new().unwrap().complete(grant.clone()).is_err());
     let credential = request.complete(grant).unwrap();
+    assert_eq!(credential.identity().basis, Serial(5));
     assert_eq!(
         (credential.identity().subject().as_str(), credential.identity().serial),
         ("gateway/g1", Serial(7))

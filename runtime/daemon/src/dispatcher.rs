@@ -4,7 +4,8 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use paddock_credentials::Identity;
-use paddock_membership::{Caller, Command, Event, ProposalId, Provenance};
+use paddock_event_loop::caller_of;
+use paddock_membership::{Command, Event, ProposalId, Provenance};
 use paddock_net::enrolment::{Enrolling, Request};
 use paddock_net::{Accepted, AdminConnection, Dispatcher, Lane};
 use tokio::sync::mpsc;
@@ -47,7 +48,7 @@ impl NodeDispatcher {
         let (plane, serial) = (&self.shared.plane, identity.serial.0);
         let Some(view) = plane.views.latest().filter(|view| view.highest_serial() < serial) else { return };
         let id = ProposalId(self.introductions.hash_one(serial).into());
-        let caller = Some(Caller { subject: identity.subject(), serial });
+        let caller = Some(caller_of(identity));
         let provenance = Provenance { seen: view.position(), era: None, caller };
         drop(plane.submit(id, Event::Command(Command::Introduce, provenance)));
     }

@@ -29,14 +29,14 @@ pub(crate) async fn issue(
 ) -> Result<Enrolled, Refusal> {
     let authority = shared.authority.as_ref().ok_or(Refusal::NotAnIssuer)?;
     let view = shared.plane.views.latest().ok_or(Refusal::NotReady)?;
-    let (role, name, serial) = match &proof {
+    let (role, name, serial, basis) = match &proof {
         Proof::Token { token, name } => {
             let invitation = authority.verify_token(token, SystemTime::now())?;
-            (invitation.role, name, invitation.serial)
+            (invitation.role, name, invitation.serial, invitation.serial)
         }
-        Proof::Credential(identity) => (identity.role, &identity.name, identity.serial),
+        Proof::Credential(identity) => (identity.role, &identity.name, identity.serial, identity.basis),
     };
-    let grant = authority.grant(role, name, serial, &public_key).map_err(|_| Refusal::Invalid)?;
+    let grant = authority.grant(role, name, serial, basis, &public_key).map_err(|_| Refusal::Invalid)?;
     match &proof {
         Proof::Token { token, name } => admit(shared, &view, &token.invitation, name).await?,
         Proof::Credential(identity) => check_unrevoked(shared, identity).await?,
@@ -65,7 +65,8 @@ async fn admit(shared: &Shared, view: &View, invitation: &Invitation, name: &str
         is_invited_by_name: invitation.name.is_some(),
     };
     let (maker, serial) = &invitation.maker;
-    let caller = Some(Caller { subject: maker.clone(), serial: serial.0 });
+    // The log recorded the maker's serial when it made the token, so a revocation covers that serial.
+    let caller = Some(Caller { subject: maker.clone(), serial: serial.0, basis: serial.0 });
     // A token that is known to be dead must not let its bearer add to the log.
     view.check_enrolment(&enrolment)
         .map_err(membership::Refusal::Token)

@@ -9,6 +9,7 @@ use paddock_client::Environment;
 use paddock_consensus::{QuorumStatus, RunningVoter};
 use paddock_control::Unavailable;
 use paddock_credentials::{Authority, Identity, WebTokenVerifier};
+use paddock_event_loop::caller_of;
 use paddock_membership::{Attachment, Caller, EpochRecord, Event, Outcome, ProposalId, View};
 use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToNodeControl};
@@ -53,8 +54,8 @@ impl Handle {
     }
 
     pub async fn until_revoked(&self, identity: &Identity) {
-        let subject = identity.subject();
-        self.0.plane.views.until(|view| view.is_revoked(&subject, identity.serial.0)).await;
+        let caller = caller_of(identity);
+        self.0.plane.views.until(|view| view.check_caller(Some(&caller)).is_err()).await;
     }
 
     pub fn view(&self) -> Arc<View> {

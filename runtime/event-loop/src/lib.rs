@@ -15,7 +15,7 @@ pub use clock::Clock;
 pub use event_loop::{EventLoop, LoopHandle, Stopwatch, wait};
 pub use exposition::Exposition;
 pub use mailbox::Mailbox;
-pub use views::{Subscription, Views};
+pub use views::{Subscription, Views, caller_of};
 
 /// Whether the process or the system has no descriptor to spare. That passes, and says nothing about the file.
 pub fn is_out_of_descriptors(error: &std::io::Error) -> bool {

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::SystemTime;
 
-use paddock_credentials::{Identity, RevokedNodes, Role};
-use paddock_membership::View;
+use paddock_credentials::{Identity, RevokedNode, RevokedNodes, Role};
+use paddock_membership::{Caller, View};
 use paddock_net::Directory;
 use paddock_types::{Epoch, Generation, NodeId, Position};
 use tokio::sync::watch;
@@ -105,20 +105,28 @@ impl Directory for Views {
 
     fn is_revoked(&self, identity: &Identity) -> bool {
         self.revoked_nodes.contains(identity)
-            || self.latest().is_some_and(|view| view.is_revoked(&identity.subject(), identity.serial.0))
+            || self.latest().is_some_and(|view| view.check_caller(Some(&caller_of(identity))).is_err())
     }
 
     fn position(&self) -> Option<Generation> {
         Some(self.latest()?.latest_generation())
     }
 
-    fn revoked_nodes(&self) -> Option<Vec<(String, u64)>> {
+    fn revoked_nodes(&self) -> Option<Vec<RevokedNode>> {
+        let view = self.latest()?;
         let node = |(subject, through)| match Role::of_subject(subject)? {
-            (Role::Node, name) => Some((name.to_owned(), through)),
+            (Role::Node, name) => {
+                Some(RevokedNode { name: name.to_owned(), through, min_basis: view.min_basis(subject) })
+            }
             _ => None,
         };
-        Some(self.latest()?.revoked().filter_map(node).collect())
+        Some(view.revoked().filter_map(node).collect())
     }
+}
+
+/// How the log names this credential.
+pub fn caller_of(identity: &Identity) -> Caller {
+    Caller { subject: identity.subject(), serial: identity.serial.0, basis: identity.basis.0 }
 }
 
 impl Subscription {

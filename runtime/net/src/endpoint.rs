@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
-use paddock_credentials::{Credential, Denied, Identity, Role};
+use paddock_credentials::{Credential, Denied, Identity, RevokedNode, Role};
 use paddock_types::{Generation, NodeId};
 use rustls::{ClientConfig, ServerConfig};
 
@@ -36,8 +36,8 @@ pub trait Directory: Send + Sync {
         None
     }
 
-    /// The names of the revoked nodes, each with its highest revoked serial. `None` if that is not known yet.
-    fn revoked_nodes(&self) -> Option<Vec<(String, u64)>> {
+    /// The revoked nodes. `None` if they are not known yet.
+    fn revoked_nodes(&self) -> Option<Vec<RevokedNode>> {
         None
     }
 }

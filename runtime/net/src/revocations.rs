@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_credentials::{Credential, NODE_HOST_NAME, RevokedNodes, Testimony};
+use paddock_credentials::{Credential, NODE_HOST_NAME, RevokedNode, RevokedNodes, Testimony};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tokio::io::AsyncWriteExt;
 use tracing::warn;
@@ -42,8 +42,8 @@ pub fn ask_contacts(credential: &Credential, contacts: &[SocketAddr], revoked: &
 }
 
 /// Adds the nodes to the list. It blocks while the list's file is written.
-pub fn remember(revoked: &RevokedNodes, nodes: &[(String, u64)]) {
-    warn_unless_saved(revoked.learn(nodes.iter().map(|(name, through)| (name.as_str(), *through))));
+pub fn remember(revoked: &RevokedNodes, nodes: &[RevokedNode]) {
+    warn_unless_saved(revoked.learn(nodes));
 }
 
 fn warn_unless_saved(learned: io::Result<bool>) {
@@ -52,7 +52,7 @@ fn warn_unless_saved(learned: io::Result<bool>) {
     }
 }
 
-fn ask(contact: SocketAddr, config: Arc<ClientConfig>) -> io::Result<Vec<(String, u64)>> {
+fn ask(contact: SocketAddr, config: Arc<ClientConfig>) -> io::Result<Vec<RevokedNode>> {
     let socket = TcpStream::connect_timeout(&contact, TIMEOUT)?;
     socket.set_read_timeout(Some(TIMEOUT))?;
     let name = NODE_HOST_NAME.try_into().expect("a valid host name");

@@ -220,17 +220,42 @@ fn a_gateway_whose_credential_was_issued_under_a_fast_clock_is_revoked() {
 
 #[test]
 fn a_credential_that_was_issued_under_a_fast_clock_and_never_used_is_revoked() {
-    expect_failure("the credential still works", || {
-        let site = Site::with_nodes(1);
-        let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
-        let authority = Authority::load(&site.path("n1/authority.pem")).unwrap();
-        authority.issue_with(Role::Admin, "ada", tomorrow).unwrap().save(&site.path("ada.pem")).unwrap();
+    let site = Site::with_nodes(1);
+    let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
+    let authority = Authority::load(&site.path("n1/authority.pem")).unwrap();
+    authority.issue_with(Role::Admin, "ada", tomorrow).unwrap().save(&site.path("ada.pem")).unwrap();
 
-        site.run("credential revoke admin ada --force --yes");
+    site.run("credential revoke admin ada --force --yes");
 
-        let (status, _) = Api::new(&site.path("ada.pem"), site.founder).call("GET /disks", &[], "");
-        assert!(status != 200, "the credential still works");
-    });
+    let (status, _) = Api::new(&site.path("ada.pem"), site.founder).call("GET /disks", &[], "");
+    assert!(status != 200, "the credential still works");
+}
+
+#[test]
+fn an_admin_does_not_believe_a_revoked_node_that_shows_an_unused_credential_from_a_fast_clock() {
+    let mut site = Site::with_nodes(4);
+    site.stop("n4");
+    let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
+    let authority = Authority::load(&site.path("n1/authority.pem")).unwrap();
+    authority.issue_with(Role::Node, "n4", tomorrow).unwrap().save(&site.path("n4/node.pem")).unwrap();
+    site.run("credential revoke node n4 --yes");
+    let impostor = Impostor::of(&site, "n4");
+    site.run("disk list");
+
+    site.set_admins_nodes("n1", &[impostor.address]);
+
+    assert!(site.refusal("", "disk list").contains("Revoked"));
+}
+
+#[test]
+fn a_credential_that_is_issued_after_a_revocation_works_and_can_be_renewed() {
+    let site = Site::with_nodes(1);
+    site.run("credential revoke admin ada --force --yes");
+
+    site.run("credential issue admin ada ada.pem --authority n1/authority.pem");
+    site.run(&format!("credential renew ada.pem --issuer {}", site.founder));
+
+    assert_eq!(Api::new(&site.path("ada.pem"), site.founder).call("GET /disks", &[], "").0, 200);
 }
 
 #[test]

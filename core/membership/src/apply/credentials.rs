@@ -2,6 +2,7 @@
 //! parent folder explains the serials.
 
 use super::{Change, Outcome, check_name};
+use crate::credentials::FullRevocation;
 use crate::{EnrolledAs, Enrolment, Refusal};
 
 impl Change<'_> {
@@ -36,7 +37,9 @@ impl Change<'_> {
 
     pub(super) fn revoke_all(&mut self, subject: &str, clock: u64) {
         self.revoke(subject, clock.max(self.state.highest_serial()));
-        self.state.credentials.all_revoked_at.insert(subject.to_owned(), self.state.position);
+        let revocation =
+            FullRevocation { position: self.state.position, min_basis: self.state.highest_serial() };
+        self.state.credentials.all_revoked.insert(subject.to_owned(), revocation);
     }
 
     pub(super) fn revoke(&mut self, subject: &str, through: u64) {

@@ -30,8 +30,7 @@ use hyper_util::service::TowerToHyperService;
 use paddock_admin_types::NODES_HEADER;
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::Identity;
-use paddock_daemon::{AdminConnection, AdminListener, Handle};
-use paddock_membership::Caller;
+use paddock_daemon::{AdminConnection, AdminListener, Handle, caller_of};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -67,7 +66,7 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
         let AdminConnection { stream, admin, opened_at: Some(opened_at) } = listener.accept().await else {
             continue;
         };
-        let caller = Caller { subject: admin.subject(), serial: admin.serial.0 };
+        let caller = caller_of(&admin);
         let router =
             router.clone().with_state(Cluster { handle: handle.clone(), caller: Some(caller), opened_at });
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin.clone()), router));
