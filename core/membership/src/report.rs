@@ -104,7 +104,8 @@ pub struct StoreReport {
     pub installed: Position,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
-    /// Slots in which the node knows that it lacks writes, moves aside.
+    /// Slots in which the node knows that it lacks writes, moves aside. A disk that a gateway writes although
+    /// it has been reported gone counts as one.
     pub slots_behind: u32,
     /// All that resyncs have received since the process started.
     pub resynced_bytes: u64,
@@ -123,6 +124,12 @@ pub struct StoreReport {
 pub struct GatewayReport {
     /// Slots in which a present replica missed a write and has not been told yet.
     pub hints_owed: u32,
+    /// The count above says nothing of the writes that were acknowledged within this time. Their third copies may
+    /// still be under way.
+    pub lag: Duration,
+    /// How long ago a replica last accepted a hint, if that was lately. Only a later report of its node shows that it
+    /// is behind.
+    pub last_hint_age: Option<Duration>,
     /// The longest that a recent request took whose answer was useless, because a new epoch had begun meanwhile.
     /// If epochs follow each other more quickly than this, the gateway's guests make no progress.
     pub overtaken_round_trip: Duration,
@@ -133,4 +140,11 @@ pub struct GatewayReport {
     /// A node whose watermark the gateway has seen fall within one process, and whose answers it no longer
     /// counts. It is only shown, because a gateway may lie.
     pub rolled_back: Option<NodeId>,
+}
+
+impl GatewayReport {
+    /// Whether the mere passing of time makes this report wrong.
+    pub fn is_ageing(&self) -> bool {
+        !self.lag.is_zero() || self.last_hint_age.is_some()
+    }
 }

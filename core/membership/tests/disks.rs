@@ -75,7 +75,7 @@ fn a_disk_in_use_is_refused_by_its_owner_s_name_until_its_hold_has_expired_or_it
         cluster.open(second).unwrap();
         let fenced = [
             Event::Attach { disk, to: first, replaces: generation },
-            Event::Detach { disk, generation },
+            Event::Detach { disk, generation, owes_hints: false },
             Event::MarkedClean { disk, generation },
         ];
         assert!(cluster.order_all(fenced.into()).outcomes.iter().all(|(_, outcome)| outcome.is_err()));
@@ -88,7 +88,9 @@ fn quiescing_needs_no_consistency_check_but_cancels_none() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (gateway, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
     let drain_and_attach = |cluster: &mut Cluster| {
-        cluster.order(Event::Detach { disk, generation: cluster.disk("d1").generation }).unwrap();
+        cluster
+            .order(Event::Detach { disk, generation: cluster.disk("d1").generation, owes_hints: false })
+            .unwrap();
         cluster.open(gateway).unwrap();
         cluster.disk("d1").unclean
     };

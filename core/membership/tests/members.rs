@@ -335,6 +335,34 @@ fn wait_needs_a_fresh_and_clean_report_from_every_process() {
 }
 
 #[test]
+fn wait_needs_the_nodes_reports_from_after_a_hint_was_delivered() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();
+    let heard = cluster.reports.entry(Peer::Gateway(GatewayId::of("g1"))).or_default();
+    heard.report.gateway.last_hint_age = Some(seconds(2));
+    for (age, expected) in [(3, false), (1, true)] {
+        cluster.reports.get_mut(&Peer::Node(id("n1"))).unwrap().age = seconds(age);
+        assert_eq!(cluster.health().is_settled(seconds(60)), expected);
+    }
+}
+
+#[test]
+fn wait_needs_the_nodes_reports_from_after_hints_were_lost_and_status_names_the_gateway() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let gateway = cluster.hello("g1", 1);
+    cluster.open(gateway).unwrap();
+    let (disk, generation) = (cluster.disk("d1").id, cluster.disk("d1").generation);
+    cluster.order(Event::Detach { disk, generation, owes_hints: true }).unwrap();
+    cluster.reports.entry(Peer::Gateway(GatewayId::of("g1"))).or_default();
+    for node in ["n1", "n2", "n3"] {
+        assert!(!cluster.health().is_settled(seconds(60)));
+        assert!(cluster.health().exceptions[0].message.ends_with("reported by g1"));
+        cluster.store(node).installed = cluster.state.position();
+    }
+    assert!(cluster.health().is_settled(seconds(60)));
+}
+
+#[test]
 fn a_gateway_holds_up_wait_for_no_more_than_two_leases_by_silence_and_only_by_name_with_hints() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();

@@ -180,7 +180,9 @@ fn the_first_write_moves_the_disk_for_good_and_bars_the_source_s_clients_until_t
     cluster.order(cluster.switch_over(destination)).unwrap();
     assert!(cluster.attach(destination).is_err(), "the source has not drained");
 
-    cluster.order(Event::Detach { disk, generation: cluster.disk("d1").generation }).unwrap();
+    cluster
+        .order(Event::Detach { disk, generation: cluster.disk("d1").generation, owes_hints: false })
+        .unwrap();
     assert!(cluster.attach(source).is_err());
     cluster.attach(destination).unwrap();
     assert_eq!((owner(&cluster), cluster.disk("d1").unclean), (Some(destination.gateway), false));

@@ -14,7 +14,8 @@ pub struct Reports {
     pub(crate) store: Option<StoreReport>,
     #[cfg(feature = "node")]
     pub(crate) counters: paddock_replica::Counters,
-    gateway_workers: Vec<GatewayReport>,
+    /// Each with the time since which its worker may have acknowledged further writes.
+    gateway_workers: Vec<(GatewayReport, Time)>,
     credential_expires_soon: bool,
 }
 
@@ -30,11 +31,13 @@ impl Reports {
         self.counters
     }
 
-    pub fn set_gateway(&mut self, worker: usize, report: GatewayReport) {
+    /// `as_of` is when the report was made, or `Time::NEVER` if the worker will report again before it acknowledges
+    /// another write.
+    pub fn set_gateway(&mut self, worker: usize, report: GatewayReport, as_of: Time) {
         if worker >= self.gateway_workers.len() {
-            self.gateway_workers.resize(worker + 1, GatewayReport::default());
+            self.gateway_workers.resize(worker + 1, (GatewayReport::default(), Time::NEVER));
         }
-        self.gateway_workers[worker] = report;
+        self.gateway_workers[worker] = (report, as_of);
     }
 
     pub fn set_credential_expires_soon(&mut self, expires_soon: bool) {
@@ -43,9 +46,11 @@ impl Reports {
 
     /// The cluster sees all workers as one gateway.
     pub fn gateway(&self) -> GatewayReport {
-        let workers = || self.gateway_workers.iter();
+        let workers = || self.gateway_workers.iter().map(|(report, _)| report);
         GatewayReport {
             hints_owed: workers().map(|report| report.hints_owed).sum(),
+            lag: workers().map(|report| report.lag).max().unwrap_or_default(),
+            last_hint_age: workers().filter_map(|report| report.last_hint_age).min(),
             overtaken_round_trip: workers()
                 .map(|report| report.overtaken_round_trip)
                 .max()
@@ -57,10 +62,11 @@ impl Reports {
     }
 
     /// The report of the whole process, without rates. `format` is the newest that the process admits to understanding.
-    pub fn total(&self, format: Format) -> Report {
+    pub fn total(&self, now: Time, format: Format) -> Report {
+        let lags = self.gateway_workers.iter().map(|&(report, as_of)| report.lag + (now - as_of));
         Report {
             store: self.store,
-            gateway: self.gateway(),
+            gateway: GatewayReport { lag: lags.max().unwrap_or_default(), ..self.gateway() },
             format,
             rates: Rates::default(),
             credential_expires_soon: self.credential_expires_soon,

@@ -22,6 +22,7 @@ mod resync;
 mod scrub;
 mod service;
 mod tuning;
+mod unheard_writers;
 
 pub use counters::{Counters, ResyncBytes};
 pub use rejoin::Closing;

@@ -10,6 +10,8 @@ use paddock_membership::{Attachment, Event, GatewayReport};
 use paddock_net::Endpoint;
 use paddock_process::ControlRequest;
 
+use crate::Time;
+
 /// Resolves to true once an event is in the log and in the latest view, or to false if it was given up.
 pub type Ordered = Pin<Box<dyn Future<Output = bool> + Send>>;
 
@@ -35,8 +37,9 @@ pub trait Environment: Send + Sync {
     /// Proposes an event for which the caller waits.
     fn order(&self, event: Event) -> Ordered;
 
-    /// Takes one worker's latest statistics. Heartbeats carry the sum over all workers.
-    fn report(&self, worker: usize, report: GatewayReport);
+    /// Takes one worker's latest statistics. Heartbeats carry the sum over all workers. `as_of` is as in
+    /// [`Reports::set_gateway`](paddock_process::Reports::set_gateway).
+    fn report(&self, worker: usize, report: GatewayReport, as_of: Time);
 
     /// Starts a worker's thread. The process decides what a panic there leads to, and may read `stopwatch` to
     /// notice a worker that hangs.

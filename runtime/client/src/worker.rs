@@ -115,6 +115,9 @@ impl Worker {
 
     fn turn(&mut self, now: Time, events: &Events) {
         self.stats.turns.add(1);
+        if self.report_at == Time::NEVER {
+            self.publish_report(now, true);
+        }
         self.quiet_times.exchange(&mut self.core);
         let mut has_commands = false;
         for event in events {
@@ -201,12 +204,17 @@ impl Worker {
         }
         if now >= self.report_at {
             self.stats.throttled_requests.set(self.core.throttled_requests());
-            let report = GatewayReport { traffic: self.traffic.latest(), ..self.core.report() };
-            self.environment.report(self.index, report);
-            self.report_at = Time::NEVER;
-        } else {
-            self.report_at = self.report_at.min(now + REPORT_INTERVAL);
+            self.publish_report(now, false);
         }
+    }
+
+    /// The report says whether another will follow. Without that, `paddock wait` could take an old report of a busy
+    /// worker for a current one of an idle worker.
+    fn publish_report(&mut self, now: Time, is_busy: bool) {
+        let report = GatewayReport { traffic: self.traffic.latest(), ..self.core.report(now) };
+        let will_change = is_busy || report.is_ageing();
+        self.environment.report(self.index, report, if will_change { now } else { Time::NEVER });
+        self.report_at = if will_change { now + REPORT_INTERVAL } else { Time::NEVER };
     }
 }
 

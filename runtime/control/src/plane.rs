@@ -212,7 +212,7 @@ impl<M: ControlMachine> Environment for ControlPlane<M> {
         Box::pin(async { committed.await.is_ok() })
     }
 
-    fn report(&self, worker: usize, report: GatewayReport) {
-        self.reports().set_gateway(worker, report);
+    fn report(&self, worker: usize, report: GatewayReport, as_of: Time) {
+        self.reports().set_gateway(worker, report, as_of);
     }
 }

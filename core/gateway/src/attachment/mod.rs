@@ -25,6 +25,7 @@ use crate::jobs::BackgroundJobs;
 use crate::operation::piece::Piece;
 use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
+use crate::quorum::tracker::ReplicaTracker;
 
 /// For this many leases, a node or a migration's destination does not attach a disk again after its owner
 /// has taken it back.
@@ -50,6 +51,8 @@ pub(crate) struct DiskAttachment {
     /// A stalled operation keeps the disk from being quiesced, so a pending snapshot holds back no I/O for
     /// now.
     is_quiesce_postponed: bool,
+    /// A replica may have lacked a write when the gateway began to detach the disk.
+    owes_hints: bool,
     /// Guest I/O that may not start yet, in order. [`Self::wait_reason`] says why.
     pub deferred: Vec<(Piece, Requester)>,
     /// Requests up to this number came from clients that have been fenced, and must never start again.
@@ -72,6 +75,7 @@ impl DiskAttachment {
             is_background: false,
             backoff: None,
             is_quiesce_postponed: false,
+            owes_hints: false,
             deferred,
             fenced_through: 0,
             background_jobs,
@@ -249,10 +253,21 @@ impl DiskAttachment {
     }
 
     /// Proposes what comes next. Returns when to call this again if nothing else happens.
-    pub(crate) fn act(&mut self, cx: &mut Context, disk: &Disk, is_quiesced: bool) -> Option<Time> {
+    pub(crate) fn act(
+        &mut self,
+        cx: &mut Context,
+        tracker: &ReplicaTracker,
+        disk: &Disk,
+        is_quiesced: bool,
+    ) -> Option<Time> {
         let event = match self.stage {
             Stage::Detached(role) | Stage::Attaching(role, _) => self.acquire(cx, disk, role),
-            Stage::Serving(token) | Stage::Quiescing(token) => self.serve(cx, disk, token, is_quiesced),
+            Stage::Serving(token) | Stage::Quiescing(token) => {
+                let event = self.serve(cx, disk, token, is_quiesced);
+                self.owes_hints =
+                    matches!(self.stage, Stage::Detaching(_)) && tracker.may_owe_hints(cx, &disk.slots());
+                event
+            }
             Stage::Renewing(_) | Stage::Sealing(_) | Stage::Detaching(_) => None,
         };
         let event = match self.stage {
@@ -260,7 +275,9 @@ impl DiskAttachment {
                 Some(Event::Attach { disk, to: cx.me, replaces: generation })
             }
             Stage::Sealing(FencingToken { disk, generation }) => Some(Event::Quiesced { disk, generation }),
-            Stage::Detaching(FencingToken { disk, generation }) => Some(Event::Detach { disk, generation }),
+            Stage::Detaching(FencingToken { disk, generation }) => {
+                Some(Event::Detach { disk, generation, owes_hints: self.owes_hints })
+            }
             _ => event,
         };
         let switch_over = self.switch_over(cx, disk);

@@ -13,14 +13,34 @@ use paddock_types::{GatewayId, Peer};
 use crate::report::store_of;
 use crate::{Claim, ReceivedReport, Reports, State};
 
-/// The gateways that say that they owe a hint, or have just sent one to a present node that is behind.
+/// The gateways that say that they owe a hint, or have just sent one to a present node that is behind or may be.
 pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let owes = |id| reports.get(&Peer::Gateway(id)).is_some_and(|it| it.report.gateway.hints_owed > 0);
     let present = state.members().filter(|(_, member)| member.state.is_present());
     let behind = present.filter_map(|(node, _)| store_of(reports, node)).filter(|it| it.slots_behind > 0);
     let hinting = BTreeSet::from_iter(behind.filter_map(|store| store.hinted_by));
     let senders = state.gateways().filter(|&(id, it)| (it.live && owes(id)) || hinting.contains(&id));
-    senders.map(|(id, _)| id).collect()
+    senders.map(|(id, _)| id).chain(unreported(state, reports)).collect()
+}
+
+/// The gateways whose hints, delivered or lost, are newer than the report of a present node. That node may be behind
+/// without having said so yet.
+pub(super) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
+    let present = state.members().filter(|(_, member)| member.state.is_present());
+    let of_nodes = Vec::from_iter(present.filter_map(|(node, _)| reports.get(&Peer::Node(node))));
+    let installed = of_nodes.iter().filter_map(|it| Some(it.report.store?.installed)).min();
+    let lost = installed.into_iter().flat_map(|position| state.lost_hints_after(position));
+
+    let oldest = of_nodes.iter().map(|it| it.age).max().unwrap_or_default();
+    let has_just_hinted = |peer| {
+        let Some(ReceivedReport { age, report }) = reports.get(&peer) else { return false };
+        report.gateway.last_hint_age.is_some_and(|it| it.saturating_add(*age) < oldest)
+    };
+    let delivered = state.gateways().filter(|&(id, gateway)| {
+        let node = state.member_named(&gateway.name).map(|(node, _)| Peer::Node(node));
+        has_just_hinted(node.unwrap_or(Peer::Gateway(id)))
+    });
+    lost.map(|(_, gateway)| gateway).chain(delivered.map(|(id, _)| id)).collect()
 }
 
 /// The gateways that have disks and are running, but that the leader does not hear. Such a gateway cannot

@@ -37,7 +37,8 @@ pub struct Health {
     pub bytes_to_move: u64,
     /// The gravest first, and at most one for each code.
     pub exceptions: Vec<Exception>,
-    /// The longest that a running process has gone unheard. `None` if a node was never heard.
+    /// The longest that a running process has gone unheard, or has not accounted for its writes. `None` if a node
+    /// was never heard.
     pub longest_silence: Option<Duration>,
     /// Summed over the running processes.
     pub rates: Rates,
@@ -109,7 +110,7 @@ impl Health {
         health.count_nodes(state, &mut findings);
         health.count_slots(state, &mut findings);
         health.add_reports(state, reports, &mut findings);
-        findings.behind += hints::unheard(state, reports).len();
+        findings.behind += hints::unheard(state, reports).len() + hints::unreported(state, reports).len();
         if hints::are_overruled(state, reports, waited) {
             findings.behind = 0;
         }
@@ -198,9 +199,9 @@ impl Health {
     fn add_reports(&mut self, state: &State, reports: &Reports, findings: &mut Findings) {
         self.longest_silence = Some(Duration::ZERO);
         for (peer, received) in running(state).map(|peer| (peer, reports.get(&peer))) {
-            let mut silence = received.map(|received| received.age);
+            let longest = hints::longest_silence(state);
+            let mut silence = received.map(|it| it.age + it.report.gateway.lag.min(longest));
             if let Peer::Gateway(_) = peer {
-                let longest = hints::longest_silence(state);
                 silence = Some(silence.map_or(longest, |silence| silence.min(longest)));
             }
             self.longest_silence = self.longest_silence.zip(silence).map(|(longest, it)| longest.max(it));

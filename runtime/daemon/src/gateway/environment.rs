@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use paddock_client::{Environment, Ordered};
+use paddock_client::{Environment, Ordered, Time};
 use paddock_event_loop::{Clock, Stopwatch, Views};
 use paddock_membership::{Attachment, Event, GatewayReport};
 use paddock_net::Endpoint;
@@ -38,8 +38,8 @@ impl Environment for DaemonEnvironment {
         self.0.0.plane.order(event)
     }
 
-    fn report(&self, worker: usize, report: GatewayReport) {
-        self.0.0.plane.report(worker, report);
+    fn report(&self, worker: usize, report: GatewayReport, as_of: Time) {
+        self.0.0.plane.report(worker, report, as_of);
     }
 
     fn spawn_worker(

@@ -1,7 +1,5 @@
 //! Bugs of waiting and of space that are still open. Each story asserts the right behaviour, and is expected to fail.
 
-use std::time::Duration;
-
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
@@ -32,26 +30,6 @@ fn small_cluster() -> (Cluster, Guest, Block) {
         cluster.settle();
     }
     (cluster, guest, block)
-}
-
-#[test]
-fn a_cluster_is_not_settled_while_a_write_of_a_gateway_that_has_died_has_two_copies() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    let [first, second, third] = cluster.replicas(block);
-    // This stands for the many minutes that anti-entropy takes to reach a slot in a large cluster.
-    cluster.intercept_all(Traffic::Resyncs);
-    cluster.intercept(Traffic::Io, &[guest.gateway], &[third]);
-    cluster.write_to(&[first, second], guest, block, "tuesday");
-    cluster.close(guest);
-    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
-    cluster.stop(guest.gateway, Ending::Kill);
-    cluster.run_for(cluster.lease() * 2);
-
-    let is_settled = cluster.health(first).is_settled(Duration::MAX);
-    let has_third_copy = cluster.copy_on(third, block) == Some("tuesday");
-    expect_failure("settled with two copies", || {
-        assert!(has_third_copy || !is_settled, "settled with two copies")
-    });
 }
 
 #[test]

@@ -15,6 +15,7 @@ fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
     let moving = begin_move(&mut cluster, block);
     moving.await_backfill(&mut cluster);
     let page = cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &moving.remaining_replicas);
+    cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &[moving.incoming_replica]);
     orphan_tuesday(&mut cluster, old, block, &[moving.outgoing_replica]);
     cluster.wait_until(|cluster| cluster.has_intercepted(page));
     moving.hand_over(&mut cluster, block);

@@ -45,7 +45,7 @@ impl Process {
 
     pub(super) fn begin_liveness_turn(&mut self, now: Time, local_now: Time) {
         for (worker, gateway) in self.gateways.iter().enumerate() {
-            self.reports.set_gateway(worker, gateway.report());
+            self.reports.set_gateway(worker, gateway.report(local_now), local_now);
         }
         if let Some(store) = self.reports.store()
             && self.watermarks_sent.back().is_none_or(|&(.., last)| last != store.watermark)

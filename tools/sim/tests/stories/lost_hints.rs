@@ -1,0 +1,123 @@
+//! The cluster says "three copies" only when every acknowledged write has them, whatever becomes of the gateway that
+//! knows better (quorum-write rule).
+
+use std::time::Duration;
+
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
+
+use crate::{minutes, monday, seven_nodes};
+
+/// A cluster in which a replica of `block` is cut off from the guest's gateway, and cannot resync.
+struct CutOff {
+    cluster: Cluster,
+    guest: Guest,
+    block: Block,
+    reached: [HostId; 2],
+    missing: HostId,
+    resyncs: Interception,
+}
+
+impl CutOff {
+    fn new(sim: Sim) -> Self {
+        // In a large cluster, anti-entropy takes many minutes to reach a slot.
+        let (mut cluster, guest, block) = monday(sim.tune(|it| it.replica.anti_entropy_rest = minutes(600)));
+        let [reached @ .., missing] = cluster.replicas(block);
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        cluster.intercept(Traffic::Io, &[guest.gateway], &[missing]);
+        Self { cluster, guest, block, reached, missing, resyncs }
+    }
+
+    fn write(&mut self) {
+        self.cluster.write_to(&self.reached, self.guest, self.block, "tuesday");
+    }
+
+    fn is_settled(&mut self) -> bool {
+        self.cluster.health(self.reached[0]).is_settled(Duration::MAX)
+    }
+
+    fn settles_only_with_the_third_copy(mut self) {
+        self.cluster.run_for(self.cluster.lease() * 2);
+        assert!(!self.is_settled(), "settled with two copies");
+
+        self.cluster.release(self.resyncs);
+        self.cluster.run_for(self.cluster.lease() * 2);
+        assert_eq!(self.cluster.copy_on(self.missing, self.block), Some("tuesday"));
+        assert!(self.is_settled());
+    }
+}
+
+#[test]
+fn a_cluster_is_not_settled_while_a_write_of_a_gateway_that_has_died_has_two_copies() {
+    let mut story = CutOff::new(Sim::new());
+    story.write();
+    story.cluster.close(story.guest);
+    story.cluster.wait_until(|cluster| cluster.disk(story.block).attachment.is_none());
+    story.cluster.stop(story.guest.gateway, Ending::Kill);
+
+    story.settles_only_with_the_third_copy();
+}
+
+#[test]
+fn the_replicas_compare_the_disks_that_a_gateway_had_attached_when_it_died() {
+    let mut story = CutOff::new(Sim::new());
+    story.write();
+    story.cluster.stop(story.guest.gateway, Ending::Kill);
+
+    story.settles_only_with_the_third_copy();
+}
+
+#[test]
+fn the_replicas_compare_the_disks_of_a_gateway_that_restarts_before_it_is_reported_gone() {
+    let mut story = CutOff::new(Sim::new());
+    story.write();
+    story.cluster.stop(story.guest.gateway, Ending::PowerLoss);
+    story.cluster.launch(story.guest.gateway);
+
+    story.settles_only_with_the_third_copy();
+}
+
+#[test]
+fn the_replicas_compare_a_disk_that_was_taken_from_its_gateway() {
+    let mut story = CutOff::new(Sim::new());
+    story.cluster.intercept_all(Traffic::ConsistencyChecks);
+    story.write();
+    story.cluster.take_over(story.cluster.gateway(2), story.block);
+    story.cluster.stop(story.guest.gateway, Ending::Kill);
+
+    story.settles_only_with_the_third_copy();
+}
+
+#[test]
+fn a_cluster_is_not_settled_after_a_write_of_a_gateway_that_had_been_reported_gone() {
+    let mut story = CutOff::new(seven_nodes());
+    let (gateway, everyone) = (story.guest.gateway, story.cluster.everyone());
+    let id = story.cluster.gateway_id(gateway);
+    let heartbeats = story.cluster.intercept(Traffic::Heartbeats, &[gateway], &everyone);
+    let events = story.cluster.intercept(Traffic::Events, &[gateway], &everyone);
+    story.cluster.wait_until(|cluster| !cluster.state().gateway(id).unwrap().live);
+    story.cluster.release(story.resyncs);
+    story.cluster.run_for(story.cluster.lease() * 2);
+    assert!(story.is_settled());
+
+    story.write();
+    story.cluster.stop(gateway, Ending::Kill);
+    story.cluster.run_for(story.cluster.lease() * 2);
+    assert!(!story.is_settled(), "settled with two copies");
+
+    story.cluster.lose(heartbeats);
+    story.cluster.lose(events);
+    story.resyncs = story.cluster.intercept_all(Traffic::Resyncs);
+    story.cluster.launch(gateway);
+    story.settles_only_with_the_third_copy();
+}
+
+#[test]
+fn a_wait_that_begins_right_after_a_write_does_not_end_before_its_gateway_has_accounted_for_it() {
+    let mut story = CutOff::new(Sim::new().tune(|it| it.gateway.silence = minutes(1)));
+    story.write();
+    let lease = story.cluster.lease();
+    story.cluster.run_for(lease / 2);
+
+    // A story's reports have no age, so the wait is shortened by the time that they may have taken.
+    assert!(!story.cluster.health(story.reached[0]).is_settled(lease / 8), "settled with two copies");
+}
