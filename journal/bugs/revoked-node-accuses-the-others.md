@@ -10,10 +10,7 @@ Each answer was believed as it came.
 
 ## Fix
 
-Answers are collected until two agree. If those tell of a new revocation, the other answers are ignored.
-
-With fewer than two honest answers in time, nothing shows who lies, and all are believed. That is part of
-[what remains of believing a revoked node](revoked-node-is-still-believed.md).
+Answers are collected until two nodes agree, and only that is saved. What one node says alone is heeded until the next inquiry, unless that node is known to be revoked. If two nodes accuse each other and no third answers, neither is believed.
 
 ## Cost
 
@@ -21,4 +18,9 @@ If the first two answers differ, a third is awaited, within the same time limit.
 
 ## Test
 
-`a_revoked_node_does_not_turn_an_admin_against_the_others`. Gateways use the same code, and have no test of their own.
+`a_revoked_node_does_not_turn_an_admin_against_the_others`, `one_node_s_accusation_is_heeded_but_neither_saved_nor_kept_against_two_others` and `a_node_that_answers_at_two_addresses_does_not_agree_with_itself`.
+
+## Attack
+
+The first fix counted addresses. A revoked node that answered at two of them agreed with itself, before any honest node was heard. Witnesses are now told apart by their certificates.
+The first fix also saved a lone accusation if no two honest nodes answered in time. Both were found by reading, and have the tests above.

@@ -14,3 +14,10 @@
 - The reproduction of a revoked node that poses as the cluster was ported, because a stock node no longer starts on another cluster's log. The port counts any byte that a gateway sends the impostor, which is stricter. It shows both
   halves of the bug on the program from before the fix, and neither on this one.
 - The other changes to `hosts/rogue.rs`, `hosts/security.rs` and the tests of credentials only add tests or follow new signatures.
+
+## When a lone node was no longer believed
+
+| Test | Why it changed | What is as strict now |
+| --- | --- | --- |
+| `a_gateway_that_starts_does_not_follow_a_revoked_node_even_if_it_was_down_when_that_was_revoked` | Its second half waits for the gateway to dial the revoked node. A gateway that knows three voters now dials nobody until two nodes agree. | The test removes the saved voters first, so that only the list of revoked nodes protects the gateway, as before. |
+| `a_revoked_node_does_not_turn_an_admin_against_the_others` | It deleted the admin's list before each try. | It no longer does, which is stricter. |

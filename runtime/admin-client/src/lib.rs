@@ -75,12 +75,14 @@ impl Client {
         // between calls. A node that still had one open would carry the request out when it regained its
         // quorum, after the caller had been told that it failed.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let credential = Arc::new(credential);
+        let contacts = Arc::new(Contacts::new(config.nodes, config.remember));
         Ok(Self {
             runtime: Arc::new(runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?),
-            transport: Arc::new(Transport::new(&credential, revoked)),
-            contacts: Arc::new(Contacts::new(config.nodes, config.remember)),
+            transport: Arc::new(Transport::new(Arc::clone(&credential), revoked, Arc::clone(&contacts))),
+            contacts,
             socket: config.socket,
-            credential: Arc::new(credential),
+            credential,
             seen: None,
         })
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,11 +21,13 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODES_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, KnownCredentials, Problem, Revocation, Role};
-use paddock_credentials::{Credential, RevokedNode, RevokedNodes, Testimony};
+use paddock_credentials::{
+    Credential, Identity, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, Testimony,
+};
 use serde::Serialize;
 use tokio::time::{self, Instant, sleep_until};
 
-use crate::contacts::Contacts;
+use crate::contacts::{Contacts, locked};
 
 /// How long a node has to answer before the next is asked too.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
@@ -39,16 +41,21 @@ const REVOCATIONS_INTERVAL: Duration = Duration::from_secs(2);
 /// How long it waits for two nodes to agree on who is revoked, and before it asks one more.
 const REVOCATIONS_TIMEOUT: Duration = Duration::from_millis(500);
 const REVOCATIONS_HEDGE_DELAY: Duration = Duration::from_millis(25);
+/// The wait doubles up to this, where it cannot go on without them.
+const MAX_REVOCATIONS_TIMEOUT: Duration = Duration::from_secs(2);
+/// Where a node says who is revoked.
+const CREDENTIALS_PATH: &str = "/self/credentials";
 
 type Http = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
 
 pub(crate) struct Transport {
-    tls: rustls::ClientConfig,
-    /// Replaced when a node is found to be revoked, which drops the connections that it keeps open.
-    http: Mutex<Http>,
+    credential: Arc<Credential>,
+    http: Http,
     revoked: Arc<RevokedNodes>,
-    /// When nodes were last asked who is revoked.
-    revocations_checked: Mutex<Option<Instant>>,
+    /// The nodes that are asked who is revoked.
+    witnesses: Arc<Contacts>,
+    /// When they were last asked, and whether two of them agreed.
+    last_inquiry: Mutex<Option<(Instant, bool)>>,
 }
 
 #[derive(Clone)]
@@ -81,6 +88,13 @@ impl Request {
         self.method == Method::GET || self.path.ends_with("previews")
     }
 
+    /// Whether the request is one of those that are for outages too.
+    fn needs_no_quorum(&self) -> bool {
+        self.path.starts_with("/self/")
+            || self.path.starts_with("/page/")
+            || self.path.ends_with("last_known=true")
+    }
+
     pub(crate) fn seen_at(&self, position: u64) -> Self {
         Self { seen: Some(position), ..self.clone() }
     }
@@ -91,51 +105,68 @@ impl Request {
 }
 
 impl Transport {
-    pub(crate) fn new(credential: &Credential, revoked: RevokedNodes) -> Self {
+    pub(crate) fn new(credential: Arc<Credential>, revoked: RevokedNodes, witnesses: Arc<Contacts>) -> Self {
         let revoked = Arc::new(revoked);
-        let tls = credential.client_config_without(Arc::clone(&revoked));
-        Self { http: Mutex::new(http_client(&tls)), tls, revoked, revocations_checked: Mutex::default() }
+        let list = Arc::clone(&revoked);
+        let http = http_client(credential.client_config_without(move |node| list.contains(node)));
+        Self { credential, http, revoked, witnesses, last_inquiry: Mutex::default() }
     }
 
     /// Stops believing the nodes among these subjects.
     pub(crate) fn distrust(&self, revocations: &[Revocation]) {
-        self.reconnect_if_any(self.revoked.learn(&nodes_among(revocations, &BTreeMap::new())));
-    }
-
-    fn reconnect_if_any(&self, learned: io::Result<bool>) {
         // The folder may be read-only. Then the next process has to hear of them again.
-        if learned.unwrap_or(true) {
-            *locked(&self.http) = http_client(&self.tls);
-        }
+        _ = self.revoked.learn(&nodes_among(revocations, &BTreeMap::new()));
     }
 
-    /// Asks nodes who is revoked, until two agree. One is not enough, since it may be a revoked one.
-    async fn check_revocations(&self, contacts: &Contacts) {
-        if locked(&self.revocations_checked).is_some_and(|at| at.elapsed() < REVOCATIONS_INTERVAL) {
-            return;
-        }
-        let (began, request) = (Instant::now(), &Request::get("/self/credentials"));
+    /// Asks nodes who is revoked, until two agree, and returns whether they did. One is not enough, since it may be a
+    /// revoked one.
+    async fn inquire(&self, timeout: Duration) -> bool {
+        let began = Instant::now();
         let ask = |(turn, address): (u32, String)| async move {
             if turn > 1 {
                 time::sleep(REVOCATIONS_HEDGE_DELAY * (turn - 1)).await;
             }
-            serde_json::from_slice::<KnownCredentials>(self.exchange(&address, request).await.ok()?.body())
-                .ok()
+            self.ask_witness(&address).await
         };
-        let mut answers = FuturesUnordered::from_iter((0..).zip(contacts.in_order()).map(ask));
+        let mut answers = FuturesUnordered::from_iter((0..).zip(self.witnesses.in_order()).map(ask));
         let mut testimony = Testimony::default();
         while !testimony.is_conclusive()
-            && let Ok(Some(answer)) = time::timeout_at(began + REVOCATIONS_TIMEOUT, answers.next()).await
+            && let Ok(Some(answer)) = time::timeout_at(began + timeout, answers.next()).await
         {
-            if let Some(KnownCredentials { revocations, min_bases, .. }) = answer {
-                testimony.add(nodes_among(&revocations, &min_bases));
+            if let Some((witness, revoked)) = answer {
+                testimony.add(witness, revoked);
             }
         }
-        self.reconnect_if_any(self.revoked.learn_from(&testimony));
-        *locked(&self.revocations_checked) = Some(began);
+        _ = self.revoked.learn_from(&testimony);
+        *locked(&self.last_inquiry) = Some((began, testimony.is_conclusive()));
+        testimony.is_conclusive()
     }
 
-    /// Asks the nodes in turn, hedging and retrying, until one answers for the cluster or the time is up.
+    /// Like [`Self::inquire`], unless that was done lately.
+    async fn inquire_if_due(&self) -> bool {
+        let last = *locked(&self.last_inquiry);
+        match last {
+            Some((at, is_conclusive)) if at.elapsed() < REVOCATIONS_INTERVAL => is_conclusive,
+            _ => self.inquire(REVOCATIONS_TIMEOUT).await,
+        }
+    }
+
+    /// The node at the address, and the nodes that it calls revoked.
+    async fn ask_witness(&self, address: &str) -> Option<(Identity, Vec<RevokedNode>)> {
+        let witness = Arc::new(OnceLock::new());
+        let (shown, revoked) = (Arc::clone(&witness), Arc::clone(&self.revoked));
+        let tls = self
+            .credential
+            .client_config_without(move |node| revoked.is_confirmed(shown.get_or_init(|| node.clone())));
+        let response = exchange(&http_client(tls), address, &Request::get(CREDENTIALS_PATH)).await.ok()?;
+        let KnownCredentials { revocations, min_bases, .. } = serde_json::from_slice(response.body()).ok()?;
+        self.witnesses.add(voters_named(&response));
+        Some((witness.get()?.clone(), nodes_among(&revocations, &min_bases)))
+    }
+
+    /// Gets the cluster's answer from one of the nodes, if it comes in time.
+    ///
+    /// With enough voters, a node that no second one agrees with has no quorum, or is revoked. So it is not believed.
     pub(crate) async fn ask(
         &self,
         contacts: &Contacts,
@@ -143,7 +174,34 @@ impl Transport {
         timeout: Duration,
     ) -> Result<Bytes, Problem> {
         let deadline = Instant::now() + timeout;
-        self.check_revocations(contacts).await;
+        if !self.inquire_if_due().await && !request.needs_no_quorum() && self.needs_two_witnesses() {
+            // If no node answers, or this admin is revoked, the operator must be told that instead.
+            self.ask_in_turn(contacts, &Request::get(CREDENTIALS_PATH), deadline).await?;
+            time::timeout_at(deadline, self.inquire_until_conclusive()).await.map_err(|_| unconfirmed())?;
+        }
+        self.ask_in_turn(contacts, request, deadline).await
+    }
+
+    /// The nodes get more and more time, in case they are far away.
+    async fn inquire_until_conclusive(&self) {
+        let mut timeout = REVOCATIONS_TIMEOUT;
+        while !self.inquire(timeout).await {
+            timeout = (timeout * 2).min(MAX_REVOCATIONS_TIMEOUT);
+            time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    fn needs_two_witnesses(&self) -> bool {
+        self.witnesses.known_voters() >= MIN_VOTERS_FOR_TWO_WITNESSES
+    }
+
+    /// Asks the nodes in turn, hedging and retrying, until one answers for the cluster or the time is up.
+    async fn ask_in_turn(
+        &self,
+        contacts: &Contacts,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Bytes, Problem> {
         let addresses = contacts.in_order();
         let count = addresses.len();
         let mut turns = (0..count).cycle();
@@ -184,7 +242,7 @@ impl Transport {
         request: &Request,
         timeout: Duration,
     ) -> Vec<Bytes> {
-        self.check_revocations(contacts).await;
+        self.inquire_if_due().await;
         let addresses = contacts.in_order();
         let attempts = addresses
             .iter()
@@ -201,8 +259,8 @@ impl Transport {
         address: &str,
         request: &Request,
     ) -> Result<Result<Bytes, Problem>, NodeFailure> {
-        let (head, body) = match time::timeout(ATTEMPT_TIMEOUT, self.exchange(address, request)).await {
-            Ok(Ok(response)) => response.into_parts(),
+        let response = match time::timeout(ATTEMPT_TIMEOUT, exchange(&self.http, address, request)).await {
+            Ok(Ok(response)) => response,
             Ok(Err(error)) if is_revoked(&*error) => {
                 let problem = Problem::new(Kind::Failed, "revoked", "this admin's credential was revoked");
                 return Ok(Err(problem.next("have another admin run `paddock token create --role admin`")));
@@ -212,36 +270,41 @@ impl Transport {
             }
             Err(_) => return Err(NodeFailure::NoResponse(format!("{address} is silent"))),
         };
-        let answer =
-            if head.status.is_success() { Ok(body) } else { Err(refusal(address, head.status, &body)) };
+        let (status, body) = (response.status(), response.body());
+        let answer = if status.is_success() { Ok(body.clone()) } else { Err(refusal(address, status, body)) };
         match answer {
             Err(problem) if problem.kind == Kind::Unreachable => Err(NodeFailure::CannotServe(problem)),
             answer => {
-                let named = head.headers.get(NODES_HEADER).and_then(|named| named.to_str().ok());
-                contacts.answered(address, named.unwrap_or_default());
+                contacts.promote(address);
+                // A revoked node could otherwise name itself as the only voter, and be believed from then on.
+                if !request.needs_no_quorum() || !self.needs_two_witnesses() {
+                    contacts.set_voters(voters_named(&response));
+                }
                 Ok(answer)
             }
         }
     }
+}
 
-    async fn exchange(
-        &self,
-        address: &str,
-        request: &Request,
-    ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
-        let mut builder = http::Request::builder()
-            .method(&request.method)
-            .uri(format!("https://{address}/v1{}", request.path))
-            .header(CONTENT_TYPE, "application/json")
-            .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.idempotency_key));
-        if let Some(seen) = request.seen {
-            builder = builder.header(SEEN_HEADER, seen);
-        }
-        let request = builder.body(Full::new(request.body.clone()))?;
-        let response = locked(&self.http).request(request);
-        let (head, body) = response.await?.into_parts();
-        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+async fn exchange(
+    http: &Http,
+    address: &str,
+    request: &Request,
+) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
+    let mut builder = http::Request::builder()
+        .method(&request.method)
+        .uri(format!("https://{address}/v1{}", request.path))
+        .header(CONTENT_TYPE, "application/json")
+        .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.idempotency_key));
+    if let Some(seen) = request.seen {
+        builder = builder.header(SEEN_HEADER, seen);
     }
+    let (head, body) = http.request(builder.body(Full::new(request.body.clone()))?).await?.into_parts();
+    Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
+}
+
+fn voters_named(response: &Response<Bytes>) -> &str {
+    response.headers().get(NODES_HEADER).and_then(|named| named.to_str().ok()).unwrap_or_default()
 }
 
 fn nodes_among(revocations: &[Revocation], min_bases: &BTreeMap<String, u64>) -> Vec<RevokedNode> {
@@ -256,16 +319,19 @@ fn nodes_among(revocations: &[Revocation], min_bases: &BTreeMap<String, u64>) ->
     revocations.iter().filter(|revocation| revocation.role == Role::Node).filter_map(node).collect()
 }
 
-fn http_client(tls: &rustls::ClientConfig) -> Http {
+fn http_client(tls: rustls::ClientConfig) -> Http {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
-    let builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
-    builder.build(HttpsConnector::from((tcp, tls.clone())))
+    let mut builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
+    // A connection that was kept open would escape a later revocation of its node.
+    builder.pool_max_idle_per_host(0).build(HttpsConnector::from((tcp, tls)))
 }
 
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no thread panics while it holds the lock")
+fn unconfirmed() -> Problem {
+    Problem::new(Kind::Unreachable, "no_quorum", "the cluster has no quorum")
+        .because("no two nodes answer alike, and one that answers alone may be revoked")
+        .next("paddock status")
 }
 
 fn refusal(address: &str, status: StatusCode, body: &[u8]) -> Problem {

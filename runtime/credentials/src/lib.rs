@@ -19,7 +19,7 @@ use std::path::PathBuf;
 pub use authority::{Authority, Fingerprint};
 pub use credential::{CertificateRequest, Credential, IssuedCertificate};
 pub use identity::{Identity, Role, Serial, check_name};
-pub use revoked_nodes::{RevokedNode, RevokedNodes, Testimony};
+pub use revoked_nodes::{MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, Testimony};
 pub use tls::{Denied, NODE_HOST_NAME, pinned_client_config, provider};
 pub use token::{Invitation, Token, TokenError};
 pub use web_token::{WebTokenError, WebTokenVerifier};

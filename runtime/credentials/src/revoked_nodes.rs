@@ -13,12 +13,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Fingerprint, Identity, Role};
 
+/// A cluster with this many voters has a quorum only while two nodes run, so two can be required to agree.
+pub const MIN_VOTERS_FOR_TWO_WITNESSES: usize = 3;
+
 /// The list only grows. The default one is kept in memory only.
 #[derive(Debug, Default)]
 pub struct RevokedNodes {
     /// One line for each [`RevokedNode`]. They are only ever appended, so that several processes can share the file.
     file: Option<PathBuf>,
     nodes: Mutex<BTreeMap<String, RevokedNode>>,
+    /// What only one node has said in the latest testimony. It may be a lie, so it is heeded and never saved.
+    accused: Mutex<Vec<RevokedNode>>,
 }
 
 /// Which of one node's credentials are revoked.
@@ -47,12 +52,12 @@ impl RevokedNode {
 /// What several nodes have said about who is revoked. One of them may be revoked itself, and keep quiet about that or
 /// accuse the others.
 #[derive(Debug, Default)]
-pub struct Testimony(Vec<Vec<RevokedNode>>);
+pub struct Testimony(BTreeMap<String, (Identity, Vec<RevokedNode>)>);
 
 impl Testimony {
-    /// Adds one node's list.
-    pub fn add(&mut self, revoked: Vec<RevokedNode>) {
-        self.0.push(revoked);
+    /// Adds one node's list. A node has one voice, at however many addresses it answers.
+    pub fn add(&mut self, witness: Identity, revoked: Vec<RevokedNode>) {
+        self.0.insert(witness.name.clone(), (witness, revoked));
     }
 
     /// Whether two nodes agree, so that no more need be heard.
@@ -61,8 +66,8 @@ impl Testimony {
     }
 
     fn agreed(&self) -> Option<&[RevokedNode]> {
-        let is_repeated = |list: &&Vec<_>| self.0.iter().filter(|other| other == list).count() > 1;
-        self.0.iter().find(is_repeated).map(Vec::as_slice)
+        let lists = || self.0.values().map(|(_, list)| list.as_slice());
+        lists().find(|&list| lists().filter(|&other| other == list).count() > 1)
     }
 }
 
@@ -76,13 +81,18 @@ impl RevokedNodes {
         list
     }
 
+    /// Whether the node is revoked, or accused of it.
     pub fn contains(&self, identity: &Identity) -> bool {
+        self.is_confirmed(identity) || self.accused().iter().any(|node| node.covers(identity))
+    }
+
+    /// Whether the node is revoked for certain. One that is only accused may still testify.
+    pub fn is_confirmed(&self, identity: &Identity) -> bool {
         self.nodes().get(&identity.name).is_some_and(|node| node.covers(identity))
     }
 
-    /// Adds the nodes, and returns whether any was new. They count even if the file
-    /// cannot be written.
-    pub fn learn(&self, nodes: &[RevokedNode]) -> io::Result<bool> {
+    /// Adds the nodes. They count even if the file cannot be written.
+    pub fn learn(&self, nodes: &[RevokedNode]) -> io::Result<()> {
         let lines = self.merge(nodes);
         if let Some(path) = self.file.as_ref().filter(|_| !lines.is_empty()) {
             let mut file = File::options().create(true).append(true).open(path)?;
@@ -90,13 +100,16 @@ impl RevokedNodes {
             file.sync_all()?;
             File::open(path.with_file_name("."))?.sync_all()?;
         }
-        Ok(!lines.is_empty())
+        Ok(())
     }
 
-    /// Like [`learn`](Self::learn). If two nodes agree on a revocation that is new, the other lists are ignored, since
-    /// one of them may be the revoked node's.
-    pub fn learn_from(&self, testimony: &Testimony) -> io::Result<bool> {
-        Ok(self.learn(testimony.agreed().unwrap_or_default())? || self.learn(&testimony.0.concat())?)
+    /// Learns what two nodes agree on. What the others say is heeded until the next testimony, unless they are revoked.
+    pub fn learn_from(&self, testimony: &Testimony) -> io::Result<()> {
+        let saved = self.learn(testimony.agreed().unwrap_or_default());
+        let credible = testimony.0.values().filter(|(witness, _)| !self.is_confirmed(witness));
+        let accused = credible.flat_map(|(_, list)| list.iter().cloned()).collect();
+        *self.accused() = accused;
+        saved
     }
 
     /// Returns the lines for what was new. Each begins with a line break, which ends any line that was torn.
@@ -117,5 +130,53 @@ impl RevokedNodes {
 
     fn nodes(&self) -> MutexGuard<'_, BTreeMap<String, RevokedNode>> {
         self.nodes.lock().expect("nothing panics under this lock")
+    }
+
+    fn accused(&self) -> MutexGuard<'_, Vec<RevokedNode>> {
+        self.accused.lock().expect("nothing panics under this lock")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+    use crate::Serial;
+
+    const CLUSTER: Fingerprint = Fingerprint([7; 32]);
+
+    fn node(name: &str) -> Identity {
+        let (serial, expires) = (Serial(1), SystemTime::UNIX_EPOCH);
+        Identity { role: Role::Node, name: name.to_owned(), serial, basis: serial, expires }
+    }
+
+    /// Each answer is a witness and the node that it calls revoked.
+    fn testimony(answers: &[(&str, &str)]) -> Testimony {
+        let mut testimony = Testimony::default();
+        for &(witness, name) in answers {
+            testimony
+                .add(node(witness), vec![RevokedNode { name: name.to_owned(), through: 1, min_basis: 0 }]);
+        }
+        testimony
+    }
+
+    #[test]
+    fn a_node_that_answers_at_two_addresses_does_not_agree_with_itself() {
+        assert!(!testimony(&[("n4", "n1"), ("n4", "n1")]).is_conclusive());
+    }
+
+    #[test]
+    fn one_node_s_accusation_is_heeded_but_neither_saved_nor_kept_against_two_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let list = RevokedNodes::load(folder.path(), CLUSTER);
+
+        list.learn_from(&testimony(&[("n4", "n1"), ("n1", "n4")])).unwrap();
+        assert!(list.contains(&node("n1")) && list.contains(&node("n4")));
+        assert!(!RevokedNodes::load(folder.path(), CLUSTER).contains(&node("n1")));
+
+        list.learn_from(&testimony(&[("n4", "n1"), ("n1", "n4"), ("n2", "n4")])).unwrap();
+        assert!(!list.contains(&node("n1")));
+        assert!(RevokedNodes::load(folder.path(), CLUSTER).contains(&node("n4")));
     }
 }

@@ -20,7 +20,7 @@ use rustls::{
     DistinguishedName, Error, PeerIncompatible, RootCertStore, ServerConfig, SignatureScheme,
 };
 
-use crate::{Credential, Fingerprint, Identity, RevokedNodes};
+use crate::{Credential, Fingerprint, Identity};
 
 /// The host name in every node's certificate, and in no other. Checking it proves that the server is a node,
 /// without tying certificates to addresses, which may change.
@@ -43,13 +43,18 @@ impl Denied {
 impl Credential {
     /// Shows this credential, and accepts any node of the cluster, whatever host name was dialed.
     pub fn client_config(&self) -> ClientConfig {
-        self.client_config_without(Arc::default())
+        self.client_config_without(|_| false)
     }
 
-    /// Like [`Self::client_config`], but refuses the nodes that are on the list when it connects.
-    pub fn client_config_without(&self, revoked: Arc<RevokedNodes>) -> ClientConfig {
+    /// Like [`Self::client_config`], but shows each node's identity to `is_revoked`, and refuses it if that is true.
+    /// The identity is proved only once the handshake has succeeded.
+    pub fn client_config_without(
+        &self,
+        is_revoked: impl Fn(&Identity) -> bool + Send + Sync + 'static,
+    ) -> ClientConfig {
         let resolver = Arc::new(SingleCertAndKey::from(Arc::clone(&self.chain)));
-        let mut config = client_builder(self.authority(), revoked).with_client_cert_resolver(resolver);
+        let mut config =
+            client_builder(self.authority(), Box::new(is_revoked)).with_client_cert_resolver(resolver);
         config.resumption = Resumption::disabled();
         config
     }
@@ -83,7 +88,7 @@ impl Credential {
 
 /// Shows no credential, and accepts any node that the pinned authority has certified.
 pub fn pinned_client_config(authority: Fingerprint) -> ClientConfig {
-    client_builder(authority, Arc::default()).with_no_client_auth()
+    client_builder(authority, Box::new(|_| false)).with_no_client_auth()
 }
 
 /// The ciphers of all of Paddock's TLS.
@@ -99,11 +104,11 @@ pub fn provider() -> Arc<CryptoProvider> {
 
 fn client_builder(
     authority: Fingerprint,
-    revoked: Arc<RevokedNodes>,
+    is_revoked: Box<IsRevoked>,
 ) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     let provider = provider();
     let verifier =
-        NodeVerifier { authority, revoked, algorithms: provider.signature_verification_algorithms };
+        NodeVerifier { authority, is_revoked, algorithms: provider.signature_verification_algorithms };
     ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider speaks TLS 1.3")
@@ -111,12 +116,13 @@ fn client_builder(
         .with_custom_certificate_verifier(Arc::new(verifier))
 }
 
+type IsRevoked = dyn Fn(&Identity) -> bool + Send + Sync;
+
 /// The standard checks of a server certificate. The root is taken from the server's own chain and recognised
 /// by its fingerprint, because a host that enrols knows only that fingerprint.
-#[derive(Debug)]
 struct NodeVerifier {
     authority: Fingerprint,
-    revoked: Arc<RevokedNodes>,
+    is_revoked: Box<IsRevoked>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -132,7 +138,7 @@ impl ServerCertVerifier for NodeVerifier {
         let root = chain.iter().find(|candidate| Fingerprint::of(candidate) == self.authority);
         let mut roots = RootCertStore::empty();
         roots.add(root.ok_or(CertificateError::UnknownIssuer)?.clone())?;
-        if Identity::of(certificate).is_ok_and(|node| self.revoked.contains(&node)) {
+        if Identity::of(certificate).is_ok_and(|node| (self.is_revoked)(&node)) {
             return Err(CertificateError::Revoked.into());
         }
         let certificate = ParsedCertificate::try_from(certificate)?;
@@ -161,6 +167,12 @@ impl ServerCertVerifier for NodeVerifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.algorithms.supported_schemes()
+    }
+}
+
+impl fmt::Debug for NodeVerifier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("NodeVerifier").finish_non_exhaustive()
     }
 }
 

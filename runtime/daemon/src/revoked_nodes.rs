@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_credentials::{Credential, RevokedNodes, Role};
+use paddock_credentials::{Credential, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNodes};
 use paddock_event_loop::Views;
-use paddock_net::{Directory, revocations};
+use paddock_net::Directory;
+use paddock_net::revocations::{self, Inquiry};
 use paddock_types::Position;
 use tokio::time::sleep;
 
@@ -14,17 +15,28 @@ use crate::Config;
 
 /// Entries can come by the thousand each second, and hardly any is a revocation.
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
+/// Between the rounds of an inquiry. Contacts that are down end each round at once.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Reads the list, which lies beside the credential, unless systemd provides a folder. A gateway has no log of its
-/// own, and so also asks its contacts what it has missed. This blocks, for a second at most.
+/// Reads the list, which lies beside the credential, unless systemd provides a folder.
 pub(crate) fn load(config: &Config, credential: &Credential) -> Arc<RevokedNodes> {
     let beside = || config.credential.parent().unwrap_or(Path::new("")).to_owned();
     let folder = std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from);
-    let revoked = Arc::new(RevokedNodes::load(&folder, credential.authority()));
-    if credential.identity().role == Role::Gateway {
-        revocations::ask_contacts(credential, &config.contacts, &revoked);
+    Arc::new(RevokedNodes::load(&folder, credential.authority()))
+}
+
+/// Finds out what a gateway has missed, which has no log of its own. If the cluster had enough voters when the gateway
+/// last ran, this waits until two nodes agree: one that answers alone has no quorum, or is revoked.
+pub(crate) async fn catch_up(mut inquiry: Inquiry, known_voters: usize) {
+    loop {
+        let round = tokio::task::spawn_blocking(move || (inquiry.run_round(), inquiry));
+        let (is_conclusive, rest) = round.await.expect("a panic ends the process");
+        if is_conclusive || known_voters < MIN_VOTERS_FOR_TWO_WITNESSES {
+            return;
+        }
+        inquiry = rest;
+        sleep(RETRY_DELAY).await;
     }
-    revoked
 }
 
 /// Adds each revocation of a node to the list, as the log brings it.

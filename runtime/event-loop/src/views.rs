@@ -112,6 +112,11 @@ impl Directory for Views {
         Some(self.latest()?.latest_generation())
     }
 
+    fn voter_addresses(&self) -> Vec<SocketAddr> {
+        let Some(view) = self.latest() else { return Vec::new() };
+        view.voters().filter_map(|voter| view.member(voter)?.address.parse().ok()).collect()
+    }
+
     fn revoked_nodes(&self) -> Option<Vec<RevokedNode>> {
         let view = self.latest()?;
         let node = |(subject, through)| match Role::of_subject(subject)? {

@@ -36,6 +36,10 @@ pub trait Directory: Send + Sync {
         None
     }
 
+    fn voter_addresses(&self) -> Vec<SocketAddr> {
+        Vec::new()
+    }
+
     /// The revoked nodes. `None` if they are not known yet.
     fn revoked_nodes(&self) -> Option<Vec<RevokedNode>> {
         None

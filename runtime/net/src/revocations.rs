@@ -2,43 +2,116 @@
 //!
 //! The gateway may have been down when a node was revoked. That node would not tell the truth, so several are asked.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Read};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_credentials::{Credential, NODE_HOST_NAME, RevokedNode, RevokedNodes, Testimony};
+use paddock_credentials::{Credential, Identity, NODE_HOST_NAME, RevokedNode, RevokedNodes, Testimony};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
-use tracing::warn;
+use tracing::{debug, warn};
 
 use crate::listener::TlsStream;
-use crate::{Directory, LinkError};
+use crate::session::identity_of;
+use crate::{Directory, LinkError, socket};
 
 pub(crate) const PROTOCOL: &[u8] = b"paddock/revoked/1";
-const TIMEOUT: Duration = Duration::from_secs(1);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+/// Longer than a round, since a late answer counts in the next.
+const SOCKET_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most contacts that a round asks, and the most voters that an answer may add to those.
 const MAX_ASKED: usize = 16;
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
 
-/// Adds to the list what the contacts know. It blocks until two agree, for a second at most.
-pub fn ask_contacts(credential: &Credential, contacts: &[SocketAddr], revoked: &Arc<RevokedNodes>) {
-    let mut config = credential.client_config_without(Arc::clone(revoked));
-    config.alpn_protocols = vec![PROTOCOL.to_vec()];
-    let (config, deadline, (sender, answers)) = (Arc::new(config), Instant::now() + TIMEOUT, mpsc::channel());
-    for &contact in contacts.iter().take(MAX_ASKED) {
-        let (config, sender) = (Arc::clone(&config), sender.clone());
-        // A contact for which there is no thread counts as silent.
-        _ = thread::Builder::new().spawn(move || ask(contact, config).map(|nodes| _ = sender.send(nodes)));
+/// A search for two nodes that agree on who is revoked.
+pub struct Inquiry {
+    tls: Arc<ClientConfig>,
+    source: Option<IpAddr>,
+    revoked: Arc<RevokedNodes>,
+    /// Those that are to be asked next come first.
+    contacts: VecDeque<SocketAddr>,
+    /// The voters that each witness has named, for a gateway of whose contacts only one is left.
+    named: BTreeMap<String, Vec<SocketAddr>>,
+    /// The addresses whose answers are awaited.
+    pending: BTreeSet<SocketAddr>,
+    sender: mpsc::Sender<Reply>,
+    replies: mpsc::Receiver<Reply>,
+    testimony: Testimony,
+}
+
+type Reply = (SocketAddr, io::Result<(Identity, Answer)>);
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    revoked: Vec<RevokedNode>,
+    voters: Vec<SocketAddr>,
+}
+
+impl Inquiry {
+    /// Connections leave from `source`, if one is given.
+    pub fn new(
+        credential: &Credential,
+        source: Option<IpAddr>,
+        contacts: &[SocketAddr],
+        revoked: Arc<RevokedNodes>,
+    ) -> Self {
+        let list = Arc::clone(&revoked);
+        let mut tls = credential.client_config_without(move |node| list.is_confirmed(node));
+        tls.alpn_protocols = vec![PROTOCOL.to_vec()];
+        let (sender, replies) = mpsc::channel();
+        Self {
+            tls: Arc::new(tls),
+            source,
+            revoked,
+            contacts: contacts.iter().copied().collect(),
+            named: BTreeMap::new(),
+            pending: BTreeSet::new(),
+            sender,
+            replies,
+            testimony: Testimony::default(),
+        }
     }
-    drop(sender);
-    let mut testimony = Testimony::default();
-    while !testimony.is_conclusive()
-        && let Ok(nodes) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now()))
-    {
-        testimony.add(nodes);
+
+    /// Asks some nodes, and adds what they know to the list. It blocks until two agree, for a second at most, and
+    /// returns whether they do.
+    pub fn run_round(&mut self) -> bool {
+        let deadline = Instant::now() + ROUND_TIMEOUT;
+        self.ask_next_contacts();
+        while !self.testimony.is_conclusive()
+            && !self.pending.is_empty()
+            && let Ok((address, reply)) =
+                self.replies.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+        {
+            self.pending.remove(&address);
+            match reply {
+                Ok((witness, Answer { revoked, mut voters })) => {
+                    voters.truncate(MAX_ASKED);
+                    self.named.insert(witness.name.clone(), voters);
+                    self.testimony.add(witness, revoked);
+                }
+                Err(error) => debug!("{address} has not said who is revoked: {error}"),
+            }
+        }
+        warn_unless_saved(self.revoked.learn_from(&self.testimony));
+        self.testimony.is_conclusive()
     }
-    warn_unless_saved(revoked.learn_from(&testimony));
+
+    fn ask_next_contacts(&mut self) {
+        let count = self.contacts.len().min(MAX_ASKED);
+        for &address in self.contacts.iter().take(count).chain(self.named.values().flatten()) {
+            let (tls, source, sender) = (Arc::clone(&self.tls), self.source, self.sender.clone());
+            let ask = move || _ = sender.send((address, ask(source, address, tls)));
+            // A contact for which there is no thread counts as silent.
+            if !self.pending.contains(&address) && thread::Builder::new().spawn(ask).is_ok() {
+                self.pending.insert(address);
+            }
+        }
+        self.contacts.rotate_left(count);
+    }
 }
 
 /// Adds the nodes to the list. It blocks while the list's file is written.
@@ -46,26 +119,31 @@ pub fn remember(revoked: &RevokedNodes, nodes: &[RevokedNode]) {
     warn_unless_saved(revoked.learn(nodes));
 }
 
-fn warn_unless_saved(learned: io::Result<bool>) {
-    if let Err(error) = learned {
+fn warn_unless_saved(saved: io::Result<()>) {
+    if let Err(error) = saved {
         warn!("cannot save the list of revoked nodes, so the next start must hear of them again: {error}");
     }
 }
 
-fn ask(contact: SocketAddr, config: Arc<ClientConfig>) -> io::Result<Vec<RevokedNode>> {
-    let socket = TcpStream::connect_timeout(&contact, TIMEOUT)?;
-    socket.set_read_timeout(Some(TIMEOUT))?;
+fn ask(
+    source: Option<IpAddr>,
+    address: SocketAddr,
+    tls: Arc<ClientConfig>,
+) -> io::Result<(Identity, Answer)> {
+    let socket = socket::connect(source, address, SOCKET_TIMEOUT)?;
     let name = NODE_HOST_NAME.try_into().expect("a valid host name");
-    let stream = StreamOwned::new(ClientConnection::new(config, name).map_err(io::Error::other)?, socket);
+    let mut stream = StreamOwned::new(ClientConnection::new(tls, name).map_err(io::Error::other)?, socket);
     let mut answer = Vec::new();
-    stream.take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;
-    postcard::from_bytes(&answer).map_err(io::Error::other)
+    (&mut stream).take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;
+    let witness = identity_of(&stream.conn).map_err(io::Error::other)?;
+    Ok((witness, postcard::from_bytes(&answer).map_err(io::Error::other)?))
 }
 
 /// The node's side of the exchange. One that knows nothing yet hangs up, so that it does not count as an answer.
 pub(crate) async fn answer(mut stream: TlsStream, directory: &dyn Directory) -> Result<(), LinkError> {
-    if let Some(nodes) = directory.revoked_nodes() {
-        stream.write_all(&postcard::to_stdvec(&nodes).expect("names can be encoded")).await?;
+    if let Some(revoked) = directory.revoked_nodes() {
+        let answer = Answer { revoked, voters: directory.voter_addresses() };
+        stream.write_all(&postcard::to_stdvec(&answer).expect("an answer can be encoded")).await?;
     }
     Ok(stream.shutdown().await?)
 }

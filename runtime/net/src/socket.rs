@@ -30,18 +30,35 @@ pub(crate) fn dial(
 ) -> io::Result<mio::net::TcpStream> {
     const EINPROGRESS: i32 = 115;
     let socket = open(address)?;
-    if let Some(source) = source {
-        // Leave the choice of port to `connect`, which can use one port for connections to many peers. A port
-        // that `bind` chooses serves one connection, and stays in TIME_WAIT for a minute afterwards, so a host
-        // that dials 600 nodes again and again would run out of ports.
-        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
-        socket.bind(&SocketAddr::new(source, 0).into())?;
-    }
+    bind_source(&socket, source)?;
     tune(&SockRef::from(&socket), lane)?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(EINPROGRESS) => Err(error),
         _ => Ok(mio::net::TcpStream::from_std(socket.into())),
     }
+}
+
+/// Connects, and returns a blocking socket whose reads wait no longer than that did.
+pub(crate) fn connect(
+    source: Option<IpAddr>,
+    address: SocketAddr,
+    timeout: Duration,
+) -> io::Result<std::net::TcpStream> {
+    let socket = open(address)?;
+    bind_source(&socket, source)?;
+    socket.connect_timeout(&address.into(), timeout)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_tcp_nodelay(true)?;
+    Ok(socket.into())
+}
+
+fn bind_source(socket: &Socket, source: Option<IpAddr>) -> io::Result<()> {
+    let Some(source) = source else { return Ok(()) };
+    // Leave the choice of port to `connect`, which can use one port for connections to many peers. A port
+    // that `bind` chooses serves one connection, and stays in TIME_WAIT for a minute afterwards, so a host
+    // that dials 600 nodes again and again would run out of ports.
+    setsockopt(socket, sockopt::IpBindAddressNoPort, &true)?;
+    socket.bind(&SocketAddr::new(source, 0).into())
 }
 
 pub(crate) fn tune(socket: &SockRef<'_>, lane: Lane) -> io::Result<()> {

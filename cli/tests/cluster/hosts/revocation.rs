@@ -4,6 +4,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -300,13 +301,58 @@ fn a_revoked_node_does_not_turn_an_admin_against_the_others() {
 
     site.set_admins_nodes("away", &[impostor.address, site.founder, site.address("n2")]);
 
-    // On a busy machine the others may answer too late, and the operator must then delete the list.
     until("the admin is told the truth", || {
-        let lists = site.path("away").read_dir().unwrap().flatten().filter(is_list);
-        lists.for_each(|list| fs::remove_file(list.path()).unwrap());
         let listed = site.command("--config away/admin.toml disk list").output().unwrap();
         String::from_utf8_lossy(&listed.stdout).contains("web-1")
     });
+}
+
+#[test]
+fn an_admin_who_knows_the_voters_believes_neither_the_answers_nor_the_accusations_of_a_revoked_node_that_answers_alone()
+ {
+    let mut site = Site::with_nodes(4);
+    site.run("disk create web-1 1G");
+    site.add_admin("away");
+    site.run("--config away/admin.toml disk list");
+    site.stop("n4");
+    site.run("credential revoke node n4 --yes");
+    let impostor = Impostor::accusing(&site, "n4", &["n1", "n2", "n3"]);
+    let file = site.path("away/admin.toml");
+    let nodes = vec![impostor.address.to_string()];
+    AdminConfig { nodes, ..AdminConfig::load(&file).unwrap() }.save(&file).unwrap();
+
+    site.signal(&["n1", "n2", "n3"], Signal::STOP);
+    assert!(site.refusal("", "--config away/admin.toml disk list").contains("no quorum"));
+
+    site.signal(&["n1", "n2", "n3"], Signal::CONT);
+    until("the admin is told the truth", || {
+        let listed = site.command("--config away/admin.toml disk list").output().unwrap();
+        String::from_utf8_lossy(&listed.stdout).contains("web-1")
+    });
+}
+
+#[test]
+fn a_gateway_that_knows_the_voters_does_not_follow_a_revoked_node_that_answers_alone() {
+    let mut site = Site::with_nodes(4);
+    site.run("disk create web-1 1G");
+    site.add_gateway("g1");
+    site.client("g1", "web-1").write(0, b"monday").unwrap();
+    until("g1 has saved the voters", || file_of(&site, "g1", "voters-").is_some());
+    site.stop("g1");
+    site.stop("n4");
+    site.run("credential revoke node n4 --yes");
+    let impostor = Impostor::of(&site, "n4");
+    site.set_gateways_contacts("g1", &[impostor.address]);
+
+    site.signal(&["n1", "n2", "n3"], Signal::STOP);
+    site.start("gateway", "g1");
+    until("g1 has made up its mind", || {
+        site.log("g1").contains("no two nodes have agreed") || impostor.is_followed.load(Ordering::SeqCst)
+    });
+    site.signal(&["n1", "n2", "n3"], Signal::CONT);
+
+    assert!(!impostor.is_followed.load(Ordering::SeqCst));
+    assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
 }
 
 #[test]
@@ -335,15 +381,16 @@ fn a_gateway_that_starts_does_not_follow_a_revoked_node_even_if_it_was_down_when
     site.stop("n4");
     site.run("credential revoke node n4 --yes");
     let impostor = Impostor::of(&site, "n4");
-    until("n1 knows", || site.path("n1").read_dir().unwrap().flatten().any(|it| is_list(&it)));
+    until("n1 knows", || file_of(&site, "n1", "revoked-").is_some());
 
     site.set_gateways_contacts("g1", &[impostor.address, site.founder]);
     site.start("gateway", "g1");
-    until("g1 knows", || site.path("g1").read_dir().unwrap().flatten().any(|it| is_list(&it)));
+    until("g1 knows", || file_of(&site, "g1", "revoked-").is_some());
     assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
     site.stop("g1");
 
-    // Now only what it remembers can protect it.
+    // Now only its list of revoked nodes can protect it.
+    fs::remove_file(file_of(&site, "g1", "voters-").unwrap()).unwrap();
     site.signal(&["n1", "n2", "n3"], Signal::STOP);
     let logged = site.log("g1").len();
     site.start("gateway", "g1");
@@ -354,6 +401,8 @@ fn a_gateway_that_starts_does_not_follow_a_revoked_node_even_if_it_was_down_when
     assert!(!impostor.is_followed.load(Ordering::SeqCst));
 }
 
-fn is_list(file: &fs::DirEntry) -> bool {
-    file.file_name().to_string_lossy().starts_with("revoked-")
+/// The host's file whose name begins so, and ends in the cluster's fingerprint.
+fn file_of(site: &Site, host: &str, prefix: &str) -> Option<PathBuf> {
+    let mut files = site.path(host).read_dir().unwrap().flatten();
+    files.find(|file| file.file_name().to_string_lossy().starts_with(prefix)).map(|file| file.path())
 }
