@@ -2,7 +2,7 @@
 
 ## How it showed
 
-By reading: such a node shows its last known state, starts a scrub and takes `force-quorum` from an admin whose revocation it has not applied.
+By reading: such a node showed its last known state, started a scrub and took `force-quorum` from an admin whose revocation it had not applied.
 
 ## Cause
 
@@ -10,15 +10,26 @@ Those requests exist for the time when there is no quorum, and without one a nod
 
 ## What was tried
 
-Everything else now passes through the log. `force-quorum` names its caller, and each voter that has applied the revocation ignores it. No fix is possible for the rest while it is to work without a quorum.
+- Starting a scrub now needs a quorum.
+- Before it answers without one, a node asks the voters for their last revocation, and applies the log that far. If it cannot within a second, it sends the admin elsewhere. Only `/self/credentials`, which every command
+  asks of two nodes, does without that.
+- A voter refuses `force-quorum` if any entry of its log revokes the caller. It went by the applied entries only, and a voter that loses power just after a commit has not recorded that commit.
+
+A revocation that has returned is in the logs of a majority of the voters. So the voters that obey its subject are a minority, unless one of the others has lost its log or has an old drive.
+
+The rest has no fix. Take a node that is down while an admin is revoked, and starts while it can reach nobody. Take a second run in which nobody is revoked. The node's drive, and all that it receives, are the same in both.
+In the second it must show that admin its status, and pass `force-quorum` on, or no outage could be diagnosed or ended. The same holds for voters whose logs lack the revocation. Having `revoke` wait for
+every node's lease would not help, since these requests must work without a lease.
 
 ## Cost
 
-The message that forces a quorum has changed.
+No scrub starts without a quorum. The other routes under `/self` take a round trip to the voters, or 0.4 s while there is no leader. A voter's report has one more position, and the message that forces a quorum names its caller.
+A revocation that was never committed also keeps its subject from forcing a quorum.
 
 ## Test
 
-`a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum`, which is expected to fail, and `voters_that_know_of_a_revocation_let_its_subject_force_no_quorum`.
+`a_node_that_is_behind_and_alone_starts_no_scrub_for_a_revoked_admin`, `a_node_that_is_behind_and_can_reach_a_voter_tells_a_revoked_admin_nothing`, `voters_that_know_of_a_revocation_let_its_subject_force_no_quorum` and
+`voters_that_have_a_revocation_but_forgot_that_it_was_committed_let_its_subject_force_no_quorum`. What remains is in `a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum`, which is expected to fail.
 
 ## Attack
 

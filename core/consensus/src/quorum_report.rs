@@ -43,6 +43,7 @@ pub(crate) fn compile(
         has_quorum: raft.leads() && voting >= majority(voters.len()),
         sender,
         position: state.position(),
+        last_revocation: state.last_revocation(),
         voters,
         voters_moving: raft.leads() && !VoterPlan::plan(state, |_| Fitness::Ready).is_reached(state),
         heard,

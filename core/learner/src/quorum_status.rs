@@ -22,6 +22,8 @@ pub struct QuorumStatus {
     /// The rest describes the cluster at this position, so install the log this far before comparing it with
     /// a view.
     pub position: Position,
+    /// The latest revocation that a voter who answered has applied, with or without a quorum.
+    pub last_revocation: Position,
     pub voters: Vec<(NodeId, VoterState)>,
     /// The voters that answered. It may leave some out if there is a leader.
     pub running: Vec<RunningVoter>,
@@ -63,6 +65,7 @@ pub struct QuorumReport {
     pub has_quorum: bool,
     pub sender: RunningVoter,
     pub position: Position,
+    pub last_revocation: Position,
     /// Every voter if the sender leads, and otherwise only the sender.
     pub voters: Vec<(NodeId, VoterState)>,
     pub voters_moving: bool,
@@ -119,6 +122,7 @@ impl StatusRequest {
             return QuorumStatus {
                 leader: Some(leader),
                 position: report.position,
+                last_revocation: report.last_revocation,
                 voters: report.voters.clone(),
                 running,
                 voters_moving: report.voters_moving,
@@ -131,6 +135,12 @@ impl StatusRequest {
         QuorumStatus {
             leader: None,
             position: state.position(),
+            last_revocation: self
+                .reports
+                .values()
+                .map(|report| report.last_revocation)
+                .max()
+                .unwrap_or_default(),
             voters: state
                 .voters()
                 .map(|voter| own_state(voter).unwrap_or((voter, VoterState::Silent)))

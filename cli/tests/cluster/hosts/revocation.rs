@@ -171,6 +171,41 @@ fn a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum() {
 }
 
 #[test]
+fn a_node_that_is_behind_and_alone_starts_no_scrub_for_a_revoked_admin() {
+    let mut site = Site::with_nodes(3);
+    let thief = site.add_admin("thief");
+    site.stop("n1");
+    site.run("credential revoke admin thief --yes");
+
+    site.signal(&["n2", "n3"], Signal::STOP);
+    site.start("node", "n1");
+    until("n1 answers", || {
+        TcpStream::connect(site.founder).is_ok() && thief.call("GET /self/epochs", &[], "").0 == 200
+    });
+
+    assert_eq!(thief.call("POST /self/scrub", &[], "").1["code"], "no_quorum");
+}
+
+#[test]
+fn a_node_that_is_behind_and_can_reach_a_voter_tells_a_revoked_admin_nothing() {
+    let site = Site::with_nodes(3);
+    let thief = site.add_admin("thief");
+    // The node checks the head of each at once, and then waits for the body.
+    let begun = ["GET /status?last_known=true", "GET /self/epochs", "GET /self/scrub", "GET /self/page"]
+        .map(|request| (request, thief.begin(request, &[], "{}")));
+    site.set_admins_nodes("n1", &[site.address("n2")]);
+    site.signal(&["n1"], Signal::STOP);
+    site.run("credential revoke admin thief --yes");
+
+    let finishing = begun.map(|(request, begun)| (request, thread::spawn(|| begun.finish())));
+    site.signal(&["n1"], Signal::CONT);
+
+    for (request, answer) in finishing {
+        assert_ne!(answer.join().unwrap().0, 200, "{request}");
+    }
+}
+
+#[test]
 fn a_revocation_that_matches_nobody_says_so_and_changes_nothing() {
     let mut site = Site::with_nodes(1);
     site.add_gateway("g1");

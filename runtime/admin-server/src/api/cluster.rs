@@ -107,6 +107,24 @@ impl Cluster {
         Ok(view)
     }
 
+    /// For a request that needs no quorum. Refuses a caller whom any voter in reach knows to be revoked.
+    pub(super) async fn confirm_caller(&self) -> Result<(), ApiError> {
+        self.quorum_status().await.map(drop)
+    }
+
+    /// Goes only by what this node knows.
+    pub(crate) fn check_caller(&self) -> Result<(), ApiError> {
+        Ok(self.handle.view().check_caller(self.caller.as_ref())?)
+    }
+
+    /// Asks the voters, and learns of their revocations before it checks the caller.
+    async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, ApiError> {
+        let status = self.handle.quorum_status().await?;
+        timeout(FETCH_TIMEOUT, self.handle.view_at(status.last_revocation)).await.map_err(|_| behind())?;
+        self.check_caller()?;
+        Ok(status)
+    }
+
     pub(crate) async fn report(
         &self,
         Freshness { last_known }: Freshness,
@@ -114,7 +132,7 @@ impl Cluster {
         if !last_known {
             self.view().await?;
         }
-        let quorum_status = self.handle.quorum_status().await?;
+        let quorum_status = self.quorum_status().await?;
         let limit = if last_known { FETCH_TIMEOUT } else { COMMIT_TIMEOUT };
         let is_caught_up = timeout(limit, self.handle.view_at(quorum_status.position)).await.is_ok();
         if !is_caught_up && !last_known {
@@ -310,6 +328,11 @@ impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
 
 fn forgotten() -> Problem {
     Problem::new(Kind::Failed, "forgotten", "the command took effect, but its result is no longer known")
+}
+
+fn behind() -> Problem {
+    Problem::new(Kind::Unreachable, "behind", "this node has yet to learn who has been revoked")
+        .next("ask another node")
 }
 
 fn held_up() -> Problem {

@@ -1,4 +1,4 @@
-//! The `/self` routes. They concern only the node that answers, and so need no quorum.
+//! The `/self` routes. They concern only the node that answers, and so need no quorum, except to start a scrub.
 
 use std::net::SocketAddr;
 
@@ -10,12 +10,13 @@ use paddock_consensus::RunningVoter;
 use paddock_membership::Session;
 use paddock_types::NodeId;
 
-use super::JsonResult;
 use super::cluster::Cluster;
+use super::{ApiError, JsonResult};
 
 /// List the latest epochs that this node has installed, consecutively
 #[utoipa::path(get, path = "/self/epochs", responses((status = OK, body = [EpochRecord])))]
 pub(super) async fn epochs(State(cluster): State<Cluster>) -> JsonResult<Vec<EpochRecord>> {
+    cluster.confirm_caller().await?;
     // Epoch 0 is the empty cluster, which only its founder has seen.
     let records = cluster.handle.epochs().await?.into_iter().filter(|record| record.epoch.0 > 0);
     let describe = |record: paddock_membership::EpochRecord| EpochRecord {
@@ -28,24 +29,32 @@ pub(super) async fn epochs(State(cluster): State<Cluster>) -> JsonResult<Vec<Epo
 
 /// Let the waiting voters vote without proof that their logs are current
 #[utoipa::path(post, path = "/self/force-quorum", request_body = ForceQuorum, responses((status = OK)))]
-pub(super) async fn force_quorum(State(cluster): State<Cluster>, Json(request): Json<ForceQuorum>) {
+pub(super) async fn force_quorum(
+    State(cluster): State<Cluster>,
+    Json(request): Json<ForceQuorum>,
+) -> Result<(), ApiError> {
+    cluster.confirm_caller().await?;
     let process = |voter: &VoterStatus| {
         let process = voter.process.as_ref()?;
         let session = Session(u64::from_str_radix(&process.session, 16).ok()?);
         Some(RunningVoter { node: NodeId::of(&voter.node), session, has_whole_log: process.has_whole_log })
     };
     cluster.handle.force_quorum(request.voters.iter().filter_map(process).collect(), cluster.caller);
+    Ok(())
 }
 
 /// Show the progress of this node's scrub
 #[utoipa::path(get, path = "/self/scrub", responses((status = OK, body = Scrub)))]
 pub(super) async fn scrub(State(cluster): State<Cluster>) -> JsonResult<Scrub> {
+    cluster.confirm_caller().await?;
     scrub_progress(&cluster, false).await
 }
 
 /// Check all of this node's store now, and repair what is damaged
 #[utoipa::path(post, path = "/self/scrub", responses((status = OK, body = Scrub)))]
 pub(super) async fn start_scrub(State(cluster): State<Cluster>) -> JsonResult<Scrub> {
+    // A node without a quorum cannot know whether its caller has been revoked.
+    cluster.view().await?;
     scrub_progress(&cluster, true).await
 }
 
@@ -63,14 +72,16 @@ async fn scrub_progress(Cluster { handle, .. }: &Cluster, start: bool) -> JsonRe
 
 /// Show where this node serves the web page
 #[utoipa::path(get, path = "/self/page", responses((status = OK, body = WebPageAddress)))]
-pub(super) async fn page(State(Cluster { handle, .. }): State<Cluster>) -> Json<WebPageAddress> {
+pub(super) async fn page(State(cluster): State<Cluster>) -> JsonResult<WebPageAddress> {
+    cluster.confirm_caller().await?;
+    let handle = &cluster.handle;
     let own = || handle.view().member_named(handle.name())?.1.address.parse::<SocketAddr>().ok();
     let address = handle.metrics_address().map(|address| match own() {
         Some(own) if address.ip().is_unspecified() => SocketAddr::new(own.ip(), address.port()),
         _ => address,
     });
-    Json(WebPageAddress {
+    Ok(Json(WebPageAddress {
         node: handle.name().to_owned(),
         address: address.map(|address| address.to_string()),
-    })
+    }))
 }

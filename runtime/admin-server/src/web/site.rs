@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use axum::Router;
+use axum::extract::State;
 use axum::routing::get;
 use bytes::Bytes;
 use http::request::Parts;
@@ -49,7 +50,10 @@ pub(crate) fn open(handle: &Handle) -> Router<Cluster> {
         let site = site.clone();
         Box::pin(async move { responses::respond(site.route(&request, origin).await) })
     });
-    let overview = async move || relayed.read().await.map(|cached| cached.overview);
+    let overview = async move |State(cluster): State<Cluster>| {
+        let cached = relayed.read().await?;
+        cluster.check_caller().map(|()| cached.overview)
+    };
     Router::new().route("/v1/page/overview", get(overview))
 }
 
@@ -61,7 +65,10 @@ impl Site {
             }
             (&Method::GET, "/overview") => {
                 self.authorize(request, origin)?;
-                Ok((JSON, self.read().await.map_err(|error| unavailable(error.0))?.overview))
+                let cached = self.read().await.map_err(|error| unavailable(error.0))?;
+                // Reading may have brought news of a revocation.
+                self.authorize(request, origin)?;
+                Ok((JSON, cached.overview))
             }
             _ => responses::public(request),
         }
