@@ -25,4 +25,8 @@ None.
 A node that restarted while the roll waited for its reservation passed for rebooted, and the next zone was told to reboot at once. The roll now reads the sessions just before it runs the command. Test:
 `a_roll_does_not_take_a_restart_from_before_its_command_for_the_reboot`.
 
-A process that restarts between the command and the host's reboot still passes for that reboot, since the command may be meant to restart only the process.
+A process that restarted between the command and the host's reboot also passed for that reboot. The roll now asks each node for its host's boot id, and waits for a new one. That costs a request to each node, and
+a command that restarts only the process now needs `--no-reboot`, or its first wave times out. A host that also runs another zone cannot be meant to reboot, so a cluster on one machine needs no flag. Test:
+`as_root_a_roll_does_not_take_a_restart_of_the_process_for_its_host_s_reboot`.
+
+A node that goes away in the moment between its reservation and its command cannot be asked, and any new process of it counts.

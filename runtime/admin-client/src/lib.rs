@@ -30,7 +30,7 @@ use transport::{Request, Transport};
 
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
-    Disk, DiskSize, EpochRecord, ForceQuorum, Kind, KnownCredentials, Limits, Location, Loss,
+    Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Kind, KnownCredentials, Limits, Location, Loss,
     MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem,
     Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
@@ -205,6 +205,11 @@ impl Client {
 
     pub fn epochs_of(&self, node: &Node) -> Result<Vec<EpochRecord>> {
         self.ask_node(node, &Request::get("/self/epochs"))
+    }
+
+    /// Which boot of its host the node runs in. It needs no quorum.
+    pub fn boot_of(&self, node: &Node) -> Result<Boot> {
+        self.ask_node(node, &Request::get("/self/boot"))
     }
 
     pub fn start_scrub(&self, node: &Node) -> Result<Scrub> {

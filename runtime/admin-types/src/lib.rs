@@ -19,7 +19,8 @@ pub use disk::{Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk,
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};
 pub use node::{
-    EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Preview, Scrub, VoterState, WebPageAddress,
+    Boot, EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Preview, Scrub, VoterState,
+    WebPageAddress,
 };
 pub use problem::{Kind, Problem};
 pub use status::{

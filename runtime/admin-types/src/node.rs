@@ -82,6 +82,14 @@ super::json! {
         pub fits: bool,
     }
 
+    /// Tells a reboot of a node's host from a restart of its process.
+    pub struct Boot {
+        /// The process that answers, as in the list of nodes.
+        pub session: String,
+        /// The kernel's boot id.
+        pub boot_id: String,
+    }
+
     /// Where a node serves the web page.
     pub struct WebPageAddress {
         pub node: String,

@@ -23,8 +23,28 @@ pub(super) struct Progress {
 struct Reboot {
     /// The process that the node ran just before its command.
     session: String,
+    /// The boot that its host was in then. `None` if any new process will do.
+    boot_id: Option<String>,
     /// Whether the command was started, and is not known to have failed.
     commanded: bool,
+}
+
+/// The boot id of each node's host, by the node's name.
+pub(super) type BootIds = BTreeMap<String, String>;
+
+impl Reboot {
+    fn of(node: &Node, boot_ids: &BootIds, commanded: bool) -> Self {
+        Self { session: node.session.clone(), boot_id: boot_ids.get(&node.name).cloned(), commanded }
+    }
+
+    /// `None` if the node runs a new process, and does not say in which boot.
+    fn has_happened(&self, node: &Node, boot_id: impl FnOnce() -> Option<String>) -> Option<bool> {
+        match &self.boot_id {
+            _ if self.session == node.session => Some(false),
+            Some(before) => Some(boot_id()? != *before),
+            None => Some(true),
+        }
+    }
 }
 
 impl Progress {
@@ -45,28 +65,34 @@ impl Progress {
         self.done.contains(name)
     }
 
-    /// Whether the node is in the wave, and a new process of it has caught up.
-    pub(super) fn is_back(&self, node: &Node) -> bool {
-        node.state == NodeState::Up && self.wave.get(&node.name).is_some_and(|it| it.session != node.session)
+    /// Whether the node is in the wave, and has caught up after its reboot. `boot_id` asks the node for its present one.
+    pub(super) fn is_back(&self, node: &Node, boot_id: impl FnOnce() -> Option<String>) -> bool {
+        let reboot = self.wave.get(&node.name).filter(|_| node.state == NodeState::Up);
+        reboot.is_some_and(|reboot| reboot.has_happened(node, boot_id) == Some(true))
     }
 
-    /// Whether the node is in the wave, and has neither restarted nor gone down after its command.
-    pub(super) fn needs_command(&self, node: &Node) -> bool {
-        let reboot = self.wave.get(&node.name).filter(|reboot| reboot.session == node.session);
-        reboot.is_some_and(|reboot| !reboot.commanded || node.state != NodeState::Away)
+    /// Whether the node is in the wave, and has neither rebooted nor gone down after its command.
+    pub(super) fn needs_command(&self, node: &Node, boot_id: impl FnOnce() -> Option<String>) -> bool {
+        let reboot = self.wave.get(&node.name).filter(|it| !it.commanded || node.state != NodeState::Away);
+        reboot.is_some_and(|reboot| reboot.has_happened(node, boot_id) == Some(false))
     }
 
-    pub(super) fn begin_wave(&mut self, nodes: &[Node]) -> Outcome {
-        let reboot = |node: &Node| Reboot { session: node.session.clone(), commanded: false };
-        self.wave = nodes.iter().map(|node| (node.name.clone(), reboot(node))).collect();
+    /// `boot_ids` has those of the nodes' hosts that must reboot.
+    pub(super) fn begin_wave(&mut self, nodes: &[Node], boot_ids: &BootIds) -> Outcome {
+        self.wave = nodes.iter().map(|node| (node.name.clone(), Reboot::of(node, boot_ids, false))).collect();
         self.save()
     }
 
-    pub(super) fn set_commanded(&mut self, nodes: &[Node], commanded: bool) -> Outcome {
-        for node in nodes {
-            self.wave.insert(node.name.clone(), Reboot { session: node.session.clone(), commanded });
+    pub(super) fn set_commanded(&mut self, nodes: &[Node], boot_ids: &BootIds, commanded: bool) -> Outcome {
+        self.wave.extend(nodes.iter().map(|node| (node.name.clone(), Reboot::of(node, boot_ids, commanded))));
+        self.save()
+    }
+
+    /// Lets any new process count, for a wave that was begun in the belief that its hosts would reboot.
+    pub(super) fn expect_no_reboot(&mut self) {
+        for reboot in self.wave.values_mut() {
+            reboot.boot_id = None;
         }
-        self.save()
     }
 
     pub(super) fn leave_out(&mut self, is_gone: impl Fn(&str) -> bool) -> Outcome {

@@ -2,7 +2,8 @@
 //!
 //! Each wave is recorded in a file before it is rebooted, so a roll that was interrupted resumes where it was. The
 //! next wave begins only when a new process of each node has caught up, and every slot has three good copies again.
-//! A node that is merely up, or has merely rejoined, proves nothing: its reboot may not have begun yet.
+//! A node that is merely up, or has merely rejoined or restarted, proves nothing: its reboot may not have begun yet. So its
+//! host must have a new boot id too.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -15,7 +16,7 @@ use paddock_admin_client::Client;
 use paddock_admin_types::{Kind, MaintenanceReservation, Node, NodeState, Problem};
 use serde_json::json;
 
-use super::progress::{Progress, unusable};
+use super::progress::{BootIds, Progress, unusable};
 use super::reservation::ReservationArgs;
 use crate::context::{Context, Outcome, progress_bar};
 use crate::format::{count, list};
@@ -28,6 +29,9 @@ pub(crate) struct Roll {
     /// $PADDOCK_NODE set to the node's name, and $PADDOCK_ZONE and $PADDOCK_ADDRESS set too
     #[arg(long, value_name = "CMD")]
     exec: String,
+    /// The command restarts only the node's process, so do not wait for its host to reboot
+    #[arg(long)]
+    no_reboot: bool,
     /// How long a wave may take to rejoin and catch up
     #[arg(long, default_value = "30m", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -46,6 +50,9 @@ impl Roll {
         let _only_roll = lock(context.config())?;
         let path = self.progress.clone().unwrap_or_else(|| context.config().with_file_name("roll.json"));
         let mut progress = Progress::load(path)?;
+        if self.no_reboot {
+            progress.expect_no_reboot();
+        }
         let waves = client.maintenance_plan()?.waves;
         let bar = progress_bar(waves.len() as u64);
         if self.restart {
@@ -84,11 +91,11 @@ impl Roll {
         self.await_full_replication(client, bar)?;
         let mut nodes = client.nodes()?;
         nodes.retain(|node| names.contains(&node.name) && node.state != NodeState::Out);
-        progress.begin_wave(&nodes)?;
+        progress.begin_wave(&nodes, &self.boot_ids(client, &nodes)?)?;
         if let Err(problem) = self.reserve(client, &self.reservation.for_nodes(&progress.wave()), began) {
             // The reservation that refused this one may be somebody else's, which a resumed roll must not renew.
             if problem.kind == Kind::Unsafe {
-                progress.begin_wave(&[])?;
+                progress.begin_wave(&[], &BootIds::new())?;
             }
             return Err(problem);
         }
@@ -102,7 +109,9 @@ impl Roll {
         let nodes = client.nodes()?;
         progress
             .leave_out(|name| nodes.iter().all(|node| node.name != name || node.state == NodeState::Out))?;
-        let left = Vec::from_iter(nodes.into_iter().filter(|node| progress.needs_command(node)));
+        let left = Vec::from_iter(
+            nodes.into_iter().filter(|node| progress.needs_command(node, || boot_id_of(client, node))),
+        );
         if !left.is_empty() {
             bar.suspend(|| eprintln!("going on with the interrupted wave"));
             let renewal =
@@ -137,7 +146,8 @@ impl Roll {
         // The reservation may have taken long, and a restart in that time must not pass for the reboot.
         let mut current = client.nodes()?;
         current.retain(|current| nodes.iter().any(|node| node.name == current.name));
-        progress.set_commanded(&current, true)?;
+        let boot_ids = self.boot_ids(client, &current)?;
+        progress.set_commanded(&current, &boot_ids, true)?;
         let children = Vec::from_iter(current.iter().map(|node| (node, self.spawn(node))));
         let mut outcome = Ok(());
         // Every command is waited for, even after one has failed.
@@ -147,12 +157,35 @@ impl Roll {
                 Ok(status) => status.to_string(),
                 Err(error) => error.to_string(),
             };
-            progress.set_commanded(slice::from_ref(node), false)?;
+            progress.set_commanded(slice::from_ref(node), &boot_ids, false)?;
             let message = format!("the command failed for {}, so its wave stays reserved", node.name);
             outcome = outcome
                 .and(Err(Problem::new(Kind::Failed, "exec_failed", message).because(cause).next(RESUME)));
         }
         outcome
+    }
+
+    /// The boots that the wave's hosts must leave. A node that is away cannot be asked, and any new process of it counts.
+    fn boot_ids(&self, client: &Client, wave: &[Node]) -> Outcome<BootIds> {
+        let mut boot_ids = BootIds::new();
+        if self.no_reboot {
+            return Ok(boot_ids);
+        }
+        let ask =
+            |node| client.boot_of(node).map(|boot| boot.boot_id).map_err(|problem| problem.next(RESUME));
+        let is_running = |node: &&Node| matches!(node.state, NodeState::Up | NodeState::CatchingUp);
+        let nodes = client.nodes()?;
+        let elsewhere =
+            nodes.iter().filter(is_running).find(|other| wave.iter().all(|node| node.zone != other.zone));
+        let elsewhere = elsewhere.map(ask).transpose()?;
+        for node in wave.iter().filter(is_running) {
+            let boot_id = ask(node)?;
+            // A host that runs another zone too, as with `paddock dev`, cannot be meant to reboot.
+            if elsewhere.as_ref() != Some(&boot_id) {
+                boot_ids.insert(node.name.clone(), boot_id);
+            }
+        }
+        Ok(boot_ids)
     }
 
     fn spawn(&self, node: &Node) -> io::Result<Child> {
@@ -171,7 +204,10 @@ impl Roll {
     fn await_wave(&self, client: &Client, progress: &mut Progress, bar: &ProgressBar) -> Outcome {
         let began = Instant::now();
         loop {
-            let back = client.nodes()?.into_iter().filter(|node| progress.is_back(node));
+            let back = client
+                .nodes()?
+                .into_iter()
+                .filter(|node| progress.is_back(node, || boot_id_of(client, node)));
             let back = Vec::from_iter(back.map(|node| node.name));
             if !back.is_empty() {
                 client.end_maintenance(&back)?;
@@ -183,7 +219,11 @@ impl Roll {
             }
             if began.elapsed() > self.timeout {
                 let message = format!("{} did not come back from a reboot in time", list(&left));
-                return Err(Problem::new(Kind::TimedOut, "timed_out", message).next(RESUME));
+                let hint =
+                    if self.no_reboot { "" } else { "; add --no-reboot if it only restarts the process" };
+                return Err(
+                    Problem::new(Kind::TimedOut, "timed_out", message).next(format!("{RESUME}{hint}"))
+                );
             }
             bar.set_message(format!("waiting for {}", list(&left)));
             thread::sleep(Duration::from_millis(250));
@@ -199,6 +239,11 @@ impl Roll {
         );
         waited.map(drop).map_err(|problem| problem.next(RESUME))
     }
+}
+
+/// The boot in which the node's listed process runs, if that process answers.
+fn boot_id_of(client: &Client, node: &Node) -> Option<String> {
+    client.boot_of(node).ok().filter(|boot| boot.session == node.session).map(|boot| boot.boot_id)
 }
 
 /// Keeps a second roll on this host from mistaking this one's wave for an interrupted one. Rolls from other

@@ -1,6 +1,7 @@
 //! Clusters that are set up the way an operator does it: `init`, tokens and `join`, one host at a time.
 
 mod daemon;
+mod reboots;
 mod requests;
 mod revocation;
 mod rogue;

@@ -1,11 +1,12 @@
 //! The `/self` routes. They concern only the node that answers, and so need no quorum, except to start a scrub.
 
+use std::fs;
 use std::net::SocketAddr;
 
 use axum::Json;
 use axum::extract::State;
 use paddock_admin_types::WebPageAddress;
-use paddock_admin_types::{EpochRecord, ForceQuorum, Scrub, VoterStatus};
+use paddock_admin_types::{Boot, EpochRecord, ForceQuorum, Kind, Problem, Scrub, VoterStatus};
 use paddock_consensus::RunningVoter;
 use paddock_membership::Session;
 use paddock_types::NodeId;
@@ -68,6 +69,17 @@ async fn scrub_progress(Cluster { handle, .. }: &Cluster, start: bool) -> JsonRe
         repairing: progress.blocks_left.is_none(),
         unrepaired_blocks: progress.blocks_left.unwrap_or_default(),
     }))
+}
+
+/// Show which boot of its host this node runs in
+#[utoipa::path(get, path = "/self/boot", responses((status = OK, body = Boot)))]
+pub(super) async fn boot(State(cluster): State<Cluster>) -> JsonResult<Boot> {
+    cluster.confirm_caller().await?;
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").map_err(|error| {
+        Problem::new(Kind::Failed, "no_boot_id", "the node cannot read its host's boot id").because(error)
+    })?;
+    let session = format!("{:016x}", cluster.handle.attachment().session.0);
+    Ok(Json(Boot { session, boot_id: boot_id.trim().to_owned() }))
 }
 
 /// Show where this node serves the web page

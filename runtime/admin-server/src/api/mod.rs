@@ -142,6 +142,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(credentials::revocations, credentials::revoke))
         .routes(routes!(credentials::known))
         .routes(routes!(local::epochs))
+        .routes(routes!(local::boot))
         .routes(routes!(local::page))
         .routes(routes!(local::scrub, local::start_scrub))
         .routes(routes!(local::force_quorum));

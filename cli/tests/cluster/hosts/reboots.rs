@@ -1,0 +1,57 @@
+//! A roll over hosts that each have a boot id of their own.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use super::Site;
+use crate::rig::{Background, PADDOCK, until};
+
+impl Site {
+    /// Restarts the node in a mount namespace in which the kernel seems to have this boot id.
+    fn restart_in_boot(&mut self, name: &str, boot_id: &str) {
+        self.stop(name);
+        fs::write(self.path(&format!("{name}/boot_id")), boot_id).unwrap();
+        let script = format!(
+            "mount --bind {name}/boot_id /proc/sys/kernel/random/boot_id && exec \"$0\" node run {name}/node.toml"
+        );
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", &script, PADDOCK]).current_dir(self.path(""));
+        self.start_with(name, command);
+        self.run("wait --timeout 120s");
+    }
+
+    /// A roll whose command only notes the request, like `systemctl reboot --no-block`.
+    fn roll(&self, options: &str) -> Command {
+        let mut roll = self.command(&format!("maintenance roll {options} --exec"));
+        roll.arg("echo {} >> asked").stderr(Stdio::null());
+        roll
+    }
+
+    fn asked(&self) -> String {
+        fs::read_to_string(self.path("asked")).unwrap_or_default().replace('\n', " ")
+    }
+}
+
+#[test]
+fn as_root_a_roll_does_not_take_a_restart_of_the_process_for_its_host_s_reboot() {
+    let mut site = Site::with_nodes(3);
+    site.restart_in_boot("n1", "first");
+    site.restart_in_boot("n2", "another host's");
+    let first = Background::spawn(&mut site.roll(""));
+    until("n1 is told to reboot", || site.asked() == "n1 ");
+    site.restart_in_boot("n1", "first");
+    drop(first);
+
+    // With its time limit, a resumed roll has looked at the wave for certain.
+    assert_eq!(site.roll("--timeout 1s").status().unwrap().code(), Some(7));
+    assert_eq!(site.asked(), "n1 n1 ", "the next zone was rebooted before n1 was");
+
+    site.restart_in_boot("n1", "second");
+    let second = Background::spawn(&mut site.roll(""));
+    until("n2 is told to reboot", || site.asked() == "n1 n1 n2 ");
+    drop(second);
+
+    site.restart_in_boot("n2", "another host's");
+    let _third = Background::spawn(&mut site.roll("--no-reboot"));
+    until("a restart is enough", || site.asked() == "n1 n1 n2 n3 ");
+}
