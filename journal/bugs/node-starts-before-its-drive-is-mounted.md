@@ -26,3 +26,6 @@ On a new file system, the operator or `replace-drive` has to make a data folder 
 
 By reading: if the data folder is a link to a mount point, systemd waited only for the link's own file system. The generator now names the link's target too
 (`as_root_the_unit_waits_for_the_mount_that_a_linked_data_folder_leads_to`, which checks the settings and boots nothing). It cannot see a link on a file system that is itself mounted later.
+
+Generators run before most mounts, so a link to a folder *on* the drive led nowhere, and the unit did not wait. What is missing is now taken as written. A target under `/home` is made visible to the
+service, and a link that root has not made gets no bind mount (`as_root_the_unit_s_settings_follow_root_s_link_to_a_drive_that_is_not_mounted_yet_and_nobody_else_s`, which boots nothing either).

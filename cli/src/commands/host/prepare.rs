@@ -70,12 +70,18 @@ impl UnitSettings {
         let data = quoted(&node.data);
         // Otherwise the node could start on the empty mount point, and take its drive for wiped.
         println!("[Unit]\nRequiresMountsFor={data}");
-        // systemd follows no link to find the mount.
-        if let Some(target) = rooted::resolve(&node.data).ok().filter(|target| *target != node.data) {
+        // Root makes the bind mounts below, and would follow any link for them.
+        let target = rooted::resolve(&node.data).map_err(failed("bad_config"))?;
+        let mut paths = vec![node.data];
+        // To find the mount, systemd follows no link.
+        if !paths.contains(&target) {
             println!("RequiresMountsFor={}", quoted(&target));
+            paths.push(target);
         }
-        if ["/home", "/root"].iter().any(|hidden| node.data.starts_with(hidden)) {
-            println!("[Service]\nProtectHome=tmpfs\nBindPaths={data}");
+        for path in
+            paths.iter().filter(|path| ["/home", "/root"].iter().any(|hidden| path.starts_with(hidden)))
+        {
+            println!("[Service]\nProtectHome=tmpfs\nBindPaths={}", quoted(path));
         }
         Ok(())
     }

@@ -5,16 +5,19 @@
 //! descriptors, and only root's own links are followed.
 
 use std::ffi::OsStr;
+use std::fs::Metadata;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, FileType, Gid, Mode, OFlags, Uid};
 use rustix::io::Errno;
 
 /// As in the kernel.
 const MAX_LINKS: usize = 40;
+const FOREIGN_LINK: &str = "is a symbolic link that root has not made";
 
 /// Makes the user the owner of the file, folder or device.
 pub(super) fn give(path: &Path, user: Uid, group: Gid) -> io::Result<()> {
@@ -22,10 +25,40 @@ pub(super) fn give(path: &Path, user: Uid, group: Gid) -> io::Result<()> {
     Ok(rustix::fs::chownat(target, "", Some(user), Some(group), AtFlags::EMPTY_PATH)?)
 }
 
-/// The path without its links.
+/// The path without its links. What does not exist is taken as it is written, since its drive may not be mounted yet.
 pub(super) fn resolve(path: &Path) -> io::Result<PathBuf> {
-    let target = Walk { creates: false, links: 0 }.open(path)?;
-    std::fs::read_link(format!("/proc/self/fd/{}", target.as_raw_fd()))
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MAX_LINKS {
+        match follow_first_link(&path)? {
+            Followed::Link(next) => path = next,
+            Followed::Nothing(resolved) => return Ok(resolved),
+        }
+    }
+    Err(Errno::LOOP.into())
+}
+
+enum Followed {
+    Link(PathBuf),
+    Nothing(PathBuf),
+}
+
+fn follow_first_link(path: &Path) -> io::Result<Followed> {
+    let (mut walked, mut rest) = (PathBuf::new(), path.components());
+    while let Some(name) = rest.next() {
+        if name == Component::ParentDir {
+            walked.pop();
+            continue;
+        }
+        let next = walked.join(name);
+        match next.symlink_metadata().ok().filter(Metadata::is_symlink) {
+            Some(link) if link.uid() == 0 => {
+                return Ok(Followed::Link(walked.join(next.read_link()?).join(rest)));
+            }
+            Some(_) => return Err(io::Error::other(format!("{} {FOREIGN_LINK}", next.display()))),
+            None => walked = next,
+        }
+    }
+    Ok(Followed::Nothing(walked))
 }
 
 /// Creates the folder durably, with any that are missing above it.
@@ -62,7 +95,7 @@ impl Walk {
         match FileType::from_raw_mode(found.st_mode) {
             FileType::Directory => Ok(entry),
             _ if found.st_nlink > 1 => refusal("has further hard links"),
-            FileType::Symlink if found.st_uid != 0 => refusal("is a symbolic link that root has not made"),
+            FileType::Symlink if found.st_uid != 0 => refusal(FOREIGN_LINK),
             FileType::Symlink if self.links == MAX_LINKS => Err(Errno::LOOP.into()),
             FileType::Symlink => {
                 self.links += 1;

@@ -80,6 +80,21 @@ fn as_root_the_unit_waits_for_the_mount_that_a_linked_data_folder_leads_to() {
 }
 
 #[test]
+fn as_root_the_unit_s_settings_follow_root_s_link_to_a_drive_that_is_not_mounted_yet_and_nobody_else_s() {
+    let site = Site::founded();
+    fs::remove_dir_all(site.path("n1/data")).unwrap();
+    std::os::unix::fs::symlink("/home/unmounted/data", site.path("n1/data")).unwrap();
+
+    let settings = site.run("unit-settings n1/node.toml");
+    for setting in ["RequiresMountsFor", "BindPaths"] {
+        assert!(settings.contains(&format!("{setting}=\"/home/unmounted/data\"")), "{settings}");
+    }
+
+    std::os::unix::fs::lchown(site.path("n1/data"), Some(65534), None).unwrap();
+    assert!(site.refusal("", "unit-settings n1/node.toml").contains("root has not made"));
+}
+
+#[test]
 fn as_root_prepare_follows_no_link_that_the_service_s_user_can_make() {
     let site = Site::founded();
     let prepare = "prepare nobody n1/node.toml";
