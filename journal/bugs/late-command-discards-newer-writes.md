@@ -33,4 +33,4 @@ The encodings of commands, disks and the state have changed.
 
 Every command was read against the tables of what voids it, with the rules for holds, bars, migrations and copies. No late command was found that loses a write. Two faults
 [in revocations](revocation-is-kept-out-or-comes-late.md) were found and fixed, and [a gateway can keep its eviction out of date](gateway-keeps-its-eviction-out-of-date.md). The guard that withdraws a
-proposal when its caller hangs up was only read.
+proposal when its caller hangs up is checked by `an_event_is_withdrawn_when_the_last_of_its_callers_stops_waiting`.

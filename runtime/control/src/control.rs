@@ -250,3 +250,57 @@ impl FrameEncoder {
         self.last.clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::{Context, Waker};
+
+    use paddock_credentials::{Authority, Role};
+    use paddock_event_loop::Clock;
+    use paddock_learner::{Config, Tuning};
+    use paddock_membership::{Format, Session};
+
+    use super::*;
+    use crate::Parts;
+
+    impl<M: ControlMachine> ControlThread<M> {
+        fn empty_mailbox(&mut self) {
+            for input in self.plane.control.mailbox.take() {
+                self.handle_input(self.plane.clock.now(), input);
+            }
+        }
+    }
+
+    #[test]
+    fn an_event_is_withdrawn_when_the_last_of_its_callers_stops_waiting() {
+        let credential = &Authority::generate().unwrap().issue(Role::Gateway, "g1").unwrap();
+        let config = &Config {
+            cluster: credential.cluster(),
+            name: "g1".to_owned(),
+            role: paddock_learner::Role::Gateway,
+            session: Session(1),
+            serial: 1,
+            contacts: vec!["127.0.0.1:1".to_owned()],
+            tuning: Tuning::default(),
+        };
+        let (clock, format, revoked_nodes) = (Clock::start(), Format::NEWEST, Arc::default());
+        let task = ControlTask::for_gateway(config.clone(), clock.now()).unwrap();
+        let parts =
+            Parts { config, format, clock, credential, revoked_nodes, source: None, task, node: None };
+        let (plane, mut thread, _) = ControlPlane::build(parts).unwrap();
+        let id = ProposalId(7);
+        let [first, second] = [(); 2].map(|()| {
+            let mut waiting = Box::pin(plane.submit_while_awaited(id, Event::Barrier));
+            assert!(waiting.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            waiting
+        });
+
+        drop(first);
+        thread.empty_mailbox();
+        assert!(thread.submitted.contains_key(&id));
+
+        drop(second);
+        thread.empty_mailbox();
+        assert!(!thread.submitted.contains_key(&id));
+    }
+}
