@@ -22,4 +22,5 @@ One small file beside the gateway's credential, or in its state folder.
 
 ## Attack
 
-Only read. A save that fails is logged, and is not tried again until the voters change or the gateway restarts.
+By reading: a save that failed was not tried again until the voters changed. It now is, after a second and then less and less often
+(`a_gateway_saves_the_voters_once_it_can_although_they_have_not_changed_since_it_could_not`).

@@ -15,6 +15,9 @@ use crate::seed_peers::SeedPeersFile;
 
 /// Entries can come by the thousand each second, and hardly any changes the voters.
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
+/// After a save has failed. The folder may be read-only for good, and each try logs a warning.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
 /// The configured contacts, and then the saved ones.
 pub(crate) fn with_saved(configured: &[SocketAddr], file: &SeedPeersFile) -> Vec<SocketAddr> {
@@ -24,16 +27,20 @@ pub(crate) fn with_saved(configured: &[SocketAddr], file: &SeedPeersFile) -> Vec
 
 /// Saves the voters' addresses whenever they change.
 pub(crate) async fn follow(views: Arc<Views>, file: SeedPeersFile) {
-    let (mut position, mut saved) = (Position(0), file.load());
+    let (mut position, mut saved, mut retry_delay) = (Position(0), file.load(), MIN_RETRY_DELAY);
     loop {
         let view = views.reach(position).await;
-        position = view.position().next();
         let voters = view.voters().filter_map(|voter| view.member(voter));
         let addresses = Vec::from_iter(voters.map(|member| member.address.clone()));
         if !addresses.is_empty() && addresses != saved {
-            file.save(&addresses);
-            saved = addresses;
+            if !file.save(&addresses) {
+                sleep(retry_delay).await;
+                retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+                continue;
+            }
+            (saved, retry_delay) = (addresses, MIN_RETRY_DELAY);
         }
+        position = view.position().next();
         sleep(MIN_INTERVAL).await;
     }
 }

@@ -38,7 +38,7 @@ impl NodeDriver<Control> for Node {
 
     fn save_seed_peers(&self, addresses: &[String]) {
         let (file, addresses) = (self.seed_peers.clone(), addresses.to_vec());
-        run_aside("seed-peers", move || file.save(&addresses));
+        run_aside("seed-peers", move || _ = file.save(&addresses));
     }
 
     fn rejoined(&self, epoch: Epoch, forfeited: Vec<SlotId>) {

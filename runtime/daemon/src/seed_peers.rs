@@ -28,9 +28,12 @@ impl SeedPeersFile {
         text.lines().filter(|line| line.parse::<SocketAddr>().is_ok()).map(str::to_owned).collect()
     }
 
-    pub(crate) fn save(&self, addresses: &[String]) {
-        if let Err(error) = paddock_durable::replace(&self.0, addresses.join("\n") + "\n") {
+    /// Returns whether it succeeded, and logs why not.
+    pub(crate) fn save(&self, addresses: &[String]) -> bool {
+        let saved = paddock_durable::replace(&self.0, addresses.join("\n") + "\n");
+        if let Err(error) = &saved {
             warn!("cannot write {}: {error}; list other nodes under `contacts` instead", self.0.display());
         }
+        saved.is_ok()
     }
 }

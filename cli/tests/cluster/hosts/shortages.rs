@@ -3,9 +3,10 @@
 use std::fs;
 use std::process::Command;
 
+use paddock_credentials::Credential;
 use paddock_daemon::Config;
 
-use super::Site;
+use super::{Site, join_gateway};
 use crate::rig::{PADDOCK, succeed, until, without_descriptors};
 
 #[test]
@@ -54,4 +55,19 @@ fn as_root_a_node_that_can_start_no_thread_answers_the_operator_and_stops_cleanl
     succeed(&mut shell(&site, &format!("prlimit --nproc=1 --pid {}", site.pid("n1").as_raw_nonzero())));
     assert!(site.status().quorum);
     assert!(site.stop("n1").success());
+}
+
+#[test]
+fn a_gateway_saves_the_voters_once_it_can_although_they_have_not_changed_since_it_could_not() {
+    let mut site = Site::with_nodes(1);
+    let cluster = Credential::load(&site.path("n1/node.pem")).unwrap().authority();
+    let file = site.path(&format!("g1/voters-{:.16}", cluster.to_string()));
+    site.run_with(&site.run("token create --role gateway"), &join_gateway("g1"));
+    fs::create_dir(&file).unwrap();
+    site.start("gateway", "g1");
+    until("the save has failed", || site.log("g1").contains("cannot write"));
+
+    fs::remove_dir(&file).unwrap();
+
+    until("the voters are saved", || file.exists());
 }
