@@ -45,6 +45,7 @@ The last three holes have one cause: a layer is sealed on the gateway's word. Th
 **What remains.** A reader that cannot hear one holder cannot know what that holder was given. We chose to serve the read. It could be
 closed by having a holder that was away discard whatever the other two lack, but a store cannot lower a block's version, and emptying
 the layer instead would break the promise that a reboot copies only what was missed. A snapshot shows `reconciled` once it is beyond this.
+That gap [was closed later](bugs/snapshot-cannot-be-read-while-a-replica-is-away.md).
 
 **Cost.** Every block that is new in a snapshot is read once from each holder. Measured once, with a debug build, three nodes and data in
 memory, on a machine with a load average of 46 on 32 cores. The snapshot of 1 GiB returned in 15 ms, and was reconciled after 11.6 s.

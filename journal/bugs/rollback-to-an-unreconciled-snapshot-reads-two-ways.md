@@ -20,7 +20,7 @@ Refusing the rollback would have been simpler, but would also have kept the snap
 
 ## Cost
 
-After such a rollback, reads and partial writes on another host wait for the reconciliation, and so for a replica that is away. So does the coalescing of
+After such a rollback, reads and partial writes on another host wait for the reconciliation. So does the coalescing of
 that snapshot, if it is removed. One more field in a disk's history.
 
 ## Test

@@ -7,16 +7,16 @@ on another host was still waiting after 90 s. Two nodes had no space to catch up
 
 ## Cause
 
-Other hosts [wait until a snapshot is reconciled](unreconciled-snapshot-reads-two-ways.md). That needs all three replicas to hold the same blocks, and a full one cannot store those that it missed.
+Other hosts [wait until a snapshot is reconciled](unreconciled-snapshot-reads-two-ways.md), and that waited until all three replicas had caught up.
 
-## What was tried
+## Fix
 
-No fix was built. Reading without the full replica would bring back the bug that the wait cures. A safe way needs a new rule: reconcile from two replicas, and have the third drop its copy of the layer.
+A reconciliation compares whatever each replica has. It only needs each winner to be on two of them. A node that is too full to be rebuilt is [left out](snapshot-cannot-be-read-while-a-replica-is-away.md).
 
 ## Cost
 
-None.
+With one replica away, the other two must both store every block. If one of them is too full for that, the reconciliation waits for space or for the third.
 
 ## Test
 
-*sim* `another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up`, which is expected to fail.
+*sim* `another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up`

@@ -20,8 +20,8 @@ A disk itself is still read without waiting, [unless it was rolled back](rollbac
 
 ## Cost
 
-A snapshot that is taken while one of its replicas is away cannot be read on other hosts, nor can its clones boot there, until that replica is back or replaced
-and the new data has been compared, at 96 MiB a second. Snapshots that only nodes' own gateways wrote are not affected. One more field in each layer's record.
+A snapshot cannot be read on other hosts, nor can its clones boot there, until the new data has been compared, at 96 MiB a second.
+At first that [waited for all three replicas](snapshot-cannot-be-read-while-a-replica-is-away.md). Snapshots that only nodes' own gateways wrote are not affected. One more field in each layer's record.
 
 ## Test
 
@@ -31,4 +31,4 @@ and the new data has been compared, at 96 MiB a second. Snapshots that only node
 ## Attack
 
 Followed a layer's writers through coalescing, reopening, flattening and a rollback, by reading. Only [the rollback](rollback-to-an-unreconciled-snapshot-reads-two-ways.md) got round the wait, and is fixed.
-The two mutants of this fix each fail their story. A reconciliation yields to its disk's coalesces and flattening, so readers also wait for whatever holds those up.
+The two mutants of this fix each fail their story.

@@ -6,16 +6,17 @@ In the simulator. No drive could read one block of a layer that was being coales
 
 ## Cause
 
-A disk has one transfer at a time, and a reconciliation comes last. [The coalesce waits](coalesce-gives-up-a-block-that-no-drive-can-read.md), and other hosts wait for the reconciliation.
+A disk had one transfer at a time, and a reconciliation came last. [The coalesce waits](coalesce-gives-up-a-block-that-no-drive-can-read.md), and other hosts wait for the reconciliation.
 
-## What was tried
+## Fix
 
-No fix. The reconciliation cannot simply go first, because it waits for absent replicas, and a coalesce must not.
+A reconciliation runs beside the coalesce or flattening. Putting it first would have let frequent snapshots restart a long coalesce for ever.
+A coalesce now waits until its source is reconciled, so its destination no longer inherits that need.
 
 ## Cost
 
-None.
+Removing a snapshot that is not reconciled, or a disk's only one, reads the newer layer from each replica before it is copied.
 
 ## Test
 
-`a_coalesce_that_waits_for_an_unreadable_block_keeps_no_host_from_a_new_snapshot`, which is expected to fail.
+`a_coalesce_that_waits_for_an_unreadable_block_keeps_no_host_from_a_new_snapshot`, `a_coalesce_waits_until_its_source_is_reconciled`

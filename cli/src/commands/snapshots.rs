@@ -154,7 +154,7 @@ pub(super) fn await_reconciliation(client: &Client, name: &SnapshotName) -> Outc
     let disk = poll_while(client, disk, |disk| is_unreconciled(disk) && began.elapsed() < QUIET_WAIT)?;
     if is_unreconciled(&disk) {
         eprintln!(
-            "waiting to export {name}: its replicas are being compared, and all must be up for that\n  \
+            "waiting to export {name}: its replicas are being compared\n  \
              to take its host's word instead: run this there, with --unreconciled"
         );
     }

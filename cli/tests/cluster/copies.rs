@@ -5,15 +5,16 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use paddock_admin_types::Disk;
-use paddock_dev::Partition;
+use paddock_dev::{Options, Partition};
 use paddock_load::nbd::{self, Error, Map, Mapper};
 use paddock_load::{Client, Uri};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::nbd::small_cluster;
-use crate::rig::{PADDOCK, Rig, WAIT_TIMEOUT, until};
+use crate::rig::{self, PADDOCK, Rig, WAIT_TIMEOUT, until};
 
 /// More than one request of a copy carries.
 const IMAGE_BYTES: usize = 20 << 20;
@@ -200,9 +201,10 @@ fn an_export_keeps_a_guest_on_its_own_host_out_until_it_ends() {
 
 #[test]
 fn the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_told_not_to() {
-    let rig = small_cluster(1);
+    // The comparison waits for a paused node until its lease has run out.
+    let rig = Rig::with(&Options { nodes: 3, gateways: 1, lease: Duration::from_secs(30), ..rig::options() });
     rig.run(&format!("disk import {} vm", image(&rig, 1).display()));
-    rig.stop(&["n3"]).unwrap();
+    rig.pause(&["n3"]).unwrap();
     rig.run("disk snapshot vm monday");
     let export = |file: &str| format!("disk export vm@monday {}", rig.dir().join(file).display());
 
@@ -211,8 +213,22 @@ fn the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_t
     let mut said = BufReader::new(careful.stderr.take().unwrap()).lines();
     assert!(said.next().is_some_and(|line| line.unwrap().contains("waiting")), "the export did not wait");
     rig.run(&format!("{} --unreconciled", export("hasty")));
-    rig.start(&["n3"]).unwrap();
+    rig.resume(&["n3"]).unwrap();
     assert!(careful.wait().unwrap().success());
+}
+
+#[test]
+fn a_snapshot_is_exported_while_a_replica_is_away() {
+    let rig = small_cluster(1);
+    let (original, exported) = (image(&rig, 1), rig.dir().join("exported"));
+    rig.run(&format!("disk import {} vm", original.display()));
+    rig.stop(&["n3"]).unwrap();
+    rig.run("disk snapshot vm monday");
+
+    let mut export = spawn(rig.command(&format!("disk export vm@monday {}", exported.display())));
+
+    until("the export has ended", || export.try_wait().unwrap().is_some());
+    assert!(fs::read(exported).unwrap() == fs::read(original).unwrap());
 }
 
 #[test]

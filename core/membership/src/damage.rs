@@ -51,7 +51,7 @@ impl State {
             return false;
         };
         let has_quiesced = disk.attachment.is_none() || stamp.generation < disk.generation;
-        disk.history.transfer.is_none() && (layer != disk.top || (has_quiesced && !disk.unclean))
+        disk.history.transfers().next().is_none() && (layer != disk.top || (has_quiesced && !disk.unclean))
     }
 
     /// The blocks that are damaged on every running replica. At least two replicas must list a block, because

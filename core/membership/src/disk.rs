@@ -95,6 +95,8 @@ pub struct Layer {
     /// Blocks of this generation and later were sealed because a gateway said that the replicas agree on
     /// them. A gateway may lie, and no node has compared the replicas yet (reconciliation rule).
     pub unreconciled_since: Option<Generation>,
+    /// The generation that began when the layer was last sealed. Only a coalesce brings it later stamps.
+    pub sealed_at: Generation,
     /// Who can have made the replicas disagree since they were last compared.
     pub writers: Writers,
 }
@@ -125,7 +127,14 @@ impl Writers {
 
 impl Layer {
     pub(crate) fn new(lineage: Lineage, parent: Option<LayerId>, writable_since: Generation) -> Self {
-        Self { lineage, parent, writable_since, unreconciled_since: None, writers: Writers::None }
+        Self {
+            lineage,
+            parent,
+            writable_since,
+            unreconciled_since: None,
+            sealed_at: Generation::default(),
+            writers: Writers::None,
+        }
     }
 }
 

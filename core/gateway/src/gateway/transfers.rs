@@ -1,5 +1,7 @@
 //! Runs the transfers that fall to the node which this gateway is part of.
 
+use std::ops::RangeInclusive;
+
 use paddock_membership::{Disk, Transfer};
 use paddock_types::{DiskId, GatewayId};
 
@@ -11,40 +13,45 @@ use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
 
 impl Gateway {
-    /// Begins the disk's transfer, if it falls to this node and has not begun.
-    pub(super) fn begin_transfer(&mut self, disk: DiskId) {
-        if !self.copiers.contains_key(&disk)
-            && let Some(transfer) = self.own_transfer(disk)
-        {
-            self.copiers_begun += 1;
-            self.copiers.insert(disk, (self.copiers_begun, Copier::new(&self.cx.view, transfer)));
-            self.advance_transfer(disk);
+    /// Begins those of the disk's transfers that fall to this node and have not begun.
+    pub(super) fn begin_transfers(&mut self, disk: DiskId) {
+        for transfer in self.own_transfers(disk) {
+            if self.copiers.range(of_disk(disk)).all(|(_, copier)| copier.transfer != transfer) {
+                self.copiers_begun += 1;
+                self.copiers.insert((disk, self.copiers_begun), Copier::new(&self.cx.view, transfer));
+                self.advance_transfers(disk);
+            }
         }
     }
 
     /// Ends the transfers that the view no longer gives this node, and begins the same disks' next ones.
     pub(super) fn review_transfers(&mut self) {
-        for disk in Vec::from_iter(self.copiers.keys().copied()) {
-            if self.own_transfer(disk) != Some(self.copiers[&disk].1.transfer) {
-                self.copiers.remove(&disk);
-                self.begin_transfer(disk);
-            }
+        let is_over = |(&key @ (disk, _), copier): (&(DiskId, u64), &Copier)| {
+            (!self.own_transfers(disk).contains(&copier.transfer)).then_some(key)
+        };
+        let over = Vec::from_iter(self.copiers.iter().filter_map(is_over));
+        for key in &over {
+            self.copiers.remove(key);
+        }
+        for (disk, _) in over {
+            self.begin_transfers(disk);
         }
     }
 
-    pub(super) fn advance_transfer(&mut self, disk: DiskId) {
-        let Some((number, copier)) = self.copiers.get_mut(&disk) else { return };
+    pub(super) fn advance_transfers(&mut self, disk: DiskId) {
         // A stop waits until the replicas have answered everything, which more copying would put off.
         if self.cx.is_stopping {
             return;
         }
-        while let Some((step, piece)) = copier.next(&self.cx, &mut self.reconciliation_pace) {
-            let requester = Requester::Copier { copier: *number, step };
-            self.operations.start(&self.cx, IoTarget::Transfer(disk), piece, requester);
-        }
-        copier.announce(&mut self.cx, disk);
-        if let Some(at) = copier.wake_at(self.cx.now) {
-            self.timers.insert((at, disk));
+        for (&(_, number), copier) in self.copiers.range_mut(of_disk(disk)) {
+            while let Some((step, piece)) = copier.next(&self.cx, &mut self.reconciliation_pace) {
+                let requester = Requester::Copier { copier: number, step };
+                self.operations.start(&self.cx, IoTarget::Transfer(disk), piece, requester);
+            }
+            copier.announce(&mut self.cx, disk);
+            if let Some(at) = copier.wake_at(self.cx.now) {
+                self.timers.insert((at, disk));
+            }
         }
     }
 
@@ -55,17 +62,23 @@ impl Gateway {
         step: Step,
         result: Result<PieceResult, IoError>,
     ) {
-        if let Some((current, copier)) = self.copiers.get_mut(&disk)
-            && *current == number
-        {
+        if let Some(copier) = self.copiers.get_mut(&(disk, number)) {
             copier.ended(&self.cx, step, result);
-            self.advance_transfer(disk);
+            self.advance_transfers(disk);
         }
     }
 
-    fn own_transfer(&self, disk: DiskId) -> Option<Transfer> {
-        let disk @ Disk { history, .. } = self.cx.view.disk(disk)?;
-        let node = self.cx.view.member(self.cx.view.transfer_node(disk)?)?;
-        history.transfer.filter(|_| GatewayId::of(&node.name) == self.cx.me.gateway)
+    fn own_transfers(&self, disk: DiskId) -> Vec<Transfer> {
+        let view = &self.cx.view;
+        let is_own = |disk: &&Disk| {
+            let node = view.transfer_node(disk).and_then(|node| view.member(node));
+            node.is_some_and(|node| GatewayId::of(&node.name) == self.cx.me.gateway)
+        };
+        view.disk(disk).filter(is_own).into_iter().flat_map(|disk| view.ready_transfers(disk)).collect()
     }
+}
+
+/// The keys of one disk's copiers.
+fn of_disk(disk: DiskId) -> RangeInclusive<(DiskId, u64)> {
+    (disk, 0)..=(disk, u64::MAX)
 }

@@ -1,5 +1,5 @@
 //! Carries out a transfer: the copying by which a layer is coalesced into another, or a clone is flattened,
-//! or the comparison by which a sealed layer is reconciled.
+//! or the comparison by which a sealed layer is reconciled or inspected.
 //!
 //! Only the gateway inside a node does this, because a transfer writes into layers that snapshots show.
 //!
@@ -10,12 +10,12 @@
 //! The work goes from coarse to fine, so that its cost follows the data that is stored: it lists the objects
 //! in each slot, finds the written blocks of each object, and copies those.
 
-use std::collections::BTreeSet;
-use std::iter;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use std::{iter, mem};
 
-use paddock_membership::{Disk, Event, State, Transfer, TransferSource};
-use paddock_types::{BlockRange, DiskId, Generation, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
+use paddock_membership::{Disk, Event, Outsider, State, Transfer, TransferSource, slot_of};
+use paddock_types::{BlockRange, DiskId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
 
 use crate::IoError;
 use crate::context::Context;
@@ -67,6 +67,8 @@ pub(crate) struct Copier {
     steps: Vec<Step>,
     /// The objects that earlier lineages have listed. An object is copied through all lineages at once.
     listed: BTreeSet<ObjectIndex>,
+    /// The outsider with which the work on each slot was begun, where there was one.
+    outsiders: BTreeMap<SlotId, Outsider>,
     running: usize,
     /// When to start the next step, or to propose the end again.
     resume_at: Time,
@@ -82,8 +84,8 @@ pub(crate) enum Step {
 impl Copier {
     pub(crate) fn new(state: &State, transfer: Transfer) -> Self {
         let lineages = sources(state, transfer).map(|(lineage, _)| lineage).collect();
-        let (steps, listed) = Default::default();
-        Self { transfer, lineages, steps, listed, running: 0, resume_at: Time::ZERO }
+        let (steps, listed, outsiders) = Default::default();
+        Self { transfer, lineages, steps, listed, outsiders, running: 0, resume_at: Time::ZERO }
     }
 
     pub(crate) fn wake_at(&self, now: Time) -> Option<Time> {
@@ -93,13 +95,18 @@ impl Copier {
     /// The next step to run, if one may start now. Its result goes to [`Copier::ended`].
     pub(crate) fn next(&mut self, cx: &Context, pace: &mut ReconciliationPace) -> Option<(Step, Piece)> {
         while self.running == 0 && self.steps.is_empty() {
-            let lineage = self.lineages.pop()?;
-            let slots = cx.view.disk_of(lineage).map(Disk::slots).unwrap_or_default();
-            self.steps.extend(slots.into_iter().map(|slot| Step::List {
-                lineage,
-                slot,
-                from: ObjectIndex(0),
-            }));
+            if let Some(lineage) = self.lineages.pop() {
+                for slot in cx.view.disk_of(lineage).map(Disk::slots).unwrap_or_default() {
+                    self.begin_slot(&cx.view, lineage, slot);
+                }
+            } else if let TransferSource::Replicas(_) = self.transfer.from {
+                // What was found without a replica holds only while that stays out.
+                let is_back = |it: &&Outsider| !cx.view.is_still_outsider(self.transfer, it.slot, Some(**it));
+                let slot = self.outsiders.values().find(is_back)?.slot;
+                self.begin_slot(&cx.view, cx.view.layer(self.transfer.into)?.lineage, slot);
+            } else {
+                return None;
+            }
         }
         let most =
             if let Step::List { .. } = self.steps.last()? { MAX_RUNNING_LISTINGS } else { MAX_RUNNING_STEPS };
@@ -108,23 +115,37 @@ impl Copier {
         }
         let (step, transfer) = (self.steps.pop()?, self.transfer);
         self.running += 1;
-        if let TransferSource::Replicas(_) = transfer.from {
+        if transfer.from.is_comparison() {
             self.resume_at = pace.charge(cx, step);
         }
+        let outsider = self.place(&cx.view, step).and_then(|(_, slot)| self.outsiders.get(&slot).copied());
         let (index, range, purpose) = match step {
             Step::List { lineage, slot, from } => {
-                (from, BlockRange::OBJECT, Purpose::List { transfer, lineage, slot })
+                (from, BlockRange::OBJECT, Purpose::List { transfer, lineage, slot, outsider })
             }
             Step::FindBlocks { index } => {
-                (index, BlockRange::OBJECT, Purpose::Transfer { transfer, copy: false })
+                (index, BlockRange::OBJECT, Purpose::Transfer { transfer, copy: false, outsider })
             }
-            Step::Copy { index, range } => (index, range, Purpose::Transfer { transfer, copy: true }),
+            Step::Copy { index, range } => {
+                (index, range, Purpose::Transfer { transfer, copy: true, outsider })
+            }
         };
         Some((step, Piece { index, range, purpose }))
     }
 
     pub(crate) fn ended(&mut self, cx: &Context, step: Step, result: Result<PieceResult, IoError>) {
         self.running -= 1;
+        if self.is_needless(&cx.view, step) {
+            return;
+        }
+        if let Some((lineage, slot)) = self.place(&cx.view, step)
+            && !cx.view.is_still_outsider(self.transfer, slot, self.outsiders.get(&slot).copied())
+        {
+            let mut steps = mem::take(&mut self.steps);
+            steps.retain(|&step| self.place(&cx.view, step) != Some((lineage, slot)));
+            self.steps = steps;
+            return self.begin_slot(&cx.view, lineage, slot);
+        }
         match (step, result) {
             (Step::List { lineage, slot, .. }, Ok(PieceResult::Objects(page))) => {
                 if let Some(from) = page.next {
@@ -137,9 +158,7 @@ impl Copier {
                 }
             }
             (Step::FindBlocks { index }, Ok(PieceResult::Blocks(versions))) => {
-                let since = self.oldest_generation(&cx.view);
                 let written = versions.iter().filter(|&(_, version, _)| version != Version::UNWRITTEN);
-                let written = written.filter(|&(_, version, _)| version.stamp.generation >= since);
                 let ranges = BlockRange::covering(written.map(|(block, ..)| block), PAGE_BLOCKS);
                 self.steps.extend(ranges.map(|range| Step::Copy { index, range }));
             }
@@ -154,12 +173,31 @@ impl Copier {
         }
     }
 
-    /// A reconciliation skips the blocks that an earlier one has compared, as when a layer was reopened
-    /// since.
-    fn oldest_generation(&self, state: &State) -> Generation {
-        match self.transfer.from {
-            TransferSource::Replicas(layer) => state.unreconciled_since([layer]).unwrap_or_default(),
-            TransferSource::Layer(_) | TransferSource::Base(_) => Generation::default(),
+    /// Begins the work on a slot, or begins it anew because its outsider has changed. An inspection has work only
+    /// where there is one.
+    fn begin_slot(&mut self, state: &State, lineage: Lineage, slot: SlotId) {
+        match state.outsiders(self.transfer, slot).next() {
+            Some(outsider) => self.outsiders.insert(slot, outsider),
+            None => self.outsiders.remove(&slot),
+        };
+        let step = Step::List { lineage, slot, from: ObjectIndex(0) };
+        if !self.is_needless(state, step) {
+            self.steps.push(step);
+        }
+    }
+
+    /// Whether this is an inspection's step in a slot where no replica is left out.
+    fn is_needless(&self, state: &State, step: Step) -> bool {
+        matches!(self.transfer.from, TransferSource::LeftOut(_))
+            && self.place(state, step).is_none_or(|(_, slot)| !self.outsiders.contains_key(&slot))
+    }
+
+    /// Where a step of a reconciliation or an inspection works. `None` for other transfers.
+    fn place(&self, state: &State, step: Step) -> Option<(Lineage, SlotId)> {
+        let lineage = state.layer(self.transfer.into).filter(|_| self.transfer.from.is_comparison())?.lineage;
+        match step {
+            Step::List { slot, .. } => Some((lineage, slot)),
+            Step::FindBlocks { index } | Step::Copy { index, .. } => Some((lineage, slot_of(lineage, index))),
         }
     }
 
@@ -167,7 +205,9 @@ impl Copier {
     pub(crate) fn announce(&mut self, cx: &mut Context, disk: DiskId) {
         let is_done = self.running == 0 && self.steps.is_empty() && self.lineages.is_empty();
         if is_done && cx.now >= self.resume_at {
-            cx.propose(Event::Transferred { disk, transfer: self.transfer });
+            let is_reconciliation = matches!(self.transfer.from, TransferSource::Replicas(_));
+            let left_out = self.outsiders.values().copied().filter(|_| is_reconciliation).collect();
+            cx.propose(Event::Transferred { disk, transfer: self.transfer, left_out });
             self.resume_at = cx.now + cx.tuning.repropose;
         }
     }
@@ -186,7 +226,9 @@ pub(crate) fn source(state: &State, transfer: Transfer, lineage: Lineage) -> Opt
 /// The layers that the transfer copies from, one for each lineage, from the top down.
 fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
     let (first, most) = match transfer.from {
-        TransferSource::Layer(layer) | TransferSource::Replicas(layer) => (layer, 1),
+        TransferSource::Layer(layer) | TransferSource::Replicas(layer) | TransferSource::LeftOut(layer) => {
+            (layer, 1)
+        }
         TransferSource::Base(base) => (base, usize::MAX),
     };
     let layers = iter::successors(Some(first), |&layer| state.base(layer)).take(most);

@@ -1,7 +1,7 @@
 //! A piece is the unit of work: some blocks of one object, and what to do with them.
 
 use bytes::Bytes;
-use paddock_membership::Transfer;
+use paddock_membership::{Outsider, Transfer};
 use paddock_types::{BlockRange, Blocks, Generation, Lineage, ObjectIndex, SlotId};
 use paddock_wire::IndexPage;
 
@@ -30,16 +30,18 @@ pub(crate) enum Purpose {
     /// Writes each block again under a new stamp, unless it has one of this generation. The consistency check
     /// uses this.
     Restamp,
-    /// Finds the versions of a transfer's blocks, or with `copy` copies them.
+    /// Finds the versions of a transfer's blocks, or with `copy` copies or compares them.
     Transfer {
         transfer: Transfer,
         copy: bool,
+        outsider: Option<Outsider>,
     },
     /// Lists the objects that a transfer must copy from one slot of one lineage, beginning at the piece's.
     List {
         transfer: Transfer,
         lineage: Lineage,
         slot: SlotId,
+        outsider: Option<Outsider>,
     },
 }
 

@@ -57,8 +57,9 @@ impl IoTarget {
                 Ok((Target::Sealed(layer), layer))
             }
             Self::Transfer(_) => match disk.history.transfer.ok_or(IoError::Fenced)?.from {
-                TransferSource::Layer(layer) | TransferSource::Replicas(layer) => {
-                    Ok((Target::Layer(layer), layer))
+                TransferSource::Layer(layer) => Ok((Target::Layer(layer), layer)),
+                TransferSource::Replicas(_) | TransferSource::LeftOut(_) => {
+                    unreachable!("a comparison is no copy")
                 }
                 TransferSource::Base(base) => Ok((Target::Sealed(base), base)),
             },

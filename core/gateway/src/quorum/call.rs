@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{MemberState, ReplicaSet, Slot};
+use paddock_membership::{ReplicaSet, Slot};
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
@@ -194,13 +194,6 @@ impl QuorumCall {
 
     pub(crate) fn all_have_answered(&self) -> bool {
         self.replicas().is_every_replica(|node| self.has_answered(node))
-    }
-
-    /// Whether every replica is `Up`. Background work that needs them all asks nobody until then, or it would
-    /// ask the running replicas again in each epoch of a reboot.
-    pub(crate) fn all_are_up(&self, cx: &Context) -> bool {
-        let is_up = |node| cx.view.member(node).is_some_and(|member| member.state == MemberState::Up);
-        self.replicas().is_every_replica(is_up)
     }
 
     /// Whether `node` has yet to be rebuilt (rejoin rule).

@@ -5,20 +5,21 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{MemberState, TransferSource};
-use paddock_types::{LayerId, NodeId, ObjectIndex};
-use paddock_wire::{IndexPage, Reply, ReplyBody, RequestBody};
+use paddock_membership::MemberState;
+use paddock_types::{NodeId, ObjectIndex};
+use paddock_wire::{IndexPage, Reply, ReplyBody, RequestBody, Target};
 
 use crate::context::Context;
 use crate::quorum::call::QuorumCall;
+use crate::quorum::participants::Participants;
 use crate::quorum::tracker::ReplicaTracker;
 
 #[derive(Debug)]
 pub(crate) struct Listing {
     pub call: QuorumCall,
-    layer: LayerId,
-    /// What kind of transfer the list is for.
-    origin: TransferSource,
+    target: Target,
+    /// Set for a reconciliation or an inspection, which look for what only one replica has.
+    participants: Option<Participants>,
     from: ObjectIndex,
     answers: BTreeMap<NodeId, ReplicaList>,
 }
@@ -31,8 +32,13 @@ struct ReplicaList {
 }
 
 impl Listing {
-    pub(crate) fn new(call: QuorumCall, layer: LayerId, origin: TransferSource, from: ObjectIndex) -> Self {
-        Self { call, layer, origin, from, answers: BTreeMap::new() }
+    pub(crate) fn new(
+        call: QuorumCall,
+        target: Target,
+        participants: Option<Participants>,
+        from: ObjectIndex,
+    ) -> Self {
+        Self { call, target, participants, from, answers: BTreeMap::new() }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
@@ -53,16 +59,19 @@ impl Listing {
         if self.has_heard_enough(cx) {
             return Some(self.union());
         }
-        if matches!(self.origin, TransferSource::Replicas(_)) && !self.call.all_are_up(cx) {
-            return None;
+        match self.participants {
+            Some(participants) if !participants.are_ready(cx, &self.call) => return None,
+            Some(_) => {}
+            // A replica that was still catching up may have finished by the time that it is asked again.
+            None => {
+                for (&node, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
+                    self.call.reopen_later(cx, node);
+                }
+            }
         }
-        // A replica that was still catching up may have finished by the time that it is asked again.
-        for (&node, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
-            self.call.reopen_later(cx, node);
-        }
-        let Self { layer, from, .. } = *self;
-        let (slot, with_chain) = (self.call.slot_id(), matches!(self.origin, TransferSource::Base(_)));
-        self.call.ask_all(cx, tracker, |_| RequestBody::List { layer, with_chain, slot, from });
+        let (Self { target, from, .. }, slot) = (&*self, self.call.slot_id());
+        let request = RequestBody::List { target: *target, slot, from: *from };
+        self.call.ask_all(cx, tracker, |_| request.clone());
         None
     }
 
@@ -73,9 +82,8 @@ impl Listing {
     fn has_heard_enough(&self, cx: &Context) -> bool {
         let slot = self.call.slot;
         let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
-        // A reconciliation looks for what only one replica has.
-        if let TransferSource::Replicas(_) = self.origin {
-            return slot.replica_set().is_every_replica(has_caught_up);
+        if let Some(participants) = self.participants {
+            return participants.have_answered(cx, &self.call);
         }
         let is_gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)

@@ -9,6 +9,7 @@ pub(crate) mod call;
 pub(crate) mod comparison;
 mod health;
 pub(crate) mod listing;
+pub(crate) mod participants;
 mod ranking;
 pub(crate) mod read;
 pub(crate) mod resolver;

@@ -3,8 +3,8 @@
 use paddock_types::HistoryMark;
 
 use super::Change;
+use crate::Entry;
 use crate::era::{Era, EraStart};
-use crate::{Entry, Transfer};
 
 impl Change<'_> {
     /// Call this before applying the entry's events.
@@ -22,13 +22,9 @@ impl Change<'_> {
         // The stores may have data of disks and layers that this log has never heard of.
         self.state.last_id = self.state.last_id.max(era.first_number());
         // Any disk may have been written in a later generation than its own, and by a writer that never quiesced.
-        let generation = self.generation();
         for id in Vec::from_iter(self.state.disks().map(|disk| disk.id)) {
             self.fence_attachment(id);
-            let disk = self.disk_mut(id);
-            if let Some(transfer) = disk.history.transfer {
-                disk.history.transfer = Some(Transfer { since: generation, ..transfer });
-            }
+            self.restart_transfers(id);
         }
         self.causes.name("a quorum".into(), "was forced");
     }

@@ -235,7 +235,7 @@ impl Session {
             let start = first.filter(|_| range.contains(&last)).ok_or(Failure::Source)?;
             if grouped {
                 self.compare_objects(cx, start..=last, Some(digest));
-            } else if cx.view.layer(layer).is_some() {
+            } else if self.may_fetch(cx, last) {
                 match compare::digest(&cx.store, last..=last) {
                     ours if ours == digest => {}
                     Digest::EMPTY => {
@@ -269,6 +269,9 @@ impl Session {
     /// Writes fetched blocks to the store, leaving out the damaged stamps that the task has not chosen to
     /// copy.
     fn store(&mut self, cx: &mut Context<impl BlockStore>, object: ObjectId, mut blocks: Blocks) {
+        if !self.may_fetch(cx, object) {
+            return;
+        }
         for span in blocks.spans.iter_mut().filter(|span| span.version.content == Content::Damaged) {
             self.saw_damage = true;
             self.saw_unreadable |= blocks.has_unreadable;
@@ -289,10 +292,13 @@ impl Session {
             }
             blocks.data.clear();
         }
-        if cx.view.layer(object.layer).is_some() {
-            let write = Op::Write { object, blocks, reserve_access: self.reason.reserve_access() };
-            self.submit(cx, Step::Store { since: cx.now }, write);
-        }
+        let write = Op::Write { object, blocks, reserve_access: self.reason.reserve_access() };
+        self.submit(cx, Step::Store { since: cx.now }, write);
+    }
+
+    /// Whether the object's layer exists, and the source is not left out of it (reconciliation rule).
+    fn may_fetch(&self, cx: &Context<impl BlockStore>, ObjectId { layer, slot, .. }: ObjectId) -> bool {
+        cx.view.layer(layer).is_some() && cx.view.left_out(layer, slot) != Some(self.source)
     }
 
     fn submit(&mut self, cx: &mut Context<impl BlockStore>, step: Step, op: Op) {

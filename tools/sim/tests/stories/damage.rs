@@ -1,7 +1,6 @@
 //! A block with no good copy reads as an error until it is overwritten, and holds up nothing else (promise 7).
 
 use paddock_gateway::IoError;
-use paddock_known_issue::expect_failure;
 use paddock_membership::{BlockId, Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BYTES};
@@ -267,25 +266,23 @@ fn a_coalesce_that_waits_for_an_unreadable_block_ends_once_the_drive_is_replaced
 
 #[test]
 fn a_coalesce_that_waits_for_an_unreadable_block_keeps_no_host_from_a_new_snapshot() {
-    expect_failure("the new snapshot is not reconciled", || {
-        let (mut cluster, guest, block) = monday(Sim::new());
-        take_snapshot(&mut cluster, block);
-        cluster.write(guest, block, "tuesday");
-        let replicas = lose_to_read_errors(&mut cluster, block);
-        remove_snapshot(&mut cluster, block);
-        cluster.run_for(minutes(1));
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block);
+    cluster.write(guest, block, "tuesday");
+    let replicas = lose_to_read_errors(&mut cluster, block);
+    remove_snapshot(&mut cluster, block);
+    cluster.run_for(minutes(1));
 
-        cluster.write(guest, block, "wednesday");
-        take_snapshot(&mut cluster, block);
-        let clone = cluster.clone_disk(block, "daily", "web-2");
-        let guest = cluster.open(cluster.gateway(2), clone);
-        let read = cluster.begin_read(guest, clone);
-        let has_stalled = cluster.stalls(read);
+    cluster.write(guest, block, "wednesday");
+    take_snapshot(&mut cluster, block);
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let guest = cluster.open(cluster.gateway(2), clone);
+    let read = cluster.begin_read(guest, clone);
+    let has_stalled = cluster.stalls(read);
 
-        cluster.restore_reads(replicas[0]);
-        assert_eq!(cluster.finish(read), Ok("wednesday"));
-        assert!(!has_stalled, "the new snapshot is not reconciled");
-    });
+    cluster.restore_reads(replicas[0]);
+    assert_eq!(cluster.finish(read), Ok("wednesday"));
+    assert!(!has_stalled, "the new snapshot is not reconciled");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Bugs of waiting and of space that are still open. Each story asserts the right behaviour, and is expected to fail.
 
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Intent, MemberState};
+use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 use paddock_types::OBJECT_BLOCKS;
 
@@ -101,27 +101,6 @@ fn reads_need_no_space_while_a_node_is_away_and_a_gateway_has_crashed() {
         cluster.stalls(read)
     });
     expect_failure("waits for space", || assert!(!waits, "a read waits for space"));
-}
-
-#[test]
-fn another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    let [.., full] = cluster.replicas(block);
-    cluster.stop(full, Ending::Goodbye);
-    for number in 1..=100 {
-        cluster.write(guest, block.plus(number), "tuesday");
-    }
-    cluster.launch_with_capacity(full, SMALL_BYTES);
-    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
-    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
-    let clone = cluster.clone_disk(block, "daily", "web-2");
-    cluster.run_for(minutes(5));
-    assert_eq!(cluster.member(full).state, MemberState::CatchingUp);
-
-    let reader = cluster.open(cluster.gateway(2), clone);
-    let read = cluster.begin_read(reader, clone);
-    let waits = cluster.stalls(read);
-    expect_failure("waits for space", || assert!(!waits, "the read waits for space"));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Nodes coalesce and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
 
 use paddock_gateway::WaitReason;
-use paddock_membership::{Command, Event, Transfer};
+use paddock_membership::{Command, Event, Transfer, TransferSource};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Interception, Sim, Thread, Traffic};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Content, GatewayId, Generation, LayerId, OBJECT_BYTES, ObjectIndex, Stamp,
@@ -46,7 +46,8 @@ fn a_gateway_cannot_write_into_the_layer_that_a_coalesce_writes() {
 fn a_gateway_cannot_end_a_coalesce_before_its_blocks_are_copied() {
     let Coalesce { mut cluster, guest, block, clone, transfer, copying } = Coalesce::begin();
 
-    cluster.propose_as(guest.gateway, Event::Transferred { disk: block.disk, transfer });
+    cluster
+        .propose_as(guest.gateway, Event::Transferred { disk: block.disk, transfer, left_out: Vec::new() });
     cluster.run_for(MOMENT);
     cluster.lose(copying);
     finish_transfers(&mut cluster);
@@ -191,7 +192,7 @@ fn a_replica_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
 }
 
 #[test]
-fn a_snapshot_is_usable_on_its_own_host_while_a_replica_is_away_and_is_reconciled_once_it_returns() {
+fn a_snapshot_is_usable_on_every_host_while_a_replica_is_away() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let away = cluster.replicas(block)[0];
     cluster.stop(away, Ending::Goodbye);
@@ -199,15 +200,29 @@ fn a_snapshot_is_usable_on_its_own_host_while_a_replica_is_away_and_is_reconcile
     cluster.write(guest, block, "tuesday");
     take_snapshot(&mut cluster, block, "second");
     let clone = cluster.clone_disk(block, "second", "web-2");
-    let other = cluster.open(guest.gateway, clone);
+    let other = cluster.open(cluster.gateway(2), clone);
     assert_eq!(cluster.read(other, clone), "tuesday");
     remove_snapshot(&mut cluster, block, "first");
     cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_coalescing());
 
     let layer = cluster.state().snapshot_named("web-1@second").unwrap().1.layer;
-    assert!(!cluster.comes_within(cluster.lease(), |cluster| cluster.state().is_reconciled(layer)));
+    assert!(cluster.state().is_reconciled(layer));
     cluster.start(away);
-    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    finish_transfers(&mut cluster);
+    cluster.settle();
+}
+
+#[test]
+fn a_snapshot_is_usable_on_its_own_host_before_it_is_reconciled() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    hold_transfers(&mut cluster);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+
+    let other = cluster.open(guest.gateway, clone);
+
+    assert_eq!(cluster.read(other, clone), "monday");
+    assert!(!cluster.state().is_reconciled(layer));
 }
 
 #[test]
@@ -221,6 +236,7 @@ fn a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_a
         let hider = cluster.replicas(block)[0];
         assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());
         cluster.stop(hider, Ending::Goodbye);
+        let transfers = hold_transfers(&mut cluster);
         take_snapshot(&mut cluster, block, "checked");
         let clone =
             Block { disk: cluster.clone_disk(block.plus(OBJECT - 1), "checked", "web-2").disk, ..block };
@@ -228,6 +244,7 @@ fn a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_a
         if is_flattened {
             cluster.command(Command::Flatten { disk: clone.disk });
             cluster.run_for(cluster.lease());
+            assert_eq!(cluster.state().ready_transfers(cluster.disk(clone)).count(), 0);
         }
 
         let reader = cluster.open(cluster.gateway(2), clone);
@@ -235,6 +252,7 @@ fn a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_a
         assert!(cluster.stalls(first), "the clone was read before the snapshot had one content");
         cluster.wait_until(|cluster| cluster.wait_reason(first) == Some(WaitReason::Reconciliation));
         cluster.start(hider);
+        cluster.release(transfers);
         assert_eq!(cluster.finish(first), Ok("forged"));
         finish_transfers(&mut cluster);
         assert_eq!(cluster.read(reader, clone), "forged");
@@ -244,8 +262,7 @@ fn a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_a
 #[test]
 fn a_write_that_waits_for_its_clone_s_base_to_be_reconciled_is_not_overtaken_by_a_later_one() {
     let (mut cluster, _, block) = monday(Sim::new());
-    let away = cluster.replicas(block)[0];
-    cluster.stop(away, Ending::Goodbye);
+    let transfers = hold_transfers(&mut cluster);
     take_snapshot(&mut cluster, block, "daily");
     let clone = cluster.clone_disk(block, "daily", "web-2");
     let guest = cluster.open(cluster.gateway(2), clone);
@@ -255,7 +272,7 @@ fn a_write_that_waits_for_its_clone_s_base_to_be_reconciled_is_not_overtaken_by_
     cluster.run_for(MOMENT);
     let later = cluster.begin_write(guest, clone, "tuesday");
     assert!(cluster.stalls(earlier));
-    cluster.start(away);
+    cluster.release(transfers);
 
     cluster.finish(earlier).unwrap();
     cluster.finish(later).unwrap();
@@ -271,6 +288,7 @@ fn a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_anoth
         let hider = cluster.replicas(block)[0];
         assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());
         cluster.stop(hider, Ending::Goodbye);
+        let transfers = hold_transfers(&mut cluster);
         take_snapshot(&mut cluster, block, "daily");
         cluster.close(guest);
         cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
@@ -285,6 +303,7 @@ fn a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_anoth
         cluster.run_for(MOMENT);
         cluster.allow_forgeries(block);
         cluster.start(hider);
+        cluster.release(transfers);
         finish_transfers(&mut cluster);
         assert_eq!(cluster.finish(first), Ok(cluster.read(reader, block)));
         cluster.wait_until(|cluster| cluster.disk(block).history.sealed.is_empty() == is_snapshot_removed);
@@ -294,8 +313,7 @@ fn a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_anoth
 #[test]
 fn a_disk_that_is_rolled_back_waits_neither_on_its_own_host_nor_for_later_snapshots() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let away = cluster.replicas(block)[0];
-    cluster.stop(away, Ending::Goodbye);
+    let transfers = hold_transfers(&mut cluster);
     take_snapshot(&mut cluster, block, "first");
     cluster.close(guest);
     cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
@@ -304,9 +322,9 @@ fn a_disk_that_is_rolled_back_waits_neither_on_its_own_host_nor_for_later_snapsh
     let guest = cluster.open(guest.gateway, block);
     assert_eq!(cluster.read(guest, block), "monday");
 
-    cluster.start(away);
+    cluster.release(transfers);
     finish_transfers(&mut cluster);
-    cluster.stop(away, Ending::Goodbye);
+    hold_transfers(&mut cluster);
     cluster.write(guest, block, "tuesday");
     take_snapshot(&mut cluster, block, "second");
     cluster.close(guest);
@@ -336,18 +354,19 @@ fn reconciliations_share_one_rate() {
 }
 
 #[test]
-fn a_coalesce_of_an_unreconciled_layer_leaves_the_older_layer_to_be_reconciled() {
+fn a_coalesce_waits_until_its_source_is_reconciled() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let first = take_snapshot(&mut cluster, block, "first");
+    take_snapshot(&mut cluster, block, "first");
     finish_transfers(&mut cluster);
-    cluster.stop(cluster.replicas(block)[0], Ending::Goodbye);
+    let transfers = hold_transfers(&mut cluster);
     cluster.write(guest, block, "tuesday");
-    take_snapshot(&mut cluster, block, "second");
-
+    let second = take_snapshot(&mut cluster, block, "second");
     remove_snapshot(&mut cluster, block, "first");
-    cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_coalescing());
 
-    assert!(!cluster.state().is_reconciled(first));
+    let ready = Vec::from_iter(cluster.state().ready_transfers(cluster.disk(block)).map(|it| it.from));
+    assert_eq!(ready, [TransferSource::Replicas(second)]);
+    cluster.release(transfers);
+    finish_transfers(&mut cluster);
 }
 
 #[test]
@@ -495,8 +514,13 @@ impl Coalesce {
     }
 }
 
+/// Keeps every transfer from getting anywhere, until the interception is released.
+pub(crate) fn hold_transfers(cluster: &mut Cluster) -> Interception {
+    cluster.intercept(Traffic::Io, &cluster.nodes(), &cluster.nodes())
+}
+
 /// Returns the snapshot's layer, once every node has heard of it.
-fn take_snapshot(cluster: &mut Cluster, block: Block, name: &str) -> LayerId {
+pub(crate) fn take_snapshot(cluster: &mut Cluster, block: Block, name: &str) -> LayerId {
     let layer =
         |cluster: &Cluster| Some(cluster.state().disk(block.disk)?.history.snapshot_named(name)?.layer);
     cluster.command(Command::Snapshot { disk: block.disk, name: name.into() });
@@ -505,14 +529,14 @@ fn take_snapshot(cluster: &mut Cluster, block: Block, name: &str) -> LayerId {
     layer(cluster).unwrap()
 }
 
-fn remove_snapshot(cluster: &mut Cluster, block: Block, name: &str) {
+pub(crate) fn remove_snapshot(cluster: &mut Cluster, block: Block, name: &str) {
     cluster.command(Command::RemoveSnapshot { disk: block.disk, name: name.into() });
     cluster.wait_until(|cluster| {
         cluster.state().disk(block.disk).unwrap().history.snapshot_named(name).is_none()
     });
 }
 
-fn finish_transfers(cluster: &mut Cluster) {
+pub(crate) fn finish_transfers(cluster: &mut Cluster) {
     cluster.wait_until(|cluster| cluster.state().disks().all(|disk| !disk.history.needs_background_job()));
     cluster.run_for(MOMENT);
 }

@@ -1,6 +1,6 @@
 //! The operator of the snapshot load, who gives commands at random and follows the log to see which took effect.
 
-use paddock_membership::{Access, Command, Disk, Event, State, Transfer, TransferSource};
+use paddock_membership::{Access, Command, Disk, Event, State};
 use paddock_types::{GatewayId, OBJECT_BYTES};
 
 use super::SnapshotLoad;
@@ -163,7 +163,7 @@ impl SnapshotLoad {
             Event::Command(Command::SetAccess { .. }, _) => world.totals.add_work(Work::AccessChanges, 1),
             // Reconciliations are not counted. Every snapshot has one, so they would hide it if no seed ever
             // coalesced or flattened.
-            Event::Transferred { transfer: Transfer { from: TransferSource::Replicas(_), .. }, .. } => {}
+            Event::Transferred { transfer, .. } if transfer.from.is_comparison() => {}
             Event::Transferred { .. } => world.totals.add_work(Work::Transfers, 1),
             Event::SwitchOver { .. } => world.totals.add_work(Work::Migrations, 1),
             _ => {}

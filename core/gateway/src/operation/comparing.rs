@@ -1,0 +1,105 @@
+//! The operations of a reconciliation and of an inspection (reconciliation rule).
+//!
+//! ```text
+//! reconciliation:  Comparing ─► Writing the winners
+//! inspection:      Comparing ─► Reading what the layer shows ─► Writing that under higher stamps
+//! ```
+//!
+//! Nearly always either ends with the comparison. All phases belong to one epoch.
+
+use paddock_membership::{MemberState, Outsider, Transfer, TransferSource};
+use paddock_types::{Blocks, LayerId, SlotId};
+use paddock_wire::Target;
+
+use super::piece::{Piece, PieceResult, Purpose};
+use super::{Operation, Phase};
+use crate::IoError;
+use crate::context::Context;
+use crate::quorum::comparison::{Comparison, outrank};
+use crate::quorum::participants::Participants;
+use crate::quorum::tracker::ReplicaTracker;
+use crate::quorum::write::WriteCause;
+
+impl Operation {
+    pub(super) fn is_comparison(&self) -> bool {
+        matches!(self.piece.purpose, Purpose::Transfer { transfer, .. } if transfer.from.is_comparison())
+    }
+
+    pub(super) fn begin_comparison(
+        &mut self,
+        cx: &Context,
+        transfer: Transfer,
+        with_data: bool,
+        outsider: Option<Outsider>,
+    ) -> Result<(), IoError> {
+        let (call, Piece { index, range, .. }) = (self.new_call(cx, transfer.into)?, &self.piece);
+        let participants = Participants::new(transfer, outsider.map(|it| it.node));
+        self.phase =
+            Phase::Comparing(Comparison::new(call, participants, transfer.into, *index, *range, with_data));
+        self.suspects = None;
+        Ok(())
+    }
+
+    /// Advances a comparison, if one is under way, and goes on from its end. Returns `None` unless the operation
+    /// has its result.
+    pub(super) fn advance_comparison(
+        &mut self,
+        cx: &mut Context,
+        tracker: &mut ReplicaTracker,
+    ) -> Result<Option<PieceResult>, IoError> {
+        let (Phase::Comparing(comparison), &Purpose::Transfer { transfer, copy, .. }) =
+            (&mut self.phase, &self.piece.purpose)
+        else {
+            return Ok(None);
+        };
+        if !comparison.advance(cx, tracker) {
+            return Ok(None);
+        }
+        if !copy {
+            return Ok(Some(PieceResult::Blocks(comparison.blocks_to_compare(cx))));
+        }
+        let TransferSource::LeftOut(layer) = transfer.from else {
+            let repair = comparison.repair();
+            return self.write_outcome(cx, repair);
+        };
+        let Some(suspects) = comparison.suspects(cx) else { return Ok(Some(PieceResult::Done)) };
+        // No read can tell what such a layer shows. It is about to be coalesced away, which ends the inspection.
+        if cx.view.lies_under_reopened(layer) {
+            return Err(IoError::Fenced);
+        }
+        self.suspects = Some(Box::new(suspects));
+        self.read(cx, Target::Sealed(layer), layer, None).map(|()| None)
+    }
+
+    /// Goes on from an inspection's read of what the layer shows.
+    pub(super) fn outrank(
+        &mut self,
+        cx: &Context,
+        suspects: &Blocks,
+        shown: &Blocks,
+    ) -> Result<Option<PieceResult>, IoError> {
+        self.write_outcome(cx, outrank(suspects, shown))
+    }
+
+    /// Whether a read that finds no good copy in the layer's chain must wait for a replica that is left out. The
+    /// inspection's own read cannot.
+    pub(super) fn awaits_inspection(&self, cx: &Context, layer: LayerId, slot: SlotId) -> bool {
+        let disk = cx.view.layer(layer).and_then(|layer| cx.view.disk_of(layer.lineage));
+        let may_return = |node| cx.view.member(node).is_some_and(|member| member.state != MemberState::Out);
+        self.suspects.is_none()
+            && disk.is_some_and(|disk| cx.view.left_out_of_disk(disk, slot).any(may_return))
+    }
+
+    fn write_outcome(
+        &mut self,
+        cx: &Context,
+        blocks: Option<Blocks>,
+    ) -> Result<Option<PieceResult>, IoError> {
+        match (blocks, &self.piece.purpose) {
+            (Some(blocks), &Purpose::Transfer { transfer, .. }) => {
+                self.write(cx, blocks, WriteCause::Transfer(transfer.into), None).map(|()| None)
+            }
+            _ => Ok(Some(PieceResult::Done)),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Plans and ends reconciliations and inspections (reconciliation rule). `left_out.rs` in the parent folder
+//! explains the model.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_types::{DiskId, LayerId, SlotId};
+
+use super::{Change, Outcome, require};
+use crate::{AssignedReplica, LeftOut, Outsider, Transfer, TransferSource, Writers};
+
+impl Change<'_> {
+    pub(super) fn plan_comparisons(&mut self, id: DiskId) {
+        let history = &self.state.disk(id).expect("the event was checked to name a disk").history;
+        let is_unreconciled = |&layer: &LayerId| self.state.unreconciled_since([layer]).is_some();
+        let unreconciled = history.sealed.iter().copied().find(is_unreconciled);
+        let uninspected = history.sealed.iter().copied().find(|layer| history.left_out.contains_key(layer));
+        let reconciliation =
+            self.continued(history.reconciliation, unreconciled.map(|it| (TransferSource::Replicas(it), it)));
+        let inspection =
+            self.continued(history.inspection, uninspected.map(|it| (TransferSource::LeftOut(it), it)));
+        let history = &mut self.disk_mut(id).history;
+        (history.reconciliation, history.inspection) = (reconciliation, inspection);
+    }
+
+    /// Ends a reconciliation, unless an outsider has returned meanwhile. The others may have resynced from it then.
+    pub(super) fn reconciled(&mut self, id: DiskId, transfer: Transfer, outsiders: &[Outsider]) -> Outcome {
+        require(outsiders.iter().all(|&it| self.state.is_still_outsider(transfer, it.slot, Some(it))))?;
+        let assigned = |&Outsider { slot, node, .. }: &Outsider| {
+            Some((slot, AssignedReplica { node, assignment: self.state.slot(slot)?.assignment(node)? }))
+        };
+        let replicas = BTreeMap::from_iter(outsiders.iter().filter_map(assigned));
+        let layer = *self.state.layer(transfer.into).expect("a transfer's layers exist");
+        if let Some(since) = layer.unreconciled_since
+            && !replicas.is_empty()
+        {
+            let left_out = LeftOut { generations: since..layer.sealed_at, writers: layer.writers, replicas };
+            self.disk_mut(id).history.left_out.insert(transfer.into, left_out);
+        }
+        self.change_layer(transfer.into, |layer| {
+            (layer.unreconciled_since, layer.writers) = (None, Writers::None)
+        });
+        Ok(())
+    }
+
+    /// Follows the reopening of a layer, whose writes every replica must take. No snapshot shows it, and the next
+    /// that does has it reconciled anew.
+    pub(super) fn forget_reconciliation(&mut self, id: DiskId, layer: LayerId) {
+        if let Some(LeftOut { generations, writers, .. }) = self.disk_mut(id).history.left_out.remove(&layer)
+        {
+            self.change_layer(layer, |it| {
+                (it.unreconciled_since, it.writers) = (Some(generations.start), writers)
+            });
+        }
+    }
+
+    /// Follows an accepted loss, after which a replica that was left out may have the last copy. No reconciliation
+    /// may leave one out on the strength of what it found earlier, either.
+    pub(super) fn take_back_left_out(&mut self, slots: &BTreeSet<SlotId>) {
+        let disks = self.state.background_jobs.iter().filter_map(|&disk| self.state.disk(disk));
+        let disks = disks.filter(|disk| disk.slots().iter().any(|slot| slots.contains(slot)));
+        for id in Vec::from_iter(disks.map(|disk| disk.id)) {
+            let (since, history) = (self.generation(), &mut self.disk_mut(id).history);
+            for left_out in history.left_out.values_mut() {
+                left_out.replicas.retain(|slot, _| !slots.contains(slot));
+            }
+            history.reconciliation = history.reconciliation.map(|transfer| Transfer { since, ..transfer });
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Replicas that a reconciliation has gone on without (reconciliation rule).
+//!
+//! A gateway may have given such a replica blocks that the others lack. So the reconciliation puts every block of
+//! the layer on both other replicas, and its end *leaves the third out* of that layer. That replica then behaves as
+//! if it had missed all the layer's writes: it shows none of its blocks to a read, a listing or a resync, and
+//! acknowledges no write to it. Every other rule already allows for a replica that has missed writes.
+//!
+//! It keeps its copy all the same, and catches up as usual. An *inspection* takes it back.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use paddock_types::{Epoch, Generation, LayerId, NodeId, SlotId};
+use serde::{Deserialize, Serialize};
+
+use crate::{AssignedReplica, Disk, State, Transfer, TransferSource, Writers};
+
+/// The replicas that are left out of one layer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeftOut {
+    /// The generations of the stamps that those replicas have on a gateway's word.
+    pub generations: Range<Generation>,
+    /// Who could write those stamps.
+    pub writers: Writers,
+    /// An entry means nothing once its assignment has ended.
+    pub replicas: BTreeMap<SlotId, AssignedReplica>,
+}
+
+/// The replica of a slot that a reconciliation does without, or that an inspection examines.
+///
+/// A node becomes present, and loses trust, only by rejoining. So if two states give equal values, the replica was
+/// absent all the time between them, or untrusted all the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outsider {
+    pub slot: SlotId,
+    pub node: NodeId,
+    pub rejoin_epoch: Option<Epoch>,
+    pub is_present: bool,
+}
+
+impl State {
+    /// The replica of the slot whose copy of the layer does not count.
+    pub fn left_out(&self, layer: LayerId, slot: SlotId) -> Option<NodeId> {
+        let disk = self.disk_of(self.layer(layer)?.lineage)?;
+        let AssignedReplica { node, assignment } = *disk.history.left_out.get(&layer)?.replicas.get(&slot)?;
+        (self.slot(slot)?.assignment(node) == Some(assignment)).then_some(node)
+    }
+
+    /// The replicas of the slot that are left out of any of the disk's layers.
+    pub fn left_out_of_disk(&self, disk: &Disk, slot: SlotId) -> impl Iterator<Item = NodeId> {
+        disk.history.left_out.keys().filter_map(move |&layer| self.left_out(layer, slot))
+    }
+
+    /// Whether the node is left out of any layer in the slot. This looks at every disk with a background job.
+    pub fn is_left_out_in(&self, node: NodeId, slot: SlotId) -> bool {
+        let mut disks = self.background_jobs.iter().filter_map(|&disk| self.disk(disk));
+        disks.any(|disk| self.left_out_of_disk(disk, slot).any(|it| it == node))
+    }
+
+    /// Whether the node may acknowledge a transfer's write to the layer. It may not if it is left out, or if a
+    /// reconciliation that is under way may leave it out without having seen that write.
+    pub fn may_acknowledge_transfer(&self, node: NodeId, layer: LayerId, slot: SlotId) -> bool {
+        self.left_out(layer, slot) != Some(node)
+            && (self.trusts(node, slot) || self.unreconciled_since([layer]).is_none())
+    }
+
+    /// The replicas that can be the transfer's outsider in the slot. A coalesce or a flattening has none.
+    pub fn outsiders(&self, transfer: Transfer, slot: SlotId) -> impl Iterator<Item = Outsider> {
+        let is_outsider = move |&node: &NodeId| match transfer.from {
+            TransferSource::Replicas(_) => !self.is_source(node, slot),
+            TransferSource::LeftOut(layer) => self.left_out(layer, slot) == Some(node),
+            TransferSource::Layer(_) | TransferSource::Base(_) => false,
+        };
+        self.slots.nodes(slot).into_iter().flatten().filter(is_outsider).map(move |node| Outsider {
+            slot,
+            node,
+            rejoin_epoch: self.member(node).map(|member| member.rejoin_epoch),
+            is_present: self.is_present(node),
+        })
+    }
+
+    /// Whether work on the slot that was begun with this outsider, or with none, may go on.
+    pub fn is_still_outsider(&self, transfer: Transfer, slot: SlotId, outsider: Option<Outsider>) -> bool {
+        let mut outsiders = self.outsiders(transfer, slot);
+        match outsider {
+            Some(outsider) => outsiders.any(|it| it == outsider),
+            None => outsiders.next().is_none(),
+        }
+    }
+
+    /// Whether a layer with older stamps lies on this one, as after a reopening. The layer's own chain then does
+    /// not show what any reader sees.
+    pub fn lies_under_reopened(&self, layer: LayerId) -> bool {
+        let Some(disk) = self.layer(layer).and_then(|it| self.disk_of(it.lineage)) else { return false };
+        let mut older = disk.history.sealed.iter().chain([&disk.top]).filter(|&&other| other < layer);
+        older.any(|&other| self.layer(other).is_some_and(|other| other.parent == Some(layer)))
+    }
+}

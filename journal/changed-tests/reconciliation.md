@@ -1,0 +1,12 @@
+# Changed tests: reconciliation
+
+These tests kept a snapshot unreconciled by stopping a replica. A reconciliation no longer waits for that.
+
+| Test | Why it changed | What is as strict now |
+| --- | --- | --- |
+| *sim* `a_snapshot_is_usable_on_its_own_host_while_a_replica_is_away_and_is_reconciled_once_it_returns` | It required that the snapshot stays unreconciled, which is the bug. | `a_snapshot_is_usable_on_every_host_while_a_replica_is_away` is the same story, read on another host. `a_snapshot_is_usable_on_its_own_host_before_it_is_reconciled` keeps the other half. |
+| *sim* `a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_another_host_s_clone`, `a_write_that_waits_for_its_clone_s_base_to_be_reconciled_is_not_overtaken_by_a_later_one` | Their reads no longer waited. | They hold up the nodes' own I/O, and assert all that they did. The stories in `left_out.rs` check the case in which the reconciliation goes on. |
+| *sim* `a_disk_that_is_rolled_back_to_an_unreconciled_snapshot_reads_one_way_on_another_host`, `a_disk_that_is_rolled_back_waits_neither_on_its_own_host_nor_for_later_snapshots` | They passed, but no longer met an unreconciled snapshot. | Staged in the same way, with the same assertions. |
+| *sim* `a_coalesce_of_an_unreconciled_layer_leaves_the_older_layer_to_be_reconciled` | Its mechanism is gone: no unreconciled layer is coalesced. | `a_coalesce_waits_until_its_source_is_reconciled`, with a mutant, and `a_coalesce_or_a_flattening_does_not_copy_a_hidden_block`. |
+| *cluster* `the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_told_not_to` | The export no longer waits for a stopped node. | The node is paused instead, within a long lease, with the same assertions. |
+| The stories' `clone_disk` | It did not know what a clone of a clone inherits, and so called a right answer wrong. | It allows the last acknowledged write of the nearest ancestor that has one, and nothing else. |

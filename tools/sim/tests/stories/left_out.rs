@@ -1,0 +1,479 @@
+//! A snapshot is reconciled without a replica that is away, and still has one content (reconciliation rule).
+//!
+//! Most stories begin with a [`Scene`], in which that replica has a block that the gateway gave to no other.
+
+use paddock_membership::{Command, Event, Intent, MemberState};
+use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, HostId, Sim, Traffic};
+use paddock_types::{Content, LayerId, Version};
+use paddock_wire::{FencingToken, WriteKind};
+
+use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
+use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
+
+const SMALL_BYTES: u64 = 256 << 10;
+
+/// The snapshot "daily" was reconciled while `hider` was away, and another host has read "monday" from its clone.
+struct Scene {
+    cluster: Cluster,
+    block: Block,
+    layer: LayerId,
+    hider: HostId,
+    others: [HostId; 2],
+    clone: Block,
+    reader: Guest,
+}
+
+/// What the gateway hides.
+#[derive(Clone, Copy, Debug)]
+enum Trick {
+    HigherStamp,
+    SameStamp,
+    DamagedStamp,
+    /// The layer has no other version of the block, so "monday" comes from the layer below.
+    OverOlderSnapshot,
+    /// The same, and the layer below is a clone's base.
+    OverBase,
+}
+
+const TRICKS: [Trick; 5] =
+    [Trick::HigherStamp, Trick::SameStamp, Trick::DamagedStamp, Trick::OverOlderSnapshot, Trick::OverBase];
+
+impl Scene {
+    fn new(trick: Trick) -> Self {
+        let (mut cluster, mut guest, mut block) = monday(seven_nodes());
+        if let Trick::OverOlderSnapshot | Trick::OverBase = trick {
+            take_snapshot(&mut cluster, block, "older");
+            finish_transfers(&mut cluster);
+        }
+        if let Trick::OverBase = trick {
+            block = cluster.clone_disk(block, "older", "web-3");
+            guest = cluster.open(guest.gateway, block);
+            cluster.run_for(MOMENT);
+        }
+        let [hider, others @ ..] = cluster.replicas(block);
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        let mut forgery = cluster.forgery(block, "forged");
+        match trick {
+            Trick::SameStamp => {
+                cluster.write_to(&others, guest, block, "monday");
+                forgery.version = cluster.version_at(others[0], block);
+            }
+            Trick::DamagedStamp => forgery.version.content = Content::Damaged,
+            Trick::HigherStamp | Trick::OverOlderSnapshot | Trick::OverBase => {}
+        }
+        assert!(cluster.forge(guest.gateway, hider, forgery).is_done());
+        cluster.stop(hider, Ending::Goodbye);
+        cluster.lose(resyncs);
+        let layer = take_snapshot(&mut cluster, block, "daily");
+        let clone = cluster.clone_disk(block, "daily", "web-2");
+        cluster.allow_forgeries(clone);
+        let reader = cluster.open(cluster.gateway(2), clone);
+        assert_eq!(cluster.read(reader, clone), "monday");
+        Self { cluster, block, layer, hider, others, clone, reader }
+    }
+
+    #[track_caller]
+    fn reads_monday_from_every_quorum(&mut self) {
+        let Self { cluster, block, clone, reader, .. } = self;
+        for silent in cluster.replicas(*block) {
+            assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), *reader, *clone), "monday");
+        }
+    }
+
+    /// Lets the inspection end, and every replica resync from every other.
+    #[track_caller]
+    fn reads_monday_for_ever(&mut self) {
+        finish_transfers(&mut self.cluster);
+        self.reads_monday_from_every_quorum();
+        for node in self.cluster.replicas(self.block) {
+            restart(&mut self.cluster, node);
+        }
+        self.reads_monday_from_every_quorum();
+    }
+}
+
+#[test]
+fn what_a_replica_that_was_left_out_hides_shows_neither_before_its_inspection_nor_after() {
+    for trick in TRICKS {
+        let mut scene = Scene::new(trick);
+        let inspection = hold_transfers(&mut scene.cluster);
+        scene.cluster.start(scene.hider);
+        scene.reads_monday_from_every_quorum();
+        for node in scene.others {
+            restart(&mut scene.cluster, node);
+        }
+        scene.reads_monday_from_every_quorum();
+
+        scene.cluster.release(inspection);
+        scene.reads_monday_for_ever();
+    }
+}
+
+#[test]
+fn an_inspection_that_has_outranked_a_block_on_one_replica_only_does_so_on_the_other_too() {
+    let mut scene = Scene::new(Trick::HigherStamp);
+    let ([reached, missed], nodes) = (scene.others, scene.cluster.nodes());
+    let writes = scene.cluster.intercept(Traffic::Writes, &nodes, &[missed]);
+    let inspection = hold_transfers(&mut scene.cluster);
+    scene.cluster.start(scene.hider);
+    scene.cluster.wait_until(|cluster| cluster.member(scene.hider).state == MemberState::Up);
+    scene.cluster.intercept_all(Traffic::Resyncs);
+    scene.cluster.release(inspection);
+    scene.cluster.run_for(scene.cluster.lease());
+    assert!(scene.cluster.layer_at(reached, scene.layer, scene.block).0.stamp.sequence > 1 << 40);
+
+    // An epoch makes the inspection compare again.
+    let bystander = scene.cluster.nodes_but(&scene.cluster.replicas(scene.block))[0];
+    scene.cluster.stop(bystander, Ending::Goodbye);
+    scene.cluster.run_for(MOMENT);
+    scene.cluster.lose(writes);
+
+    finish_transfers(&mut scene.cluster);
+    scene.reads_monday_from_every_quorum();
+}
+
+#[test]
+fn an_old_drive_does_not_bring_a_hidden_block_back_after_the_inspection() {
+    for trick in TRICKS {
+        let mut scene = Scene::new(trick);
+        let backup = scene.cluster.back_up(scene.hider);
+        scene.cluster.start(scene.hider);
+        finish_transfers(&mut scene.cluster);
+
+        scene.cluster.restore(scene.hider, backup);
+        scene.cluster.start(scene.hider);
+
+        scene.reads_monday_for_ever();
+    }
+}
+
+#[test]
+fn a_hidden_block_does_not_spread_to_a_rebuilt_or_an_incoming_replica() {
+    for is_moved in [false, true] {
+        let mut scene = Scene::new(Trick::HigherStamp);
+        let (cluster, [first, _]) = (&mut scene.cluster, scene.others);
+        let inspection = hold_transfers(cluster);
+        cluster.start(scene.hider);
+        if is_moved {
+            set_intent(cluster, first, Intent::Drain);
+            cluster.wait_until(|cluster| !cluster.replicas(scene.block).contains(&first));
+        } else {
+            cluster.wipe(first);
+            cluster.start(first);
+            cluster.wait_until(|cluster| cluster.member(first).state == MemberState::Up);
+        }
+        scene.reads_monday_from_every_quorum();
+
+        scene.cluster.release(inspection);
+        scene.reads_monday_for_ever();
+    }
+}
+
+#[test]
+fn a_coalesce_or_a_flattening_does_not_copy_a_hidden_block() {
+    for is_flattened in [false, true] {
+        let mut scene = Scene::new(Trick::OverOlderSnapshot);
+        scene.cluster.start(scene.hider);
+        if is_flattened {
+            scene.cluster.command(Command::Flatten { disk: scene.clone.disk });
+            scene.cluster.run_for(MOMENT);
+        } else {
+            remove_snapshot(&mut scene.cluster, scene.block, "older");
+        }
+        scene.reads_monday_for_ever();
+    }
+}
+
+#[test]
+fn a_replica_that_is_replaced_while_it_is_left_out_needs_no_inspection() {
+    let mut scene = Scene::new(Trick::HigherStamp);
+    set_intent(&mut scene.cluster, scene.hider, Intent::Remove);
+    scene.reads_monday_for_ever();
+}
+
+#[test]
+fn a_replica_that_returns_before_the_reconciliation_has_ended_is_not_left_out() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [first, second, hider] = cluster.replicas(block);
+    assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());
+    cluster.stop(hider, Ending::Goodbye);
+    let transfers = hold_transfers(&mut cluster);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    let transfer = cluster.disk(block).history.reconciliation.unwrap();
+    let left_out = Vec::from_iter(cluster.state().outsiders(transfer, cluster.slot_id(block)));
+
+    // The node's word arrives late, when another replica has resynced from the one that it did without.
+    cluster.start(hider);
+    restart(&mut cluster, first);
+    cluster.stop(hider, Ending::Goodbye);
+    cluster.propose_as_node(second, Event::Transferred { disk: block.disk, transfer, left_out });
+    assert!(!cluster.comes_within(cluster.lease(), |cluster| cluster.state().is_reconciled(layer)));
+
+    cluster.release(transfers);
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    assert_eq!([first, second].map(|node| cluster.layer_at(node, layer, block).1), ["forged"; 2]);
+}
+
+#[test]
+fn a_write_that_the_left_out_replica_acknowledged_survives_the_loss_of_the_other_drive_that_did() {
+    for is_reconciled_before in [false, true] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let [away, partner, behind] = cluster.replicas(block);
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        cluster.write_to(&[away, partner], guest, block, "tuesday");
+        if is_reconciled_before {
+            // The layer is reopened, so its next reconciliation has no need to compare this block's data.
+            take_snapshot(&mut cluster, block, "older");
+            remove_snapshot(&mut cluster, block, "older");
+            finish_transfers(&mut cluster);
+        }
+        cluster.stop(away, Ending::Goodbye);
+        let layer = take_snapshot(&mut cluster, block, "daily");
+        cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+        assert_eq!(cluster.copy_on(behind, block), Some("tuesday"));
+
+        cluster.wipe(partner);
+        cluster.lose(resyncs);
+        cluster.start(away);
+        cluster.start(partner);
+
+        assert_eq!(cluster.read(guest, block), "tuesday");
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_replica_that_is_left_out_acknowledges_no_block_of_a_coalesce() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [.., partner, left_out] = cluster.replicas(block);
+    cluster.stop(left_out, Ending::Goodbye);
+    let first = take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block, "tuesday");
+    let second = take_snapshot(&mut cluster, block, "second");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(second));
+    hold_transfers(&mut cluster);
+    cluster.start(left_out);
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.run_for(MOMENT);
+
+    let generation = cluster.disk(block).history.transfer.unwrap().generation();
+    let (version, _) = cluster.layer_at(partner, second, block);
+    let own = cluster.forgery(block, "tuesday");
+    let fence = FencingToken { generation, ..own.fence };
+    let copy = Forgery { fence, kind: WriteKind::Transfer(first), version, ..own };
+
+    assert!(cluster.forge(partner, partner, copy).is_done());
+    assert!(cluster.forge(partner, left_out, copy).is_refusal());
+}
+
+#[test]
+fn a_replica_that_is_left_out_has_the_last_copy_after_an_accepted_loss() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, others @ ..] = cluster.replicas(block);
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    hold_transfers(&mut cluster);
+    cluster.close(guest);
+    for node in others {
+        cluster.wipe(node);
+    }
+    for node in cluster.replicas(block) {
+        cluster.start(node);
+    }
+
+    cluster.accept_loss();
+
+    for node in others {
+        cluster.wait_for_copy(node, block, "monday");
+    }
+}
+
+#[test]
+fn a_read_waits_for_the_only_good_copy_although_its_replica_is_left_out() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, others @ ..] = cluster.replicas(block);
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    let inspection = hold_transfers(&mut cluster);
+    cluster.start(away);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    for node in others {
+        cluster.corrupt_block(node, block);
+    }
+    cluster.run_for(MOMENT);
+    cluster.release(resyncs);
+
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.release(inspection);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
+fn the_only_snapshot_s_space_is_freed_while_a_replica_is_left_out() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let away = cluster.replicas(block)[0];
+    cluster.stop(away, Ending::Goodbye);
+    take_snapshot(&mut cluster, block, "daily");
+    cluster.write(guest, block.plus(1), "tuesday");
+
+    remove_snapshot(&mut cluster, block, "daily");
+    finish_transfers(&mut cluster);
+
+    assert!(cluster.disk(block).history.sealed.is_empty());
+    cluster.start(away);
+    cluster.settle();
+}
+
+#[test]
+fn a_disk_that_is_rolled_back_does_not_change_when_the_snapshot_is_removed_and_the_replica_returns() {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk("web-1");
+    let guest = cluster.open(cluster.gateway(1), block);
+    let hider = cluster.replicas(block)[0];
+    assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());
+    cluster.stop(hider, Ending::Goodbye);
+    take_snapshot(&mut cluster, block, "daily");
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    cluster.command(Command::RollBack { disk: block.disk, snapshot: "daily".into() });
+    cluster.run_for(MOMENT);
+    let reader = cluster.open(cluster.gateway(2), block);
+    let first = cluster.read(reader, block);
+
+    remove_snapshot(&mut cluster, block, "daily");
+    cluster.run_for(cluster.lease());
+    cluster.start(hider);
+    finish_transfers(&mut cluster);
+
+    assert!(cluster.disk(block).history.sealed.is_empty());
+    for silent in cluster.replicas(block) {
+        assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), reader, block), first);
+    }
+}
+
+#[test]
+fn another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up() {
+    for is_wiped in [false, true] {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        let [.., full] = cluster.replicas(block);
+        cluster.stop(full, Ending::Goodbye);
+        if is_wiped {
+            cluster.wipe(full);
+        }
+        for number in 1..=100 {
+            cluster.write(guest, block.plus(number), "tuesday");
+        }
+        cluster.launch_with_capacity(full, SMALL_BYTES);
+        cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+        cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+        let clone = cluster.clone_disk(block, "daily", "web-2");
+        cluster.run_for(minutes(5));
+        assert_eq!(cluster.member(full).state, MemberState::CatchingUp);
+
+        let reader = cluster.open(cluster.gateway(2), clone);
+        let read = cluster.begin_read(reader, clone);
+        assert!(!cluster.stalls(read), "the read waits for space");
+    }
+}
+
+/// A gateway gives each replica one of several stamps and words before each snapshot, while nodes reboot, lose their
+/// drives and are drained, and snapshots are removed. A clone must never change.
+#[test]
+fn clones_never_change_whatever_is_forged_and_whoever_is_away() {
+    for seed in 0..24 {
+        forge_and_reboot(seed);
+    }
+}
+
+fn forge_and_reboot(seed: u64) {
+    let mut random = seed;
+    let mut below = |bound: usize| {
+        random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        usize::try_from(random >> 33).unwrap() % bound
+    };
+    let mut cluster = seven_nodes().start();
+    let block = cluster.create_disk("web-1");
+    let guest = cluster.open(cluster.gateway(1), block);
+    // A clone is known by a block that a guest has written.
+    cluster.write(guest, block.plus(1), "monday");
+    let (mut clones, mut spare, mut away, mut has_drained) = (Vec::new(), Vec::new(), None, false);
+    for round in 0..6 {
+        cluster.run_for(MOMENT);
+        for node in cluster.replicas(block).into_iter().filter(|&node| Some(node) != away) {
+            let mut forgery = cluster.forgery(block, ["one", "two", "three"][below(3)]);
+            forgery.version.stamp.sequence += below(3) as u64;
+            let content = [Content::Data, Content::Data, Content::Zero][below(3)];
+            if below(2) == 0 {
+                cluster.forge(
+                    guest.gateway,
+                    node,
+                    Forgery { version: Version { content, ..forgery.version }, ..forgery },
+                );
+            }
+        }
+        let leaver = cluster.replicas(block)[below(3)];
+        if let Some(node) = away.take() {
+            if below(4) == 0 {
+                cluster.wipe(node);
+            }
+            cluster.start(node);
+            cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+        }
+        if below(6) == 0 && !has_drained {
+            has_drained = true;
+            cluster.command(Command::SetIntent {
+                node: cluster.id(cluster.replicas(block)[below(3)]),
+                intent: Intent::Drain,
+            });
+        }
+        if below(4) > 0 {
+            cluster.stop(leaver, Ending::Goodbye);
+            away = Some(leaver);
+        }
+        let name = format!("day-{round}");
+        take_snapshot(&mut cluster, block, &name);
+        if below(3) == 0 {
+            spare.push(name);
+        } else {
+            let clone = Block {
+                disk: cluster.clone_disk(block.plus(1), &name, &format!("clone-{round}")).disk,
+                ..block
+            };
+            cluster.allow_forgeries(clone);
+            let reader = cluster.open(cluster.gateway(2), clone);
+            let read = cluster.begin_read(reader, clone);
+            clones.push((reader, clone, read, None));
+        }
+        if below(2) == 0
+            && let Some(name) = spare.pop()
+        {
+            remove_snapshot(&mut cluster, block, &name);
+        }
+        cluster.run_for(MOMENT * u32::try_from(below(8)).unwrap());
+        for (_, _, read, first) in &mut clones {
+            if first.is_none() && cluster.has_ended(*read) {
+                *first = Some(cluster.finish(*read).unwrap());
+            }
+        }
+    }
+    if let Some(node) = away {
+        cluster.start(node);
+    }
+    finish_transfers(&mut cluster);
+    for (reader, clone, read, first) in clones {
+        let first = first.unwrap_or_else(|| cluster.finish(read).unwrap());
+        for silent in cluster.replicas(block) {
+            assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), reader, clone), first, "seed {seed}");
+        }
+    }
+}
+
+/// Reboots the node, which then resyncs from both other replicas.
+fn restart(cluster: &mut Cluster, node: HostId) {
+    cluster.stop(node, Ending::Goodbye);
+    cluster.start(node);
+    cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+}
