@@ -11,7 +11,7 @@ A node lists at most 64 damaged blocks, and kept the first in the order of their
 
 ## Fix
 
-When the list is full, the disk that has the most entries loses one. A host would need damage on 64 disks, all on the same node, to push out another disk's last entry.
+When the list is full, the host that has the most entries loses one, of the disk that has most.
 
 ## Cost
 
@@ -20,3 +20,10 @@ None.
 ## Test
 
 *sim* `damage_that_a_gateway_forges_on_its_own_disk_does_not_hide_another_disk_s_lost_block`
+
+## Attack
+
+The first fix shared the list among disks, and a host often has 64 of those. In the simulator, one forged block on each hid another host's lost block. Hence the share for each host
+(*sim* `damage_that_a_host_forges_on_each_of_its_many_disks_does_not_hide_another_host_s_lost_block`).
+
+By reading, a host that forges damage on 64 disks which are not attached to it, and then releases them, can still hide that of a disk which no host has. Attach disks to prevent that.

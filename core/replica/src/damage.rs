@@ -97,18 +97,23 @@ impl DamageTracker {
     }
 }
 
-/// Adds a block to the list. If that is full, the disk that has the most of it loses its last. A gateway can
-/// forge damage on its own disks, and could otherwise hide that of all others.
+/// Adds a block to the list. If that is full, the host that has the most of it loses the last of its most listed disk. A
+/// gateway can forge damage on all its own disks, and could otherwise hide that of all others.
 fn add_fairly(list: &mut Vec<BlockId>, block: BlockId, state: &State) {
     list.push(block);
     if list.len() > BlockId::MAX_LISTED {
-        let mut count_and_last = BTreeMap::<_, (usize, usize)>::new();
-        for (index, block) in list.iter().enumerate() {
-            let disk = state.layer(block.object.layer).map(|layer| layer.lineage);
-            let (count, last) = count_and_last.entry(disk).or_default();
-            (*count, *last) = (*count + 1, index);
-        }
-        let (_, last) = count_and_last.into_values().max().expect("the list is full");
+        let lineage = |index: usize| state.layer(list[index].object.layer).map(|layer| layer.lineage);
+        let of_host = largest_group(0..list.len(), |index| state.disk_of(lineage(index)?)?.attached_to());
+        let last = largest_group(of_host, lineage).pop().expect("no group is empty");
         list.remove(last);
     }
+}
+
+/// The indices that share the commonest key. Of two such groups it is the one that ends later.
+fn largest_group<K: Ord>(indices: impl IntoIterator<Item = usize>, key: impl Fn(usize) -> K) -> Vec<usize> {
+    let mut groups = BTreeMap::<K, Vec<usize>>::new();
+    for index in indices {
+        groups.entry(key(index)).or_default().push(index);
+    }
+    groups.into_values().max_by_key(|group| (group.len(), group.last().copied())).unwrap_or_default()
 }

@@ -58,6 +58,38 @@ fn damage_that_a_gateway_forges_on_its_own_disk_does_not_hide_another_disk_s_los
 }
 
 #[test]
+fn damage_that_a_host_forges_on_each_of_its_many_disks_does_not_hide_another_host_s_lost_block() {
+    let (mut cluster, hostile, _) = monday(Sim::new().nodes(3));
+    let mut blocks =
+        Vec::from_iter((0..=BlockId::MAX_LISTED).map(|number| cluster.create_disk(&format!("vm-{number}"))));
+    // Blocks are listed in the order of their slots, and the victim's comes last.
+    blocks.sort_by_key(|&block| cluster.slot_id(block));
+    let victim = blocks.pop().unwrap();
+    let guest = cluster.open(cluster.gateway(2), victim);
+    cluster.write(guest, victim, "monday");
+    corrupt_everywhere(&mut cluster, victim);
+    assert_eq!(try_read(&mut cluster, guest, victim), Err(IoError::Damaged));
+    let name = cluster.disk(victim).name.clone();
+    cluster.wait_until(|cluster| lost_blocks(cluster) == [(name.as_str(), 0)]);
+
+    for own in blocks {
+        let guest = cluster.open(hostile.gateway, own);
+        cluster.write(guest, own, "monday");
+        let mut forgery = cluster.forgery(own, "");
+        forgery.version.content = Content::Damaged;
+        for node in cluster.replicas(own) {
+            assert!(cluster.forge(hostile.gateway, node, forgery).is_done());
+        }
+    }
+    for node in cluster.nodes() {
+        cluster.scrub(node);
+    }
+
+    cluster.wait_until(|cluster| lost_blocks(cluster).len() == BlockId::MAX_LISTED);
+    assert!(lost_blocks(&cluster).contains(&(name.as_str(), 0)), "the forged damage has hidden the real");
+}
+
+#[test]
 fn a_coalesce_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
     let (mut cluster, guest, block) = monday(Sim::new().grace(minutes(1)));
     take_snapshot(&mut cluster, block);
