@@ -441,3 +441,13 @@ fn file_of(site: &Site, host: &str, prefix: &str) -> Option<PathBuf> {
     let mut files = site.path(host).read_dir().unwrap().flatten();
     files.find(|file| file.file_name().to_string_lossy().starts_with(prefix)).map(|file| file.path())
 }
+
+#[test]
+fn keys_can_still_be_changed_after_a_thief_has_revoked_through_the_highest_serial_that_is_allowed() {
+    let site = Site::with_nodes(1);
+    site.run(&format!("credential revoke admin anybody --through {} --force --yes", 1_u64 << 52));
+    site.add_admin("ada");
+    let serial = Credential::load(&site.path("ada/admin.pem")).unwrap().identity().serial.0;
+
+    site.run(&format!("credential revoke admin ada --through {serial} --yes"));
+}

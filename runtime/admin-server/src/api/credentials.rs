@@ -111,7 +111,9 @@ pub(super) async fn revoke(
     Json(request): Json<Revocation>,
 ) -> JsonResult<Revocation> {
     valid_name(&request.name)?;
-    if request.through.is_some_and(|through| through > MAX_SERIAL) {
+    // A revocation through the limit leaves all later tokens above it.
+    let highest = MAX_SERIAL.max(cluster.view().await?.highest_serial());
+    if request.through.is_some_and(|through| through > highest) {
         return Err(Problem::new(Kind::Invalid, "bad_serial", "no credential has so high a serial").into());
     }
     let (role, name) = (Role::from(request.role), &request.name);
