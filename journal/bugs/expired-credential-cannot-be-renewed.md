@@ -19,3 +19,9 @@ One more byte in a heartbeat.
 ## Test
 
 `status_warns_a_month_before_a_credential_expires_and_the_runbook_replaces_one_that_has`.
+
+## Attack
+
+Only read. Status warns of the credentials of running hosts and of the admin who asks, so not of a host that is off or of another admin. The runbook replaces those afterwards.
+
+If every node's credential has expired, no node answers `credential issue`. A subject that was once revoked then [needs its credential issued again](unused-credential-escapes-revocation.md#cost) when another node runs, as the command says.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `a_node_that_dies_while_credentials_are_being_revoked_is_reported_gone`
+
+## Attack
+
+Only read, with no finding. The proposals that a revocation still drops all have a proposer that sends them again. A forwarded batch names the revocation after the queue was emptied, never before.

@@ -79,7 +79,6 @@ fn wait_does_not_pass_on_what_a_node_said_before_it_died() {
 fn a_node_that_wakes_does_not_carry_out_a_command_whose_client_gave_up() {
     let rig = Rig::new();
     let n1 = rig.admin_at("n1");
-    // This leaves a connection open, so the next request reaches n1's socket while it sleeps.
     n1.create_disk("kept", 1 << 20).unwrap();
     rig.pause(&["n1"]).unwrap();
     assert_eq!(n1.remove_disk("kept", false).unwrap_err().kind, Kind::Unreachable);
