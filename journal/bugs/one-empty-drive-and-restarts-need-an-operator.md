@@ -26,4 +26,4 @@ of lost stamps, which is also what a store says that has lost a later commit. St
 ## Attack
 
 [The check of the promises](../promise-checks.md) still met this wait twice with no loss of power, each time with one old drive. In both runs another replica had been killed within a second of
-a rejoin, and stayed unverified. That is the wait which `a_node_that_is_killed_in_the_moment_of_its_rejoin_waits_for_its_verifier` shows, but here the verifier had lost data, so it took the operator. No fix was tried.
+a rejoin, and stayed unverified. Its verifier had lost data, so it took the operator. [That is fixed](stop-during-a-rejoin-leaves-a-drive-unproven.md).

@@ -3,3 +3,7 @@
 | Test | Why it was wrong | What is as strict now |
 | --- | --- | --- |
 | `a_table_page_that_stays_unreadable_costs_only_its_own_blocks` | It expected the store to give the page up by itself, which was the bug. | The read still fails and the slot is still listed. The page goes when a rebuild asks for that, and the same checks of what is left follow. |
+| `a_node_that_is_killed_in_the_moment_of_its_rejoin_waits_for_its_verifier` | It showed a wait that is gone. | `a_node_that_ends_in_the_moment_of_its_rejoin_needs_no_verifier` stages the same, and reads the same data without the wait. |
+| `right_although_the_old_drive_is_from_an_earlier_clean_stop` | It checked that its rollback went unnoticed. A write now waits for the rejoin to be in the log, so that rollback is always noticed. | It checks that the drive is not trusted. The read is unchanged. |
+| `a_blackout_adds_little_to_the_state_and_its_rejoins_count_as_work`, `a_verifier_that_rejoins_wiped_in_one_entry_*`, and four tests in `core/membership/tests/loss.rs` | Their nodes never reported a watermark, so they count as never having served, and need no verifier. | The nodes report one first, as real ones do. No assertion changed. |
+| The mutant `earlier_clean_stop_proves_drive` | Its story's rollback is now noticed whatever the proof says. | `a_note_of_an_earlier_rejoin_proves_nothing` checks the same condition. |

@@ -61,6 +61,19 @@ impl Member {
         host_of(&self.address)
     }
 
+    /// Whether the log has a watermark of the latest rejoin. Until it has, the node answers no read and stores no
+    /// gateway's write (rejoin rule).
+    pub fn is_boot_logged(&self) -> bool {
+        self.watermark.boot == self.rejoin_epoch
+    }
+
+    /// Records that the store has got as far as its latest rejoin, as it has before it resyncs anything. With that
+    /// in the log, a copy of the drive from before the rejoin is noticed even after a cold start.
+    pub(crate) fn log_boot(&mut self) {
+        self.watermark =
+            self.watermark.max(Watermark { boot: self.rejoin_epoch, commits: 0, ..self.watermark });
+    }
+
     /// Whether the watermark is worth logging. One from before the latest rejoin is not, because the drive
     /// may have been rolled back since it was heard.
     pub(crate) fn is_newer_watermark(&self, watermark: Watermark) -> bool {

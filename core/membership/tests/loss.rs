@@ -18,6 +18,7 @@ fn replace_drives(cluster: &mut Cluster, names: &[&str]) {
 
 /// Every node loses power, and all but these return.
 fn black_out(cluster: &mut Cluster, dead: &[&str]) {
+    cluster.log_boots();
     let names = Vec::from_iter(cluster.state.members().map(|(_, member)| member.name.clone()));
     let proof = DriveProof { complete_before: cluster.state.epoch(), last: None, ..DriveProof::default() };
     for name in names.iter().filter(|name| !dead.contains(&name.as_str())) {
@@ -181,6 +182,7 @@ fn lost_stamps_that_are_reported_again_after_a_restart_of_every_node_are_not_los
         cluster.stop("n3");
         let first = Arrival { losses: losses.clone(), ..cluster.arrival("n2", "") };
         cluster.arrive(first).unwrap();
+        cluster.log_boots();
         let recorded = cluster.state.epoch();
         for (name, losses) in [("n1", Losses::None), ("n2", losses), ("n3", Losses::None)] {
             let arrival = cluster.arrival(name, "");

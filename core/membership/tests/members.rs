@@ -411,6 +411,7 @@ fn a_view_brings_a_peer_up_to_date_unless_it_is_far_behind() {
 fn a_verifier_that_rejoins_wiped_in_one_entry_with_an_unchecked_drive_loses_the_slot_in_either_order() {
     for order in [[0, 1], [1, 0]] {
         let mut cluster = Cluster::new(3, 3).with_disks(1);
+        cluster.log_boots();
         cluster.stop("n3");
         cluster.wipe("n2");
         let unchecked = Arrival { proof: DriveProof::default(), ..cluster.arrival("n1", "") };
@@ -501,4 +502,39 @@ fn a_store_is_not_trusted_if_the_forced_log_ends_in_other_events_at_the_position
         let slot = forced.state.slots_of(id("n1")).next().unwrap();
         assert_eq!(forced.state.trusts(id("n1"), slot), abandoned_term == 1);
     }
+}
+
+#[test]
+fn a_drive_needs_no_proof_until_the_log_relies_on_something_that_it_has_stored_since_its_rejoin() {
+    for has_reported in [false, true] {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        let slots = cluster.disk("d1").slots();
+        cluster.wipe("n1");
+        let (node, empty) = (id("n1"), cluster.store("n1").watermark);
+        cluster.start("n1");
+        let epoch = cluster.state.epoch();
+        cluster
+            .order(Event::Rebuilt { node, rejoin_epoch: epoch, as_of: epoch, slots: slots.clone() })
+            .unwrap();
+        if !has_reported {
+            cluster.start("n1");
+        }
+
+        let drive_watermark = if has_reported { empty } else { cluster.member("n1").watermark };
+        let arrival = Arrival { drive_watermark, proof: DriveProof::default(), ..cluster.arrival("n1", "") };
+        cluster.arrive(arrival).unwrap();
+        assert_eq!(cluster.state.trusts(node, slots[0]), !has_reported);
+        assert!(cluster.state.is_verified(node, slots[0]));
+    }
+}
+
+#[test]
+fn a_note_of_an_earlier_rejoin_proves_nothing() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let proof = cluster.arrival("n1", "").proof;
+    cluster.start("n1");
+    cluster.log_boots();
+    let arrival = Arrival { proof, ..cluster.arrival("n1", "") };
+    cluster.arrive(arrival).unwrap();
+    assert!(!cluster.state.is_verified(id("n1"), cluster.disk("d1").slots()[0]));
 }

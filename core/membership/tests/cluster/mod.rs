@@ -134,6 +134,14 @@ impl Cluster {
         Ok(())
     }
 
+    /// Every node reports a watermark of its latest rejoin, as it must before it serves.
+    pub fn log_boots(&mut self) {
+        let unlogged = self.state.members().filter(|(_, member)| !member.is_boot_logged());
+        let watermarks =
+            unlogged.map(|(node, it)| (node, Watermark { boot: it.rejoin_epoch, ..it.watermark }));
+        self.order(Event::Watermarks(watermarks.collect())).unwrap();
+    }
+
     pub fn join(&mut self, name: &str, zone: &str) {
         let arrival = self.arrival(name, zone);
         self.arrive(arrival).unwrap();
