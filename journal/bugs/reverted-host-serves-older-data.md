@@ -10,33 +10,47 @@ The process keeps its lease, and found out only from the answer to its next hear
 
 ## What was tried
 
-Most of it is fixed. A revert breaks the links that were in use, so a replica serves a new link only once a majority of the voters has answered a later heartbeat, which it sends at once.
-A replica also stops if the log has a watermark of its own that it has not reached.
+It is fixed wherever the voters have heard from the node since the write.
 
-These remain:
+- A revert breaks the links that were in use. So a replica serves a new link only once a majority of the voters has answered a later heartbeat, which it sends at once.
+- A link that was idle survives. But its reader is owed another's writes only after an entry of the log: an attach, a drain, a seal, the end of a transfer, or the reader's own rejoin or move.
+  The node can have installed that entry only after the revert. So a read or a resync query waits in the same way if what it depends on has changed since the last answered heartbeat. See `new_entries.rs`.
+- A node whose heartbeats are being lost can make up for its forgotten commits and heartbeats. So heartbeats also name their *exchange*, which ends only when a majority has answered, and say when and with how many commits it began.
+  A voter that has heard a later exchange, or another beginning of the same one, keeps saying so.
+- A replica also stops if the log has a watermark of its own that it has not reached, and a gateway ignores a process whose watermark falls.
 
-- No voter heard from the node between the write and the revert. No fix exists. If the gateway then dies and the other replica falls silent, whoever is left sees exactly a run with no write, in which the
-  read must be answered. Only the hypervisor could tell the node. It is the same if the process is killed before it finds out, and the voters forget what they heard.
-- Until its next heartbeat is answered, the node votes, and serves a link that has carried nothing since the snapshot. Holding back the log's entries as well would narrow that. It was not built,
-  because voters in recovery answer no heartbeats, and need the log in order to recover.
+One case is narrowed and not closed, and was not staged. If the snapshot falls between a heartbeat and its answer, and the voters hear the write but no further exchange, only the watermark and the count of heartbeats show the revert.
+The node can make up for both if its next heartbeats are lost.
+The node also votes until it finds out, which is [another bug](voter-reverted-with-its-memory.md).
+
+## Why the rest has no fix
+
+Take two runs that are the same up to a moment *t*, at which host A is snapshotted.
+
+1. A and B acknowledge a write, which C misses. Before A or B has sent anything else to anyone, A is reverted to *t*, the gateway dies, and B hangs.
+2. The gateway dies before it sends the write, and B hangs. A is paused for as long as the first run took.
+
+A has the same memory, drive and clocks in both, and so have C, the voters and every other gateway. They get the same messages from then on. A clock outside A shows a jump in both.
+In the second run one replica is silent, so a read through another gateway must be answered from A and C (promise 4). The same answer is stale in the first.
+
+A gateway that remembers watermarks, or a sequence on the link, dies with the gateway. Only the hypervisor could tell A, or a third party that is told of each write before it is acknowledged.
+That would put the voters or the slowest replica on the path of every write. The argument is the same if the voters did hear A, but A is killed before their answer and they all restart.
 
 ## Cost
 
-The first request of each link waits for a round trip to the voters. A node sends at most 16 such heartbeats in a burst, and then four in each heartbeat interval, so a request may wait 160 ms more.
-A node that cannot reach a majority of the voters serves no new link, although its lease may last.
+The first request of each link waits for a round trip to the voters. So does a node's first read of a disk after a new generation, a change of its layers or, for any host but its writer's, any change of the disk.
+A node sends at most 16 such heartbeats in a burst, and then four in each heartbeat interval, so a request may wait 160 ms more.
+A node that cannot reach a majority of the voters serves none of those, although its lease may last. It keeps up to two older views in memory. Heartbeats and their replies are about 15 bytes longer.
 
 ## Test
 
-`right_although_a_host_is_reverted_with_its_memory` and `a_reverted_node_stops_when_the_log_shows_what_it_has_forgotten` pass.
-`right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write` and `right_although_a_reverted_host_is_asked_over_a_link_that_was_idle` are expected to fail.
+The stories in `old_drives/reverted_hosts.rs`. `right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write` is the first run above, and is expected to fail.
 
 ## Attack
 
 - **A kill before the node finds out.** Its note went back with it and proves the drive, but the voters keep the furthest watermark that they have heard, so it is not trusted:
   `a_reverted_node_that_is_killed_before_it_finds_out_is_not_trusted`.
-- **A link that was idle.** That does give a stale read, and now has its expected failure. The node cannot tell how long a link has been idle, since its clock went back too. The gateway could close
-  idle links sooner than after ten minutes. That would narrow the case and not end it, and every quiet guest would then wait for a handshake and for the voters, so it was left.
-  By reading, writes over such a link can also carry a node whose heartbeats are being lost past all that the voters have heard, and it then never finds out. Promise 7 now says so.
+- **A link that was idle** gave a stale read, and **a node whose heartbeats were lost** never found out. Both are fixed above.
 - **A flood of new links.** A node then sends under five times its usual heartbeats, and never goes 200 ms without an answer: `a_flood_of_requests_for_a_heartbeat_adds_few_and_delays_none_for_long`.
   For 600 nodes that works out at under 4,000 heartbeats a second for each voter, which was not measured.
 - **Promise 4** did not mention the wait of a link's first request. It now does.

@@ -37,7 +37,7 @@ impl NewLinks {
             cx.out.push_back(Output::HeartbeatWanted);
             cx.now
         });
-        if first_request <= self.answered { Ok(()) } else { Err(Blocked::NewLink) }
+        if first_request <= self.answered { Ok(()) } else { Err(Blocked::AwaitsHeartbeat) }
     }
 
     pub(super) fn heartbeat_answered(&mut self, sent: Time) {

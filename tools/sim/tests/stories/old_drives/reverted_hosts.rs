@@ -50,6 +50,25 @@ fn a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_star
 }
 
 #[test]
+fn a_reverted_node_finds_out_although_it_sends_and_stores_more_than_it_has_forgotten_before_it_is_answered() {
+    let meanwhile: [fn(&mut Cluster, HostId); 2] = [
+        |cluster, _| cluster.run_for(cluster.lease() / 8),
+        |cluster, _| cluster.run_for(cluster.lease() / 4),
+    ];
+    for one_or_two_heartbeats in meanwhile {
+        let (mut cluster, guest, block, [reverted, _]) = revert_a_replica(one_or_two_heartbeats);
+        let heartbeats = cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
+        for _ in 0..3 {
+            cluster.write(guest, block.plus(1), "later");
+        }
+        cluster.run_for(cluster.lease() / 2);
+        assert!(cluster.control(reverted).is_some());
+        cluster.lose(heartbeats);
+        assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
+    }
+}
+
+#[test]
 fn a_gateway_takes_no_answer_from_a_reverted_node_that_has_not_found_out_yet() {
     let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(|_, _| {});
     cluster.pause(reverted, &[Thread::Liveness]);
@@ -139,5 +158,5 @@ fn right_although_a_reverted_host_is_asked_over_a_link_that_was_idle() {
     let (mut cluster, _, block, [reverted, partner]) =
         revert_a_replica_after(use_both_gateways, |cluster, _| cluster.run_for(cluster.lease() / 8));
     cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
-    expect_failure("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
+    awaits(&mut cluster, block, |cluster| cluster.resume(partner));
 }

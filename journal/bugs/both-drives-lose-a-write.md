@@ -1,0 +1,33 @@
+# If both drives that acknowledged a write lose it, the older data is read (open)
+
+## How it showed
+
+In the simulator. A and B acknowledge a write that C misses. Both lose power before their next heartbeats, and both drives come back from just before the write. A read returns the older data, with no error.
+
+## Cause
+
+Two copies make a write durable, and both are gone. The two drives are unverified, but each verifies the other.
+
+## What was tried
+
+Such a loss is noticed if either drive is behind its note, or behind a watermark that the voters have heard or logged. The slot then waits for the other drive or for the operator.
+What is left is a write of the last heartbeat interval, or of the last 5 s or so if the voters lose power too.
+
+No rule can cure that. Take two runs that are the same up to a moment *t*.
+
+1. A and B acknowledge a write. Before they have sent anything else, they and the gateway lose power. Their drives go back to *t*.
+2. The gateway loses power before it sends the write, and so do A and B. Their drives are sound.
+
+Every drive, every memory that survives and every later message is the same in both. In the second run all three replicas are back and intact, so a read must be answered with the older data (promises 1 and 7).
+The same answer is stale in the first. An error or a wait in both would make every loss of power on two nodes need an operator, who would know no more.
+
+A gateway that survives has seen the watermarks, and could refuse its own guest. That [was built once](gateway-s-evidence-protects-too-little.md) and taken out: it protects no other host, move or transfer, and cannot bring the data back.
+Waiting for the third replica before each acknowledgement would only move the limit to three drives, and would stall writes during every reboot.
+
+## Cost
+
+None.
+
+## Test
+
+`right_although_both_drives_that_acknowledged_a_write_lose_it_unnoticed`, which is expected to fail. The simulator proves such runs from the drives, and counts them apart.
