@@ -46,7 +46,7 @@ impl State {
         disk.attachment == Some(to)
             || (disk.ownership.is_owned_by(to) && !self.is_switching_over(disk))
             || self.may_switch_over(disk, to)
-            || self.may_attach_to_read(disk, to)
+            || disk.may_attach_to_read(to)
     }
 
     /// Whether the disk has background work, and no running gateway that would do it.
@@ -57,26 +57,32 @@ impl State {
         let abandoned = |attachment: Attachment| self.live_process(attachment).is_none();
         // Replacing an attachment that was not quiesced leaves the disk unclean.
         let will_be_unclean = disk.unclean || disk.attachment.is_some();
-        (disk.history.needs_seal() || (will_be_unclean && self.has_damaged_top(disk)))
+        (disk.history.needs_seal() || (will_be_unclean && self.needs_to_be_clean(disk)))
             && !self.is_switching_over(disk)
             && self.connected_owner(disk).is_none()
             && disk.attachment.is_none_or(abandoned)
     }
 
-    /// Whether a background attachment of the disk has work left: a seal, or a consistency check because of
-    /// damage.
+    /// Whether a background attachment of the disk has work left: a seal, or a consistency check.
+    pub fn has_background_work(&self, disk: &Disk) -> bool {
+        disk.history.needs_seal() || (disk.unclean && self.needs_to_be_clean(disk))
+    }
+
+    /// Whether a consistency check cannot wait until the disk's next guest.
     ///
     /// An orphan write that is damaged has no good copy from which to repair it. Only a consistency check
     /// undoes it. Without one, the damage would be reported for as long as no guest opens the disk.
-    pub fn has_background_work(&self, disk: &Disk) -> bool {
-        disk.history.needs_seal() || (disk.unclean && self.has_damaged_top(disk))
+    /// And the reads of a migration's destination wait for the check while the source has a claim.
+    fn needs_to_be_clean(&self, disk: &Disk) -> bool {
+        self.has_damaged_top(disk) || disk.ownership.has_two_claims()
     }
 
     /// The disks that this node's own gateway should attach in the background now.
     pub fn disks_to_attach_at(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
-        let mut damaged = BTreeSet::from_iter(self.damaged_disks().map(|disk| disk.id));
-        damaged.retain(|disk| !self.background_jobs.contains(disk));
-        let disks = self.background_jobs.iter().copied().chain(damaged).filter_map(|disk| self.disk(disk));
+        let mut to_check = BTreeSet::from_iter(self.damaged_disks().map(|disk| disk.id));
+        to_check.extend(self.claims.disks_with_two());
+        to_check.retain(|disk| !self.background_jobs.contains(disk));
+        let disks = self.background_jobs.iter().copied().chain(to_check).filter_map(|disk| self.disk(disk));
         disks.filter(move |disk| {
             self.needs_background_attachment(disk) && self.background_node(disk) == Some(node)
         })

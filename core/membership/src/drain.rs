@@ -3,12 +3,14 @@
 //! The destination cannot see the source's writes in flight, and cannot tell when the source has died with
 //! one on its way. If a read passed over such a write, a later read could find it. So for as long as the
 //! source has a claim, the destination first has the source *drain* the writes that it has begun. A source
-//! that is gone cannot answer, and is fenced instead: the destination attaches the disk, without owning it.
+//! that is gone cannot answer. A node fences it instead, by attaching the disk in the background, and checks
+//! the disk. The destination must not do that: replicas cannot tell its repairs from new writes, and the
+//! source's guest may come back.
 
 use paddock_types::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Disk, State};
+use crate::{Attachment, Disk};
 
 /// The destination's latest request that the source drain its writes. The source goes on taking new ones,
 /// which overlap the waiting reads in time and so may come before or after them.
@@ -39,19 +41,12 @@ impl Disk {
         let host = self.ownership.owner()?.host();
         self.attachment.filter(|attachment| attachment.gateway == host)
     }
-}
 
-impl State {
-    /// Whether a migration's destination may attach the disk without taking it, because the disk may have
-    /// orphan writes and no source is there to settle them (unclean-disk rule). The source's claim stays, and
-    /// the source attaches the disk again when it is back.
-    pub(crate) fn may_attach_to_read(&self, disk: &Disk, to: Attachment) -> bool {
-        let needs_settling = match disk.attachment_of_owner() {
-            Some(source) => self.live_process(source).is_none(),
-            None => disk.unclean,
-        };
-        disk.ownership.destination().is_some_and(|destination| destination.by == to)
-            && self.connected_owner(disk).is_none()
-            && needs_settling
+    /// Whether a migration's destination may attach the disk without taking it, in order to settle the orphan
+    /// writes that it may read (unclean-disk rule). It may only if the source has no client that could come back.
+    pub(crate) fn may_attach_to_read(&self, to: Attachment) -> bool {
+        self.ownership.destination().is_some_and(|destination| destination.by == to)
+            && self.ownership.owner().is_none()
+            && self.unclean
     }
 }

@@ -259,6 +259,11 @@ impl Ownership {
         self.owner().into_iter().chain(self.destination())
     }
 
+    /// Whether both the source and the destination of a migration have clients.
+    pub fn has_two_claims(&self) -> bool {
+        self.owner().is_some() && self.destination().is_some()
+    }
+
     pub fn claim_of(&self, host: GatewayId) -> Option<&Claim> {
         self.claims().find(|claim| claim.host() == host)
     }

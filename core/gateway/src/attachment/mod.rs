@@ -27,7 +27,7 @@ use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
 use crate::quorum::tracker::ReplicaTracker;
 
-/// For this many leases, a node or a migration's destination does not attach a disk again after its owner
+/// For this many leases, a node does not attach a disk again after its owner
 /// has taken it back.
 const BACKOFF_LEASES: u32 = 4;
 
@@ -230,9 +230,7 @@ impl DiskAttachment {
             self.backoff = None;
         }
         if matches!(self.stage, Stage::Detached(_)) {
-            let was_reading = matches!(earlier, Some(IoTarget::Disk(_)))
-                && matches!(self.stage.role(), Some(Role::Destination(_)));
-            if (self.is_background || was_reading)
+            if self.is_background
                 && let Some(replaced_by) = attached_to
                 && disk.is_some_and(|disk| disk.ownership.is_owned_by(replaced_by))
             {
@@ -297,7 +295,6 @@ impl DiskAttachment {
             // The host's claim has just been proposed. The attachment follows it without waiting, which saves
             // a round trip to the voters.
             Role::Outsider => self.demand == Demand::Opening && !disk.ownership.is_destination(to.gateway),
-            Role::Destination(_) if self.backoff.is_some() && !cx.view.is_switching_over(disk) => false,
             Role::Owner(_) | Role::Destination(_) => self.has_guests() && cx.view.may_attach(disk, to),
         };
         let event = if is_for_clients {

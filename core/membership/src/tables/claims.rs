@@ -14,11 +14,17 @@ pub(crate) struct Claims {
     /// The holds that began in one entry, such as all those of a host that died, are timed as one.
     by_hold: OrdSet<(Position, DiskId)>,
     hold_elapsed: OrdMap<Position, Duration>,
+    with_two: OrdSet<DiskId>,
 }
 
 impl Claims {
     /// Must follow every change of a disk's ownership.
     pub(crate) fn replace(&mut self, disk: DiskId, before: &Ownership, after: &Ownership) {
+        if after.has_two_claims() {
+            self.with_two.insert(disk);
+        } else {
+            self.with_two.remove(&disk);
+        }
         for claim in before.claims() {
             self.by_host.remove(&(claim.host(), disk));
         }
@@ -43,11 +49,17 @@ impl Claims {
     pub(crate) fn indexes_the_same_as(&self, other: &Self) -> bool {
         self.by_host == other.by_host
             && self.by_hold == other.by_hold
+            && self.with_two == other.with_two
             && self.hold_elapsed.keys().eq(other.hold_elapsed.keys())
     }
 
     pub(crate) fn of_host(&self, host: GatewayId) -> impl Iterator<Item = DiskId> {
         self.by_host.range((host, DiskId(0))..=(host, DiskId(u64::MAX))).map(|&(_, disk)| disk)
+    }
+
+    /// The disks that both sides of a migration have claimed.
+    pub(crate) fn disks_with_two(&self) -> impl Iterator<Item = DiskId> {
+        self.with_two.iter().copied()
     }
 
     pub(crate) fn held_since(&self, since: Position) -> impl Iterator<Item = DiskId> {
