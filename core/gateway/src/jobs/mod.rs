@@ -8,7 +8,7 @@ use paddock_membership::{Disk, Event};
 use paddock_types::Time;
 use paddock_wire::FencingToken;
 
-use crate::context::Context;
+use crate::context::{Context, OperationId};
 use crate::jobs::consistency_check::{CheckProgress, ConsistencyCheck};
 use crate::operation::table::{Operations, Requester};
 use crate::operation::target::IoTarget;
@@ -18,6 +18,17 @@ use crate::quorum::tracker::ReplicaTracker;
 #[derive(Debug, Default)]
 pub(crate) struct BackgroundJobs {
     pub consistency_check: Option<ConsistencyCheck>,
+    outcome: CheckOutcome,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum CheckOutcome {
+    #[default]
+    Unknown,
+    /// The replicas agree. But a read up to this one may have missed an orphan write that has since spread, and
+    /// its repair would still change the block.
+    AwaitsReads(OperationId),
+    Clean,
 }
 
 impl BackgroundJobs {
@@ -37,6 +48,16 @@ impl BackgroundJobs {
             .consistency_check
             .get_or_insert_with(|| ConsistencyCheck::new(operations.new_consistency_check(disk.id), disk));
         match consistency_check.advance(cx, tracker) {
+            CheckProgress::Pending(_) if consistency_check.is_done() => {
+                let last = match self.outcome {
+                    CheckOutcome::Unknown => operations.latest(),
+                    CheckOutcome::AwaitsReads(last) => last,
+                    CheckOutcome::Clean => return None,
+                };
+                let must_wait = operations.may_restamp_through(disk.id, last);
+                self.outcome = if must_wait { CheckOutcome::AwaitsReads(last) } else { CheckOutcome::Clean };
+                must_wait.then(|| cx.now + cx.tuning.retry)
+            }
             CheckProgress::Pending(at) => at,
             CheckProgress::Restamp(piece) => {
                 let io_target = IoTarget::Disk(FencingToken { disk: disk.id, generation: disk.generation });
@@ -57,7 +78,7 @@ impl BackgroundJobs {
     /// The event that marks the disk as clean, if its consistency check has finished and the view does not
     /// show that yet.
     pub(crate) fn notice(&self, disk: &Disk) -> Option<Event> {
-        let is_due = disk.unclean && self.consistency_check.as_ref().is_some_and(ConsistencyCheck::is_done);
+        let is_due = disk.unclean && matches!(self.outcome, CheckOutcome::Clean);
         is_due.then_some(Event::MarkedClean { disk: disk.id, generation: disk.generation })
     }
 
@@ -68,6 +89,7 @@ impl BackgroundJobs {
         tracker: &mut ReplicaTracker,
         operations: &mut Operations,
     ) {
+        self.outcome = CheckOutcome::Unknown;
         if let Some(mut consistency_check) = self.consistency_check.take() {
             consistency_check.cancel_call(tracker);
             operations.end_consistency_check(consistency_check.id);
