@@ -5,6 +5,7 @@
 //! only when the view shows it. So [`DiskAttachment::observe`] first follows the view, and
 //! [`DiskAttachment::act`] then proposes whatever should come next. [`stage`] has the states.
 
+mod backoff;
 mod drain;
 pub(crate) mod proposals;
 mod stage;
@@ -15,6 +16,7 @@ use paddock_membership::{Attachment, Disk, Event};
 use paddock_types::{DiskId, Time};
 use paddock_wire::FencingToken;
 
+use self::backoff::Backoff;
 use self::drain::Drain;
 use self::stage::{Role, Stage};
 use crate::WaitReason;
@@ -26,19 +28,6 @@ use crate::operation::piece::Piece;
 use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
 use crate::quorum::tracker::ReplicaTracker;
-
-/// For this many leases, a node does not attach a disk again after its owner
-/// has taken it back.
-const BACKOFF_LEASES: u32 = 4;
-
-/// An owner may be reported gone and yet serve its guest, as the gateway of a node whose drive hangs does. If
-/// the background attachment took the disk again at once, the two would replace each other for ever, and no
-/// I/O would end.
-#[derive(Clone, Copy, Debug)]
-struct Backoff {
-    replaced_by: Attachment,
-    until: Time,
-}
 
 #[derive(Debug)]
 pub(crate) struct DiskAttachment {
@@ -225,17 +214,13 @@ impl DiskAttachment {
         if disk.is_none() {
             self.demand = Demand::None;
         }
-        let attached_to = disk.and_then(|disk| disk.attachment);
-        if self.backoff.is_some_and(|it| attached_to != Some(it.replaced_by) || it.until <= cx.now) {
-            self.backoff = None;
-        }
+        self.backoff = self.backoff.zip(disk).and_then(|(backoff, disk)| backoff.observe(cx, disk));
         if matches!(self.stage, Stage::Detached(_)) {
             if self.is_background
-                && let Some(replaced_by) = attached_to
-                && disk.is_some_and(|disk| disk.ownership.is_owned_by(replaced_by))
+                && let Some(disk) = disk
+                && let Some(owner) = disk.attachment.filter(|&it| disk.ownership.is_owned_by(it))
             {
-                let until = cx.now + cx.view.settings().lease * BACKOFF_LEASES;
-                self.backoff = Some(Backoff { replaced_by, until });
+                self.backoff = Some(Backoff::new(cx, disk, owner));
             }
             self.is_background = false;
         }
@@ -282,8 +267,8 @@ impl DiskAttachment {
         let drain = self.request_drain(cx, disk).or_else(|| self.drain.confirmation(disk));
         self.proposals.want(cx, event.into_iter().chain(switch_over).chain(drain));
         let answer_at = self.probed.map(|(_, at)| at).filter(|&at| at > cx.now);
-        let backoff_ends = self.backoff.map(|it| it.until);
-        [self.proposals.deadline(), answer_at, backoff_ends, self.drain.deadline(cx.now)]
+        let backoff_at = self.backoff.map(|it| it.deadline(cx.now));
+        [self.proposals.deadline(), answer_at, backoff_at, self.drain.deadline(cx.now)]
             .into_iter()
             .flatten()
             .min()
@@ -299,11 +284,13 @@ impl DiskAttachment {
         };
         let event = if is_for_clients {
             Event::Attach { disk: disk.id, to, replaces }
-        } else if self.backoff.is_none() && cx.view.is_to_attach_at(disk, to.gateway) {
+        } else if !cx.view.is_to_attach_at(disk, to.gateway) {
+            return None;
+        } else if let Some(backoff) = self.backoff {
+            return backoff.probe(cx, disk);
+        } else {
             self.is_background = true;
             Event::AttachInBackground { disk: disk.id, to, replaces }
-        } else {
-            return None;
         };
         self.stage = Stage::Attaching(role, replaces);
         Some(event)
