@@ -276,7 +276,7 @@ impl Clients {
             tracing::info!(
                 disk = self.disks.by_key[client.usage.disk].name,
                 "hanging up on a connection that writes where another has been at work since it was opened, \
-                 or whose write a snapshot has overtaken"
+                 or whose write a snapshot has overtaken, or that was closed with a read stalled"
             );
         }
         self.to_send.push(key);

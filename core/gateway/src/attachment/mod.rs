@@ -323,12 +323,7 @@ impl DiskAttachment {
         token: FencingToken,
         is_quiesced: bool,
     ) -> Option<Event> {
-        // A migration's target keeps the disk only while its reads may have to settle orphan writes.
-        let is_for_clients =
-            self.has_guests() && (disk.unclean || !disk.ownership.is_destination(cx.me.gateway));
-        let is_needed = is_for_clients || (self.is_background && cx.view.has_background_work(disk));
-        let must_go = !is_needed || cx.view.is_switching_over(disk);
-        self.stage = match (must_go, may_seal(disk), is_quiesced) {
+        self.stage = match (self.must_detach(cx, disk), may_seal(disk), is_quiesced) {
             (false, false, _) => Stage::Serving(token),
             (_, _, false) => Stage::Quiescing(token),
             (true, _, true) => Stage::Detaching(token),
@@ -338,6 +333,15 @@ impl DiskAttachment {
             return None;
         }
         self.answer_probes(cx, disk).or_else(|| self.background_jobs.notice(disk))
+    }
+
+    /// Whether nothing here needs the disk any more, or a migration's destination waits for it.
+    pub(crate) fn must_detach(&self, cx: &Context, disk: &Disk) -> bool {
+        // A migration's target keeps the disk only while its reads may have to settle orphan writes.
+        let is_for_clients =
+            self.has_guests() && (disk.unclean || !disk.ownership.is_destination(cx.me.gateway));
+        let is_needed = is_for_clients || (self.is_background && cx.view.has_background_work(disk));
+        !is_needed || cx.view.is_switching_over(disk)
     }
 
     fn answer_probes(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {

@@ -65,6 +65,7 @@ impl Gateway {
     pub fn note_hang_up(&mut self, client: ClientId) {
         if let Some(client) = self.clients.get_mut(&client) {
             client.has_left = true;
+            self.watch_for_stalls();
         }
     }
 
@@ -85,6 +86,7 @@ impl Gateway {
         let ending = self.end_guarding(client, ending);
         self.start_waiting_before_close(now, client);
         self.scheduler.leave(client);
+        self.watch_for_stalls();
         if let Some(Client { export, .. }) = self.clients.remove(&client)
             && let Some(claimant) = self.claimants.get_mut(&export)
         {

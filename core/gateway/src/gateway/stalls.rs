@@ -5,14 +5,19 @@
 //! or by keeping the disk from being quiesced for a snapshot while all new I/O is held back. So a stalled
 //! piece leaves the window, and a snapshot holds back no I/O while the disk has such a piece.
 //!
-//! The gateway looks for stalled operations on a timer, which runs only while a piece waits or a disk is
-//! being quiesced.
+//! A stalled read could also keep the disk from its next host. So it is withdrawn if its client has gone, or if the
+//! disk is to be detached.
+//!
+//! The gateway looks for stalled operations on a timer, which runs only while a piece waits, a disk is
+//! being quiesced, or a client has left a read behind.
 
 use std::collections::BTreeSet;
 
 use paddock_types::{DiskId, Time};
 
 use super::Gateway;
+use super::guest_request::GuestRequest;
+use crate::IoError;
 use crate::attachment::DiskAttachment;
 use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
@@ -26,8 +31,9 @@ impl Gateway {
 
     pub(super) fn review_stalls(&mut self) {
         self.review_stalls_at = Time::NEVER;
+        self.withdraw_reads();
         let (mut flows, mut disks) = (BTreeSet::new(), BTreeSet::new());
-        for (io_target, requester) in self.operations.stalled(&self.cx, &self.tracker) {
+        for (_, io_target, requester) in self.operations.stalled(&self.cx, &self.tracker) {
             if let IoTarget::Disk(token) = io_target {
                 disks.insert(token.disk);
             }
@@ -48,8 +54,62 @@ impl Gateway {
         for flow in flows {
             self.start_scheduled(flow);
         }
-        if self.scheduler.has_waiting() || self.disks.values().any(DiskAttachment::is_quiescing) {
+        if self.scheduler.has_waiting()
+            || self.disks.values().any(DiskAttachment::is_quiescing)
+            || self.reads_left_behind().next().is_some()
+        {
             self.watch_for_stalls();
+        }
+    }
+
+    /// The unanswered reads whose connection has ended, with their numbers.
+    fn reads_left_behind(&self) -> impl Iterator<Item = (u64, &GuestRequest)> {
+        self.requests.iter().filter(|&(number, request)| !request.writes && self.has_client_left(number))
+    }
+
+    /// Withdraws the stalled reads that keep a disk from its next host.
+    fn withdraw_reads(&mut self) {
+        // A client that has shut down only its own direction may still wait for its answers, so a short fault
+        // must not cost it any.
+        let lease = self.cx.view.settings().lease;
+        let overdue =
+            self.reads_left_behind().filter(|(_, request)| self.cx.now - request.submitted_at >= lease);
+        let unwanted = BTreeSet::from_iter(overdue.map(|(number, _)| number));
+        let is_unwanted = |requester: Requester| requester.guest_request().filter(|it| unwanted.contains(it));
+        let (mut abandoned, mut disks) = (Vec::new(), BTreeSet::new());
+        // The latest come first, so that the pieces that are put back keep their order.
+        for (id, io_target, requester) in self.operations.stalled(&self.cx, &self.tracker).into_iter().rev() {
+            let leaving = self.disks.get_mut(&io_target.disk()).filter(|attachment| {
+                matches!(io_target, IoTarget::Disk(_))
+                    && attachment.is_quiescing()
+                    && self
+                        .cx
+                        .view
+                        .disk(io_target.disk())
+                        .is_some_and(|it| attachment.must_detach(&self.cx, it))
+            });
+            if (leaving.is_some() || is_unwanted(requester).is_some())
+                && let Some(piece) = self.operations.withdraw(&mut self.tracker, id)
+            {
+                abandoned.extend(is_unwanted(requester));
+                disks.insert(io_target.disk());
+                match leaving.filter(|_| requester.guest_request().is_some()) {
+                    Some(attachment) => attachment.deferred.insert(0, (piece, requester)),
+                    None => self.operations.fail(requester, io_target, IoError::Fenced),
+                }
+            }
+        }
+        for (&disk, attachment) in self.disks.iter().filter(|_| !unwanted.is_empty()) {
+            for request in attachment.deferred.iter().filter_map(|&(_, requester)| is_unwanted(requester)) {
+                abandoned.push(request);
+                disks.insert(disk);
+            }
+        }
+        for request in abandoned {
+            self.requests.get_mut(request).expect("a request outlives its pieces").is_abandoned = true;
+        }
+        for disk in disks {
+            self.step_disk(disk);
         }
     }
 
