@@ -452,3 +452,19 @@ fn a_tcp_connection_that_is_reset_holds_its_disk_and_one_that_is_closed_releases
     Client::open(&uri, WAIT_TIMEOUT).unwrap().write(0, &[1]).unwrap();
     assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [1]);
 }
+
+#[test]
+fn a_guest_that_ends_with_a_read_stalled_releases_its_disk() {
+    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    rig.run("disk create vm 4M");
+    let mut guest = rig.client("vm");
+    guest.write(0, &[1]).unwrap();
+    rig.settle();
+    let replicas = rig.replicas("vm", 0);
+    rig.pause(&[&replicas[0], &replicas[1]]).unwrap();
+    guest.timeout = Duration::from_millis(200);
+    assert!(guest.read(0, 1).is_err());
+
+    drop(guest);
+    until("the disk is released", || !rig.vm().in_use);
+}

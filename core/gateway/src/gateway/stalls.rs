@@ -75,6 +75,9 @@ impl Gateway {
         let overdue =
             self.reads_left_behind().filter(|(_, request)| self.cx.now - request.submitted_at >= lease);
         let unwanted = BTreeSet::from_iter(overdue.map(|(number, _)| number));
+        if unwanted.is_empty() && !self.disks.values().any(DiskAttachment::is_quiescing) {
+            return;
+        }
         let is_unwanted = |requester: Requester| requester.guest_request().filter(|it| unwanted.contains(it));
         let (mut abandoned, mut disks) = (Vec::new(), BTreeSet::new());
         // The latest come first, so that the pieces that are put back keep their order.
@@ -99,7 +102,7 @@ impl Gateway {
                 }
             }
         }
-        for (&disk, attachment) in self.disks.iter().filter(|_| !unwanted.is_empty()) {
+        for (&disk, attachment) in &self.disks {
             for request in attachment.deferred.iter().filter_map(|&(_, requester)| is_unwanted(requester)) {
                 abandoned.push(request);
                 disks.insert(disk);

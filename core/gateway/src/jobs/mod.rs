@@ -4,6 +4,8 @@
 pub(crate) mod consistency_check;
 pub(crate) mod transfer;
 
+use std::collections::BTreeSet;
+
 use paddock_membership::{Disk, Event};
 use paddock_types::Time;
 use paddock_wire::FencingToken;
@@ -18,17 +20,9 @@ use crate::quorum::tracker::ReplicaTracker;
 #[derive(Debug, Default)]
 pub(crate) struct BackgroundJobs {
     pub consistency_check: Option<ConsistencyCheck>,
-    outcome: CheckOutcome,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-enum CheckOutcome {
-    #[default]
-    Unknown,
-    /// The replicas agree. But a read up to this one may have missed an orphan write that has since spread, and
-    /// its repair would still change the block.
-    AwaitsReads(OperationId),
-    Clean,
+    /// Once the check has found that the replicas agree: the operations from before then that may still restamp
+    /// a block. One may have missed an orphan write that has since spread, and would still undo it.
+    restamping: Option<BTreeSet<OperationId>>,
 }
 
 impl BackgroundJobs {
@@ -49,14 +43,10 @@ impl BackgroundJobs {
             .get_or_insert_with(|| ConsistencyCheck::new(operations.new_consistency_check(disk.id), disk));
         match consistency_check.advance(cx, tracker) {
             CheckProgress::Pending(_) if consistency_check.is_done() => {
-                let last = match self.outcome {
-                    CheckOutcome::Unknown => operations.latest(),
-                    CheckOutcome::AwaitsReads(last) => last,
-                    CheckOutcome::Clean => return None,
-                };
-                let must_wait = operations.may_restamp_through(disk.id, last);
-                self.outcome = if must_wait { CheckOutcome::AwaitsReads(last) } else { CheckOutcome::Clean };
-                must_wait.then(|| cx.now + cx.tuning.retry)
+                let running = operations.restamping(disk.id);
+                let earlier = self.restamping.get_or_insert_with(|| running.clone());
+                earlier.retain(|id| running.contains(id));
+                (!earlier.is_empty()).then(|| cx.now + cx.tuning.retry)
             }
             CheckProgress::Pending(at) => at,
             CheckProgress::Restamp(piece) => {
@@ -78,7 +68,7 @@ impl BackgroundJobs {
     /// The event that marks the disk as clean, if its consistency check has finished and the view does not
     /// show that yet.
     pub(crate) fn notice(&self, disk: &Disk) -> Option<Event> {
-        let is_due = disk.unclean && matches!(self.outcome, CheckOutcome::Clean);
+        let is_due = disk.unclean && self.restamping.as_ref().is_some_and(BTreeSet::is_empty);
         is_due.then_some(Event::MarkedClean { disk: disk.id, generation: disk.generation })
     }
 
@@ -89,7 +79,7 @@ impl BackgroundJobs {
         tracker: &mut ReplicaTracker,
         operations: &mut Operations,
     ) {
-        self.outcome = CheckOutcome::Unknown;
+        self.restamping = None;
         if let Some(mut consistency_check) = self.consistency_check.take() {
             consistency_check.cancel_call(tracker);
             operations.end_consistency_check(consistency_check.id);

@@ -107,3 +107,31 @@ fn a_background_attachment_leaves_the_disk_to_an_owner_that_is_reported_gone_but
     cluster.lose(cut);
     cluster.wait_until(|cluster| !cluster.disk(block).history.snapshots.is_empty());
 }
+
+#[test]
+fn a_snapshot_is_taken_although_its_disk_s_gateway_stays_reported_gone() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let owner = cluster.gateway_id(guest.gateway);
+    cluster.intercept(Traffic::Heartbeats, &[guest.gateway], &cluster.everyone());
+    cluster.wait_until(|cluster| !cluster.state().gateway(owner).unwrap().live);
+
+    // A consistency check takes five leases here, and begins again with each generation.
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    let mut began = cluster.age();
+    for _ in 0..50 {
+        cluster.write(guest, block, "tuesday");
+        if cluster.age() - began > cluster.lease() * 5 {
+            cluster.release(checks);
+            cluster.run_for(cluster.lease());
+            break;
+        }
+        let generation = cluster.disk(block).generation;
+        cluster.run_for(cluster.lease());
+        if cluster.disk(block).generation != generation {
+            began = cluster.age();
+        }
+    }
+    let is_taken = cluster.state().snapshot_named("web-1@daily").is_some();
+    assert!(is_taken, "the snapshot is still pending");
+}

@@ -8,7 +8,7 @@ use paddock_types::OBJECT_BLOCKS;
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::missed_snapshots::{read_elsewhere, snapshot_without_gateway};
 use crate::resyncing::catch_up_beside_a_rebalance;
-use crate::{minutes, monday, set_intent, seven_nodes};
+use crate::{minutes, monday, set_intent};
 
 fn write_blocks(cluster: &mut Cluster, guest: Guest, first: Block, blocks: u64) {
     let write = cluster.begin_long_write(guest, first, blocks, "tuesday");
@@ -118,47 +118,6 @@ fn a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_
     expect_failure("after the snapshot", || {
         assert_eq!(on_disk, in_snapshot, "the write landed after the snapshot")
     });
-}
-
-#[test]
-fn a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    let [_, absent @ ..] = cluster.replicas(block);
-    cluster.intercept(Traffic::Io, &[guest.gateway], &absent);
-    let read = cluster.begin_read(guest, block);
-    assert!(cluster.stalls(read));
-
-    cluster.close(guest);
-    let is_released = cluster.comes_within(minutes(1), |cluster| cluster.disk(block).attachment.is_none());
-    expect_failure("holds up the release", || assert!(is_released, "the read holds up the release"));
-}
-
-#[test]
-fn a_snapshot_is_taken_although_its_disk_s_gateway_stays_reported_gone() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    let owner = cluster.gateway_id(guest.gateway);
-    cluster.intercept(Traffic::Heartbeats, &[guest.gateway], &cluster.everyone());
-    cluster.wait_until(|cluster| !cluster.state().gateway(owner).unwrap().live);
-
-    // A consistency check takes five leases here, and begins again with each generation.
-    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
-    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
-    let mut began = cluster.age();
-    for _ in 0..50 {
-        cluster.write(guest, block, "tuesday");
-        if cluster.age() - began > cluster.lease() * 5 {
-            cluster.release(checks);
-            cluster.run_for(cluster.lease());
-            break;
-        }
-        let generation = cluster.disk(block).generation;
-        cluster.run_for(cluster.lease());
-        if cluster.disk(block).generation != generation {
-            began = cluster.age();
-        }
-    }
-    let is_taken = cluster.state().snapshot_named("web-1@daily").is_some();
-    expect_failure("still pending", || assert!(is_taken, "the snapshot is still pending"));
 }
 
 #[test]

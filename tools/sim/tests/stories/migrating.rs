@@ -1,12 +1,11 @@
 //! Reads at a migration's destination agree with each other before it has the disk, whatever the source does.
 
-use paddock_gateway::WaitReason;
-use paddock_known_issue::expect_failure;
-use paddock_membership::Command;
+use paddock_gateway::{IoError, WaitReason};
+use paddock_membership::{Command, Event};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 use paddock_wire::ReplyBody;
 
-use crate::{MOMENT, monday, orphan_tuesday};
+use crate::{MOMENT, minutes, monday, orphan_tuesday};
 
 /// Names the second gateway as the destination, and opens the disk there.
 fn open_at_destination(cluster: &mut Cluster, block: Block) -> Guest {
@@ -31,8 +30,9 @@ fn a_write_that_a_dead_source_left_on_one_replica_does_not_appear_between_two_re
     cluster.stop(source.gateway, Ending::PowerLoss);
 
     // Nobody has noticed yet that the source is dead.
-    assert_eq!(cluster.read_from(&[second, third], destination, block), "monday");
-    assert_eq!(cluster.read_from(&[reached, second], destination, block), "monday");
+    let first = cluster.read_from(&[second, third], destination, block);
+    assert_eq!(cluster.read_from(&[reached, second], destination, block), first);
+    assert_eq!(cluster.read_from(&[reached, third], destination, block), first);
     assert!(is_with_source(&cluster, block));
 }
 
@@ -199,8 +199,126 @@ fn a_destination_that_is_broken_into_cannot_write_behind_an_absent_source_that_i
     let answers = cluster.replicas(block).map(|node| cluster.forge(destination.gateway, node, forgery));
 
     let is_barred = cluster.state().is_barred("web-1", cluster.gateway_id(source.gateway));
-    expect_failure("has written behind the source", || {
-        let is_stored = answers.iter().any(ReplyBody::is_done);
-        assert!(is_barred || !is_stored, "the destination has written behind the source");
-    });
+    let is_stored = answers.iter().any(ReplyBody::is_done);
+    assert!(is_barred || !is_stored, "the destination has written behind the source");
+}
+
+#[test]
+fn a_destination_that_is_broken_into_cannot_attach_the_disk_of_an_absent_source() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.stop(source.gateway, Ending::PowerLoss);
+    cluster.run_for(cluster.lease() * 2);
+
+    let disk = cluster.disk(block);
+    let to = disk.ownership.destination().unwrap().by;
+    let attach = Event::Attach { disk: disk.id, to, replaces: disk.generation };
+    cluster.propose_as(destination.gateway, attach);
+    assert!(!cluster.comes_within(MOMENT, |cluster| cluster.disk(block).attachment == Some(to)));
+}
+
+/// The source reads monday from two replicas, and writes it again to outrank any orphan on the third. That write
+/// is held up, and meanwhile a resync spreads the orphan.
+fn read_beside_a_repair_that_undoes_a_spread_orphan(is_checked_meanwhile: bool) {
+    let (mut cluster, crashed, block) = monday(Sim::new());
+    let replicas @ [reached, second, third] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let check = cluster.intercept_all(Traffic::ConsistencyChecks);
+    let unreached = cluster.intercept(Traffic::Io, &[crashed.gateway], &[second, third]);
+    cluster.begin_write(crashed, block, "tuesday");
+    cluster.wait_for_copy(reached, block, "tuesday");
+    cluster.stop(crashed.gateway, Ending::PowerLoss);
+    cluster.lose(unreached);
+    cluster.launch(crashed.gateway);
+    let source = cluster.open(crashed.gateway, block);
+    let destination = open_at_destination(&mut cluster, block);
+
+    let repair = cluster.intercept(Traffic::Writes, &[source.gateway], &replicas);
+    let unheard = cluster.intercept(Traffic::Io, &[source.gateway], &[reached]);
+    let at_source = cluster.begin_read(source, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(repair));
+    cluster.lose(unheard);
+    cluster.release(resyncs);
+    cluster.wait_for_copy(second, block, "tuesday");
+    cluster.wait_for_copy(third, block, "tuesday");
+    if is_checked_meanwhile {
+        cluster.release(check);
+        cluster.run_for(cluster.lease());
+    }
+
+    let read = cluster.begin_read(destination, block);
+    cluster.run_for(MOMENT);
+    cluster.release(repair);
+    assert_eq!(cluster.finish(at_source), Ok("monday"));
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
+fn a_destination_does_not_return_an_orphan_that_a_read_at_the_source_is_undoing() {
+    read_beside_a_repair_that_undoes_a_spread_orphan(false);
+}
+
+#[test]
+fn a_disk_is_not_clean_while_a_read_is_undoing_an_orphan_that_has_spread() {
+    read_beside_a_repair_that_undoes_a_spread_orphan(true);
+}
+
+#[test]
+fn a_stalled_read_at_the_source_does_not_hold_up_the_switch_over() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    let [_, unreachable @ ..] = cluster.replicas(block);
+    cluster.intercept(Traffic::Io, &[source.gateway], &unreachable);
+    let read = cluster.begin_read(source, block);
+    assert!(cluster.stalls(read));
+
+    cluster.write(destination, block, "tuesday");
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    assert!(cluster.is_clean(block));
+}
+
+/// The source's client may be a guest that was about to move, and the source cannot know that it has ended.
+#[test]
+fn a_source_that_opens_the_disk_anew_takes_it_from_a_destination_only_after_its_hold() {
+    for is_hold_over in [false, true] {
+        let (mut cluster, source, block) = monday(Sim::new());
+        cluster.command(Command::SetHold(minutes(1)));
+        let destination = open_at_destination(&mut cluster, block);
+        assert_eq!(cluster.read(destination, block), "monday");
+        cluster.stop(destination.gateway, Ending::Kill);
+        cluster.run_for(if is_hold_over { minutes(2) } else { cluster.lease() * 2 });
+        // While the source's guest stays connected, the destination loses nothing.
+        cluster.write(source, block, "tuesday");
+        assert!(cluster.state().bar("web-1", cluster.gateway_id(destination.gateway)).is_none());
+
+        cluster.disconnect(source);
+        cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+        let at_source = cluster.reconnect(source, "web-1");
+        cluster.launch(destination.gateway);
+        let at_destination = cluster.reconnect(destination, "web-1");
+
+        assert_eq!((at_source.is_ok(), at_destination.is_ok()), (is_hold_over, !is_hold_over));
+    }
+}
+
+#[test]
+fn a_source_keeps_its_disk_although_its_gateway_has_hung_up_on_all_its_connections() {
+    let (mut cluster, older, block) = monday(Sim::new());
+    cluster.command(Command::SetHold(cluster.lease()));
+    let destination = open_at_destination(&mut cluster, block);
+    let newer = cluster.reconnect(older, "web-1").unwrap();
+    cluster.write(older, block.plus(1), "tuesday");
+    cluster.write(newer, block, "tuesday");
+    for (connection, block) in [(newer, block.plus(1)), (older, block)] {
+        let overwrite = cluster.begin_write(connection, block, "wednesday");
+        assert!(cluster.stalls(overwrite) || cluster.finish(overwrite).is_err());
+    }
+    assert!(cluster.disk(block).ownership.owner().is_some(), "the running guest's disk was released");
+
+    cluster.stop(destination.gateway, Ending::Kill);
+    cluster.run_for(cluster.lease() * 4);
+    cluster.reconnect(older, "web-1").unwrap();
+    cluster.launch(destination.gateway);
+    assert!(cluster.reconnect(destination, "web-1").is_ok(), "the destination was barred");
 }

@@ -2,10 +2,10 @@
 
 use paddock_gateway::{Need, WaitReason};
 use paddock_membership::Command;
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
 
-use crate::{MOMENT, seven_nodes};
+use crate::{MOMENT, minutes, monday, seven_nodes};
 
 const OBJECTS: u64 = 16;
 
@@ -114,4 +114,17 @@ fn a_snapshot_that_waits_for_a_stalled_read_holds_up_no_other_slot() {
     cluster.resume(verifier);
     assert_eq!(cluster.finish(read), Ok("monday"));
     cluster.wait_until(|cluster| !cluster.disk(stalled).history.snapshots.is_empty());
+}
+
+#[test]
+fn a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, absent @ ..] = cluster.replicas(block);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &absent);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+
+    cluster.close(guest);
+    let is_released = cluster.comes_within(minutes(1), |cluster| cluster.disk(block).attachment.is_none());
+    assert!(is_released, "the read holds up the release");
 }
