@@ -53,7 +53,7 @@ Seven of those failed as at `9870e01`: `requests`, `full_stores`, `minority_with
 | Promise | Scenario | What happened | Outcome |
 | --- | --- | --- | --- |
 | V23, V29 | `mix_with_moves` | With no loss of power, seven slots waited for `accept-loss`. One node had an old drive, and another was killed and then stopped, each time just after its start. | Taken for the same cost as above; not proved. |
-| V23, V38 | `mix`, with loss of power | A migration's destination was cut off for longer than the hold of 2 s. It was then barred, and its new guest was refused. | Not diagnosed. Probably the source's guest had closed all its connections and opened the disk again, which [takes it](../docs/ownership.md) after a hold. |
+| V23, V38 | `mix`, with loss of power | A migration's destination was cut off for longer than the hold of 2 s. It was then barred, and its new guest was refused. | [Diagnosed later, and fixed](bugs/destination-barred-after-the-source-was-hung-up-on.md): the source had released the disk of a guest that it had hung up on. |
 | V3 | `stale_epochs` | Inconclusive: the checker's own writes to a node no longer fit the data protocol. | The ported copy held. |
 
 The ported `backups`, `requests` and `full_stores` held too. With loss of power, `old_drives` and `mix_with_old_drives` each needed `accept-loss` twice.

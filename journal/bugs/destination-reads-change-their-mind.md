@@ -37,5 +37,5 @@ A source that had been fenced [still made the writes of a guest that had ended](
 Beside a stalled write of the source, a read waits and then returns that write: *sim* `a_destination_reads_once_a_stalled_write_of_the_source_has_ended`.
 The three mutants of this fix each fail their story.
 
-By reading: a destination that is broken into can attach the disk of an absent source and write it, and the source is not barred. Replicas cannot tell such a write from a repair, and
-that host could take the disk at any time anyway. [The limits](../../docs/security.md#limits) now say so.
+By reading: a destination that is broken into can attach the disk of an absent source and write it, and the source is not barred. That [is fixed](destination-writes-behind-an-absent-source.md): a node now
+attaches such a disk. A later attack found [a repair at the source that changed what the destination had read](repair-undoes-what-a-destination-has-read.md), which is fixed too.

@@ -1,4 +1,4 @@
-# A hostile destination can write while the source is absent, and the source is not barred
+# A hostile destination could write while the source was absent, and the source was not barred
 
 ## How it showed
 
@@ -6,16 +6,21 @@ By reading, and then in a story that forges a write in the destination's name.
 
 ## Cause
 
-A destination attaches the disk of an absent source in order to [settle its reads](destination-reads-change-their-mind.md). Replicas cannot tell a new write from such a repair.
+A destination attached the disk of an absent source in order to [settle its reads](destination-reads-change-their-mind.md). Replicas cannot tell a new write from such a repair.
 
-## What was tried
+## Fix
 
-No fix was built. Barring the source at that attachment would let a mere read at the destination end the source's guest. Nodes would have to settle the blocks in the destination's place.
+While the source has a claim, the destination gets the disk only by a switch-over, which bars the source. A node fences the absent source instead: it attaches the disk in the background and checks it, as it does for a snapshot.
+The destination still attaches an unclean disk whose source has no claim, since no guest can come back to that.
+
+Two other cures were rejected. Barring the source at the destination's attachment would let a mere read end the source's guest. Letting the destination restamp only data that a replica already has
+would still let it bring back the older data of a replica that lags.
 
 ## Cost
 
-None.
+If the source's gateway is absent, the destination's reads wait for the consistency check, and so for every replica of the disk. The destination's first write ends that wait, and so does `take-over`.
+The state has one more index.
 
 ## Test
 
-`a_destination_that_is_broken_into_cannot_write_behind_an_absent_source_that_is_not_barred`, an expected failure.
+*sim* `a_destination_that_is_broken_into_cannot_write_behind_an_absent_source_that_is_not_barred`, `a_destination_that_is_broken_into_cannot_attach_the_disk_of_an_absent_source`

@@ -1,21 +1,21 @@
-# A snapshot can stay pending while its disk's gateway is reported gone but still serves
+# A snapshot could stay pending while its disk's gateway was reported gone but still served
 
 ## How it showed
 
-It takes a consistency check of over four leases.
+It took a consistency check of over four leases.
 
 ## Cause
 
-A node adopts the disk to take the snapshot, the owner takes it back for its guest, and each adoption begins the check again.
+A node attached the disk to take the snapshot, and the owner took it back for its guest. Four leases later the node did so again, and each time the check began anew.
 
-## What was tried
+## Fix
 
-Nothing yet. The owner could seal the snapshot itself.
+Once the owner has taken the disk back, the node probes it through the log, and keeps away for as long as it answers. The owner then checks the disk and seals the snapshot itself.
 
 ## Cost
 
-None yet.
+Two entries every two leases for each such disk.
 
 ## Test
 
-`a_snapshot_is_taken_although_its_disk_s_gateway_stays_reported_gone`, which is expected to fail.
+*sim* `a_snapshot_is_taken_although_its_disk_s_gateway_stays_reported_gone`

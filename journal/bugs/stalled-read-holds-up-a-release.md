@@ -1,21 +1,24 @@
-# A stalled read holds up its disk's release or switch-over
+# A stalled read held up its disk's release or switch-over
 
 ## How it showed
 
-The disk's next host waits until the read's replicas are back.
+The disk's next host waited until the read's replicas were back.
 
 ## Cause
 
-The drain before a release waits for every operation, although nobody wants the read's answer any more.
+A connection is closed, and a disk is detached, only once every operation has ended, although nobody wanted the read's answer any more.
 
-## What was tried
+## Fix
 
-Nothing yet. Stalled reads should be withdrawn.
+The gateway withdraws a stalled read that has written nothing that matters. If the disk must be detached, the read waits outside, and fails once the disk has moved. If its client has gone and it has waited
+for a lease, it is dropped unanswered. The same goes for a read that has yet to start, as one at a migration's destination.
+
+A read that is already writing a required repair is not withdrawn. Like a guest's write, that may land at any time, so the disk would not be quiesced.
 
 ## Cost
 
-None yet.
+A client that shuts its direction of the socket and goes on waiting for a stalled read is hung up on after a lease.
 
 ## Test
 
-`a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone`, which is expected to fail.
+*sim* `a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone`, `a_stalled_read_at_the_source_does_not_hold_up_the_switch_over`, and *cluster* `a_guest_that_ends_with_a_read_stalled_releases_its_disk`
