@@ -30,6 +30,9 @@ pub(super) struct ReconnectGuard {
     is_superseded: bool,
     /// A newer connection has written since this one's last request.
     is_replaced: bool,
+    /// The gateway has hung up on the newest connection, and none has been opened since. The client may have given
+    /// this one up, so its close does not show that the client is done.
+    has_outlived_newest: bool,
     /// The claimant has been told of a write since any connection to the disk last ended.
     has_reported_write: bool,
 }
@@ -42,6 +45,7 @@ impl Gateway {
         for other in Vec::from_iter(claimant.open_connections()) {
             if let Some(guard) = self.guard(other) {
                 guard.newer.push(client);
+                guard.has_outlived_newest = false;
                 older.push(other);
             }
         }
@@ -55,18 +59,22 @@ impl Gateway {
         let Some(record) = self.clients.get_mut(&client) else { return ending };
         let is_process = record.identity.is_process();
         let Some(ended) = record.guard.take() else { return ending };
+        let loses_newest = ended.is_superseded && ended.newer.is_empty() && ending == Ending::Lost;
         let others = [ended.older, ended.newer].concat();
         for &other in &others {
             if let Some(guard) = self.guard(other) {
                 guard.older.retain(|&it| it != client);
                 guard.newer.retain(|&it| it != client);
                 guard.has_reported_write = false;
+                guard.has_outlived_newest |= loses_newest;
             }
         }
         // The other connections of an address may be another program's, but those of a process are its own.
         let is_replaced = ended.is_replaced || (ended.is_superseded && is_process && !others.is_empty());
         match ending {
-            _ if !is_replaced || self.cx.is_stopping => ending,
+            _ if self.cx.is_stopping => ending,
+            _ if ended.has_outlived_newest => Ending::Broken,
+            _ if !is_replaced => ending,
             // The client may have closed its newer connection and gone on with this one, and then comes back.
             Ending::Lost if others.is_empty() => Ending::Broken,
             _ => Ending::Closed,

@@ -487,3 +487,22 @@ fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
         assert!(cluster.try_open(cluster.gateway(2), block).is_err(), "another host has got the disk");
     });
 }
+
+#[test]
+fn a_guest_keeps_its_disk_if_a_late_write_costs_it_its_new_connection_and_the_old_one_then_closes() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    cluster.abandon(old);
+    let new = cluster.reconnect(old, "web-1").unwrap();
+    cluster.write(old, block, "tuesday");
+    let repeat = cluster.begin_write(new, block, "tuesday");
+    assert!(cluster.stalls(repeat) || cluster.finish(repeat).is_err());
+    cluster.write(old, block.plus(1), "tuesday");
+
+    cluster.disconnect(old);
+    cluster.run_for(MOMENT);
+    assert!(cluster.disk(block).ownership.owner().is_some(), "the running guest's disk was released");
+
+    let guest = cluster.reconnect(new, "web-1").unwrap();
+    cluster.disconnect(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+}
