@@ -6,3 +6,4 @@
 | `a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted` | It was expected to fail, and asked of a plain eviction the opposite of `a_late_take_over_eviction_or_forced_removal_spares_a_guest_that_came_or_came_back_since`. [No rule gives both](../bugs/gateway-keeps-its-eviction-out-of-date.md#fix). | It gives a forced eviction. The gateway now also restarts in between, and must be barred afterwards. |
 | `a_write_that_a_dead_source_left_on_one_replica_does_not_appear_between_two_reads_at_the_destination` | It expected the unanswered write to be undone, as the destination did when it settled the block from two replicas. A node now checks the disk, hears all three, and keeps the write. Either is right. | Reads from each pair of replicas must agree. Its mutant still fails it. |
 | The simulator's excuse for a request that is hung up on | It allowed that only for writes. | It now also allows it for a read, but only if the client has given that connection up. |
+| `a_destination_that_only_opens_never_gets_the_disk_even_while_the_source_is_absent` | It had the destination attach an absent source's disk, which [was the bug](../bugs/destination-writes-behind-an-absent-source.md). | That attachment must be refused. The new `a_destination_that_has_attached_a_disk_to_read_it_is_fenced_when_its_migration_ends` checks the fence. |

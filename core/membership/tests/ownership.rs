@@ -160,16 +160,28 @@ fn a_destination_that_only_opens_never_gets_the_disk_even_while_the_source_is_ab
     cluster.report_gone(source);
     cluster.run_for(seconds(122));
     cluster.list_clients(destination, &[1]).unwrap();
-    // It attaches the disk only in order to settle what it reads.
-    cluster.attach(destination).unwrap();
+    assert!(cluster.attach(destination).is_err());
     assert_eq!(owner(&cluster), Some(source.gateway));
 
     cluster.command(Command::Migrate { disk, to: None }).unwrap();
-    assert_eq!(cluster.disk("d1").attachment, None, "the destination can still write");
+    assert_eq!(cluster.disk("d1").attachment, Some(source));
     assert_eq!(owner(&cluster), Some(source.gateway));
     assert!(matches!(cluster.state.bar("d1", destination.gateway), Some(Bar { covers_host: false, .. })));
     let restarted = cluster.hello("g1", 2);
     cluster.open(restarted).unwrap();
+}
+
+#[test]
+fn a_destination_that_has_attached_a_disk_to_read_it_is_fenced_when_its_migration_ends() {
+    let (mut cluster, disk, [_, destination, third]) = running_guest();
+    cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
+    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    cluster.attach(destination).unwrap();
+    assert_eq!(owner(&cluster), None);
+
+    cluster.list_clients(third, &[1]).unwrap();
+    assert_eq!(cluster.disk("d1").attachment, None, "the destination can still write");
 }
 
 #[test]
