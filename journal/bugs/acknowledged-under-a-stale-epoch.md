@@ -11,18 +11,34 @@ A replica knows only the epochs that it has installed, and serves for as long as
 
 ## What was tried
 
-No fix was built. The proposed one, to hold each epoch back until every node has confirmed it or lost its lease, was worked through in its three forms:
+**The proposed cure was built, measured and dropped, because guests wait for it.** It holds each epoch back until the nodes have confirmed that they follow the log, or have lost their leases. The patch had 64 lines:
 
-- **Nodes confirm, and go on serving the old epoch until they hear that the new one has begun.** Only epochs wait, but the bug stays: a node can be cut off just after it
-  has confirmed. The test below is that case, since its replicas are heard all along.
-- **Nodes stop serving the old epoch when they confirm.** That closes the bug. But if any one node of the cluster has just died, all the others have stopped and must wait for
-  its lease to end. Every guest's I/O then waits for failure detection, which breaks promise 4.
-- **An epoch is announced a lease ahead, and no lease for the old one is granted beyond that moment.** Guests pause only between that moment and the arrival of the epoch, but for
-  a whole election if the leader fails just then. Every goodbye and rejoin takes a lease longer, and a slot that needs the rejoining node waits for that.
+- The leader finds, by a dry run, the waiting proposals that would make an epoch. It first logs a `Barrier`, and pushes that to everybody at once.
+- A node that installs a barrier sends a heartbeat, which says how far its replica has come.
+- The epoch is logged once too few nodes lack the barrier to form a quorum, or else a lease later. A node that lacks an entry gets no new lease, so theirs have ended by then.
 
-A node cannot tell a lost message from one that was never sent. So it either serves on, as now, or stops on a timer and makes its guests wait for the voters.
-The third form is the one to try, if that pause is acceptable. What a control plane could see of this bug, a host that writes after `take-over`,
-[is fixed](old-host-writes-after-take-over.md).
+Nodes serve the old epoch meanwhile. In one form the leader waits for any two nodes, and in the other only for two that share a slot. These are simulated times, with a lease of 5 s:
+
+| | Without the cure | Any two nodes | Two that share a slot |
+| --- | --- | --- | --- |
+| An epoch in a healthy cluster | 0.5 ms | 13 ms | 13 ms |
+| Two replicas are cut off before the barrier | acknowledge the write | do not | do not |
+| They are cut off after it, 1 to 12 ms after the command | acknowledge it | acknowledge it | acknowledge it |
+| A write needs a node that is rejoining, and two nodes have just died, one of them in its slot | 8 ms | 5.3 s | 5.3 s |
+| A write waits for a removed snapshot's layer to be reopened, and two nodes of other slots have just died | 21 ms | 5.3 s | 5.3 s |
+
+So the cure narrows the bug from a lease to a few milliseconds, and does not end it. And not only epochs wait: in the last two rows a guest waits for failure detection, although two of its replicas can be reached. That breaks
+promise 4. The second form helps only in a cluster with very few slots: after one disk of 1 GiB, the two dead nodes shared one. Exempting the epochs that guests wait for would exempt every rejoin, and so leave the bug.
+
+**No cure spares the guests.** Take a slot with replicas A, B and C, and a gateway that reaches A and B. From some moment on, no message passes between those three and the other nodes.
+
+1. In one run nothing else happens. A and B must go on serving. Otherwise guests would stop at every election, and whenever a heartbeat is late.
+2. In the other, the voters have an epoch to begin. A and B get exactly the same messages, so they serve here too, for as long as in the first run.
+
+The epoch must therefore wait for that long, and with it any guest that needs it. Having nodes stop when they confirm closes the last milliseconds, but then every guest of the cluster waits whenever two nodes have just died.
+Announcing each epoch a lease ahead makes every rejoin wait for a lease. The choice is between a stale epoch that changes no answer and guests that wait, and Paddock keeps the first.
+
+What a control plane could see of this bug, a host that writes after `take-over`, [is fixed](old-host-writes-after-take-over.md).
 
 ## Cost
 
@@ -31,3 +47,4 @@ None.
 ## Test
 
 *sim* `replicas_that_have_not_heard_of_the_newest_epoch_acknowledge_no_write`, which is expected to fail.
+`a_write_that_needs_a_rejoin_does_not_wait_for_silent_nodes_to_be_reported_gone` passes, and fails with the cure.

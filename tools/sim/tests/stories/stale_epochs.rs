@@ -2,7 +2,7 @@
 
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
-use paddock_sim::story::Traffic;
+use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
 
 use crate::{monday, seven_nodes};
 
@@ -23,4 +23,32 @@ fn replicas_that_have_not_heard_of_the_newest_epoch_acknowledge_no_write() {
         let write = cluster.begin_write(guest, block, "tuesday");
         assert!(cluster.stalls(write), "the write was acknowledged under a superseded epoch");
     });
+}
+
+/// A node that is no replica of the block, and is neither the leader nor in the zone of `other`.
+fn bystander(cluster: &Cluster, block: Block, other: HostId) -> HostId {
+    let mut nodes = cluster.nodes_but(&cluster.replicas(block)).into_iter();
+    let is_apart = |node| cluster.member(node).zone != cluster.member(other).zone;
+    nodes.find(|&node| Some(node) != cluster.leader() && is_apart(node)).unwrap()
+}
+
+/// A leader that held each epoch back until the silent nodes had lost their leases would fail this.
+#[test]
+fn a_write_that_needs_a_rejoin_does_not_wait_for_silent_nodes_to_be_reported_gone() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(9));
+    // Any two nodes of different zones share a slot of this disk.
+    cluster.create_disk_of("large", 1 << 30);
+    cluster.settle();
+    let mut replicas = cluster.replicas(block).to_vec();
+    replicas.retain(|&node| Some(node) != cluster.leader());
+    let (rebooting, dying) = (replicas[0], replicas[1]);
+    cluster.stop(rebooting, Ending::Goodbye);
+    cluster.run_for(cluster.lease() * 2);
+    cluster.stop_all(&[dying, bystander(&cluster, block, dying)], Ending::PowerLoss);
+
+    let began = cluster.age();
+    cluster.launch(rebooting);
+    cluster.write(guest, block, "tuesday");
+    let waited = cluster.age() - began;
+    assert!(waited < cluster.lease() / 2, "the write waited for {waited:?}");
 }
