@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{DiskId, GatewayId, NodeId, Peer, Position, Utilization, Watermark};
+use paddock_types::{DiskId, GatewayId, NodeId, Peer, Position, SlotId, Utilization, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Format, State, Traffic};
@@ -118,6 +118,9 @@ pub struct StoreReport {
     pub compared_within: Option<Duration>,
     /// As [`GatewayReport::overtaken_round_trip`], for resyncs that cannot shorten their own queue any further.
     pub overtaken_round_trip: Duration,
+    /// A slot whose backfill did not fit. Its move is to be called off, and no other is to be opened into this node
+    /// for as long as it names one.
+    pub oversized_slot: Option<SlotId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

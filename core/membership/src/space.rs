@@ -1,15 +1,13 @@
 //! Estimates from the heartbeats whether nodes have space for more slots.
 //!
 //! Nobody knows the size of each slot. Hashing makes slots alike, so the mean will do. The balancer holds
-//! moves back by this estimate, and `paddock status` explains that by the same one.
+//! moves back by this estimate, and `paddock status` explains that by the same one. Where it errs, the incoming
+//! replica's store stops the backfill, and the node reports the slot as oversized.
 
-use paddock_types::NodeId;
+use paddock_types::{NodeId, ReserveAccess, SlotId};
 
 use crate::report::store_of;
 use crate::{Reports, State, StoreReport};
-
-/// Moves fill a node only this far, which leaves the rest for guests and for the error of the estimate.
-const MAX_UTILIZATION_PERCENT: u64 = 90;
 
 pub(crate) struct SpaceEstimate<'a> {
     state: &'a State,
@@ -44,12 +42,22 @@ impl<'a> SpaceEstimate<'a> {
     /// How many more slots fit on the node. `None` until it has been heard.
     pub(crate) fn free_slots_on(&self, node: NodeId) -> Option<usize> {
         let store = store_of(self.reports, node)?;
-        if store.utilization.limits().iter().any(|&(_, percent)| u64::from(percent) > MAX_UTILIZATION_PERCENT)
+        if store.oversized_slot.is_some()
+            || store
+                .utilization
+                .limits()
+                .iter()
+                .any(|&(_, percent)| u64::from(percent) > ReserveAccess::MAX_BACKFILL_PERCENT)
         {
             return Some(0);
         }
         let slots = usable_bytes(store).saturating_sub(store.used_bytes) / self.slot_bytes.max(1);
         Some(slots.try_into().unwrap_or(usize::MAX))
+    }
+
+    /// Whether the node reports that this slot did not fit.
+    pub(crate) fn is_oversized(&self, slot: SlotId, node: NodeId) -> bool {
+        store_of(self.reports, node).is_some_and(|store| store.oversized_slot == Some(slot))
     }
 
     /// Whether the outgoing replica's copies must stay where they are.
@@ -59,5 +67,5 @@ impl<'a> SpaceEstimate<'a> {
 }
 
 fn usable_bytes(store: StoreReport) -> u64 {
-    store.capacity_bytes / 100 * MAX_UTILIZATION_PERCENT
+    store.capacity_bytes / 100 * ReserveAccess::MAX_BACKFILL_PERCENT
 }

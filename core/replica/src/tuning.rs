@@ -43,6 +43,8 @@ pub struct Tuning {
     pub slow_answer: Duration,
     /// The rate below which moves do not slow down.
     pub min_bytes_per_second: u64,
+    /// How long the node first asks to be given no moves, after a slot did not fit.
+    pub move_pause: Duration,
     /// Finished resyncs are collected for this long, so that one event reports many.
     pub report_delay: Duration,
     /// Anti-entropy visits one peer at this interval, and rests for `anti_entropy_rest` after the last peer.
@@ -76,6 +78,7 @@ impl Default for Tuning {
             idle_bytes_per_second: 1 << 30,
             slow_answer: Duration::from_millis(3),
             min_bytes_per_second: 12 << 20,
+            move_pause: Duration::from_secs(20),
             report_delay: Duration::from_millis(30),
             anti_entropy_step: Duration::from_secs(2),
             anti_entropy_rest: Duration::from_secs(20),

@@ -159,25 +159,24 @@ impl Limits {
 
     /// Whether a write may add this much to what is taken. A limit to which it adds nothing never refuses it.
     pub(crate) fn admits(&self, taken: Amount, added: Amount, reserve_access: ReserveAccess) -> bool {
-        let kept_quarters = match reserve_access {
+        let usable = |limit| match reserve_access {
             // A discard over a snapshot adds metadata alone, and must work when data is refused.
-            ReserveAccess::Ordinary if added.data_bytes == 0 => 3,
-            ReserveAccess::HalfReserveForMetadata if added.data_bytes == 0 => 2,
-            _ => kept_quarters(reserve_access),
+            ReserveAccess::Ordinary if added.data_bytes == 0 => self.leaving_quarters(limit, 3),
+            ReserveAccess::HalfReserveForMetadata if added.data_bytes == 0 => self.leaving_quarters(limit, 2),
+            _ => self.usable(limit, reserve_access),
         };
         LIMITS.into_iter().all(|limit| {
             let after = self.level(limit, taken + added);
             after == self.level(limit, taken)
-                || after <= self.usable(limit, kept_quarters)
+                || after <= usable(limit)
                 || (limit == Limit::FileSystem && self.overflow_area_covers(taken, added, reserve_access))
         })
     }
 
     /// How much more data fits. An object or an extent that is left counts as a whole object's data.
     pub(crate) fn free_bytes(&self, taken: Amount, reserve_access: ReserveAccess) -> u64 {
-        let [capacity, file_system, objects, extents] = LIMITS.map(|limit| {
-            self.usable(limit, kept_quarters(reserve_access)).saturating_sub(self.level(limit, taken))
-        });
+        let [capacity, file_system, objects, extents] =
+            LIMITS.map(|limit| self.usable(limit, reserve_access).saturating_sub(self.level(limit, taken)));
         capacity.min(file_system).min(objects.min(extents) * OBJECT_BYTES)
     }
 
@@ -253,7 +252,11 @@ impl Limits {
     fn overflow_area_covers(&self, taken: Amount, added: Amount, reserve_access: ReserveAccess) -> bool {
         let Some(shortage) = self.shortage else { return false };
         let wanted = self.overflow_bytes(taken);
-        let share = if reserve_access == ReserveAccess::Ordinary { wanted / 4 } else { wanted / 2 };
+        let share = match reserve_access {
+            ReserveAccess::Backfill => return false,
+            ReserveAccess::Ordinary => wanted / 4,
+            _ => wanted / 2,
+        };
         added.data_bytes == 0
             && !self.is_overflow_area_low(taken)
             && (taken + added).metadata_bytes <= shortage.metadata_bytes + share
@@ -278,22 +281,30 @@ impl Limits {
         }
     }
 
-    /// The level up to which a write may fill the limit, if it must leave this many quarters of the reserve.
-    fn usable(&self, limit: Limit, kept_quarters: u64) -> u64 {
+    /// The level up to which a write with data may fill the limit.
+    fn usable(&self, limit: Limit, reserve_access: ReserveAccess) -> u64 {
+        match reserve_access {
+            ReserveAccess::Backfill => {
+                let share =
+                    u128::from(self.ceiling(limit)) * u128::from(ReserveAccess::MAX_BACKFILL_PERCENT) / 100;
+                self.leaving_quarters(limit, 4).min(share.try_into().expect("it is less than the ceiling"))
+            }
+            ReserveAccess::Ordinary | ReserveAccess::HalfReserveForMetadata => {
+                self.leaving_quarters(limit, 4)
+            }
+            ReserveAccess::HalfReserve => self.leaving_quarters(limit, 2),
+            ReserveAccess::WholeReserve => self.leaving_quarters(limit, 0),
+        }
+    }
+
+    /// The level of the limit that leaves this many quarters of the reserve.
+    fn leaving_quarters(&self, limit: Limit, kept_quarters: u64) -> u64 {
         let min = match limit {
             Limit::Capacity | Limit::FileSystem => self.amount(0, (1, 1), (0, 0)).data_bytes,
             Limit::Objects | Limit::Extents => 0,
         };
         let reserve = (self.ceiling(limit) / 32).max(min);
         self.ceiling(limit).saturating_sub(reserve * kept_quarters / 4)
-    }
-}
-
-fn kept_quarters(reserve_access: ReserveAccess) -> u64 {
-    match reserve_access {
-        ReserveAccess::Ordinary | ReserveAccess::HalfReserveForMetadata => 4,
-        ReserveAccess::HalfReserve => 2,
-        ReserveAccess::WholeReserve => 0,
     }
 }
 

@@ -1,5 +1,5 @@
 //! Puts together one batch of steps. It hands over the slots that are backfilled, calls off the moves that no
-//! longer lead anywhere, and opens as many new moves as the limits allow.
+//! longer lead anywhere or do not fit, and opens as many new moves as the limits allow.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,12 +33,15 @@ pub(super) struct Batch {
     incoming: BTreeMap<NodeId, usize>,
     open: usize,
     opened: BTreeSet<SlotId>,
+    /// The slots whose moves are called off because they did not fit.
+    oversized: BTreeSet<SlotId>,
     max_steps: usize,
     first_moves: usize,
 }
 
 impl Batch {
-    pub(super) fn begin(state: &State) -> Self {
+    pub(super) fn begin(state: &State, space: &SpaceEstimate) -> Self {
+        let mut oversized = BTreeSet::new();
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
         let max_steps = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(MIN_MOVES_IN_BATCH);
         for (slot, Move { epoch, outgoing_replica, incoming_replica, backfilled }) in state.moves() {
@@ -51,12 +54,23 @@ impl Batch {
                 || !state.is_wanted(PlannedMove { slot, outgoing_replica, incoming_replica })
             {
                 steps.call_off.push((slot, epoch));
+            } else if !backfilled && space.is_oversized(slot, incoming_replica) {
+                steps.call_off.push((slot, epoch));
+                oversized.insert(slot);
             } else {
                 *incoming.entry(incoming_replica).or_default() += 1;
                 open += 1;
             }
         }
-        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), max_steps, first_moves: 0 }
+        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), oversized, max_steps, first_moves: 0 }
+    }
+
+    /// Puts the slots that did not fit behind the others of their urgency, which they would otherwise keep from ever
+    /// being tried. Call this before [`Self::advance`].
+    pub(super) fn postpone_oversized(&self, needed_moves: &mut [NeededMove]) {
+        if !self.oversized.is_empty() {
+            needed_moves.sort_by_key(|needed| (!needed.urgent, self.oversized.contains(&needed.slot)));
+        }
     }
 
     /// Looks at a slice of the needed moves, opens those that it can, and drops those that are done from the

@@ -60,13 +60,18 @@ impl MovePlanner {
         if now < self.next_batch {
             return Vec::new();
         }
+        let space = SpaceEstimate::of(state, reports);
         let batch = self.batch.get_or_insert_with(|| {
             self.last_batch_position = state.position();
-            Batch::begin(state)
+            let batch = Batch::begin(state, &space);
+            if let Phase::Moving(needed_moves) = &mut self.phase {
+                batch.postpone_oversized(needed_moves);
+            }
+            batch
         });
         if let Phase::Moving(needed_moves) = &mut self.phase
             && !state.settings().recovery.paused
-            && !batch.advance(state, &SpaceEstimate::of(state, reports), needed_moves, &self.tuning)
+            && !batch.advance(state, &space, needed_moves, &self.tuning)
         {
             self.next_batch = now + SLICE_GAP;
             return Vec::new();

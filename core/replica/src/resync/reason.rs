@@ -79,8 +79,9 @@ impl Reason {
             Self::CatchUp | Self::Rebuild | Self::Repair | Self::AntiEntropy(_) => {
                 ReserveAccess::HalfReserveForMetadata
             }
-            // A read can do without the resync, and a move can wait.
-            Self::Read | Self::Backfill => ReserveAccess::Ordinary,
+            // A read can do without the resync.
+            Self::Read => ReserveAccess::Ordinary,
+            Self::Backfill => ReserveAccess::Backfill,
         }
     }
 

@@ -34,6 +34,9 @@ impl Store {
             return Admission::Ordinary;
         }
         let (limits, taken) = (&self.space.limits, self.taken(Some(requester)));
+        if reserve_access == ReserveAccess::Backfill && !limits.admits(taken, added, reserve_access) {
+            return Admission::Refused;
+        }
         if limits.admits(taken, added, ReserveAccess::Ordinary) {
             return Admission::Ordinary;
         }

@@ -1,14 +1,14 @@
 //! Bugs of waiting and of space that are still open. Each story asserts the right behaviour, and is expected to fail.
 
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Intent};
+use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 use paddock_types::OBJECT_BLOCKS;
 
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::missed_snapshots::{read_elsewhere, snapshot_without_gateway};
 use crate::resyncing::catch_up_beside_a_rebalance;
-use crate::{minutes, monday, set_intent};
+use crate::{minutes, monday};
 
 fn write_blocks(cluster: &mut Cluster, guest: Guest, first: Block, blocks: u64) {
     let write = cluster.begin_long_write(guest, first, blocks, "tuesday");
@@ -51,21 +51,6 @@ fn a_node_that_reboots_while_a_gateway_crashes_does_not_fetch_what_guests_only_r
     expect_failure("missed no write", || {
         assert!(fetched < BLOCKS * 4096 / 4, "it missed no write, and fetched {fetched}")
     });
-}
-
-#[test]
-fn moves_fill_no_node_beyond_nine_tenths_although_one_slot_is_larger_than_the_mean() {
-    let (mut cluster, guest, block) = monday(Sim::new().nodes(4));
-    let replicas = cluster.replicas(block);
-    let small = cluster.nodes_but(&replicas)[0];
-    cluster.set_capacity(small, SMALL_BYTES);
-    cluster.create_disk_of("empty", 1 << 30);
-    write_blocks(&mut cluster, guest, block, 60);
-
-    set_intent(&mut cluster, replicas[0], Intent::Drain);
-    let is_filled =
-        cluster.comes_within(minutes(1), |cluster| cluster.copy_on(small, block.plus(59)) == Some("tuesday"));
-    expect_failure("a move took", || assert!(!is_filled, "a move took 60 of the node's 64 blocks"));
 }
 
 #[test]
