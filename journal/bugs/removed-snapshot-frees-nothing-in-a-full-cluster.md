@@ -1,21 +1,29 @@
-# In a full cluster, removing a snapshot can free nothing
+# In a full cluster, removing a snapshot freed nothing
 
 ## How it showed
 
-Overwrites that worked before can then get `ENOSPC`.
+Each node went from 248 to 252 MiB of 256 and stayed there, with 60 MiB to be freed. Overwrites that had worked before got `ENOSPC` from then on.
 
 ## Cause
 
-The newer layer is copied into the older one and deleted only at the end, so its blocks need space twice.
+The newer layer is copied into the older one and was deleted only at the end, so its blocks needed space twice. The older layer takes the guest's writes meanwhile,
+so an overwrite of a block that had yet to be copied needed new space too.
 
-## What was tried
+## Fix
 
-Nothing yet. Each object of the source should be freed as soon as its copy is safe.
+- After each step, the replicas prune the copied blocks from the source ([the pruning rule](../../docs/design.md#the-pruning-rule)).
+- A step that finds no space is skipped, since a later one may free some. Further passes take what is left, in smaller steps.
+- A gateway's share of the reserve counts only what is still in use. It had counted every step.
+- An overwrite of blocks that the source still has may use half of the reserve, which the pruning gives back.
+
+Two things remain, as a known issue. Overwrites that get further ahead of the coalesce than that half are refused until it has passed. Freeing the source's block with the
+guest's write itself was rejected: that write may reach no quorum, and the coalesce could then miss the acknowledged version. And nothing is pruned while a replica is being rebuilt or verified.
 
 ## Cost
 
-None yet.
+A new request between nodes, and for each step of a coalesce one more round trip and one more commit. A resync from a replica that has not pruned may fetch pruned blocks again, until the coalesce ends.
 
 ## Test
 
-`removing_a_snapshot_frees_its_space_in_a_full_cluster`, which is expected to fail.
+`removing_a_snapshot_frees_its_space_in_a_full_cluster` and the other stories in `full_coalesces.rs`, of which `a_full_cluster_takes_any_number_of_overwrites_ahead_of_a_coalesce` is expected to fail.
+The store's randomised tests have further seeds, which prune.

@@ -36,6 +36,16 @@ impl SlotModel {
             }
             Op::DropSlot { assignment, .. } if self.assignment == Some(assignment) => *self = Self::default(),
             Op::DropLayer { layer, .. } => self.blocks.retain(|(object, _), _| object.layer != layer),
+            Op::Prune { object, range, into } => {
+                for block in range.iter() {
+                    let version = self.version(object, block);
+                    if version.has_data()
+                        && version <= self.version(ObjectId { layer: into, ..object }, block)
+                    {
+                        self.blocks.remove(&(object, block));
+                    }
+                }
+            }
             _ => {}
         }
         replaced || before != (self.assignment, self.blocks.len())

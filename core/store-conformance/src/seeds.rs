@@ -4,6 +4,8 @@
 pub(crate) const SEEDS_WITH_VARIED_CACHE: u64 = 1_000_000_000;
 /// From this seed up, whole objects are also overwritten sequentially. Such runs take far longer.
 pub(crate) const SEEDS_WITH_STREAMS: u64 = 2_000_000_000;
+/// From this seed up, layers are also pruned, and only one run in four has streams.
+pub(crate) const SEEDS_WITH_PRUNES: u64 = 3_000_000_000;
 
 /// The seeds to try. `SEEDS=17` replays one, and `SEEDS=0..100000` tries many.
 pub(crate) fn for_each_seed(usual: u64, test: impl Fn(u64)) {
@@ -11,6 +13,7 @@ pub(crate) fn for_each_seed(usual: u64, test: impl Fn(u64)) {
     let usual = (0..usual)
         .chain(SEEDS_WITH_VARIED_CACHE..SEEDS_WITH_VARIED_CACHE + usual)
         .chain(SEEDS_WITH_STREAMS..SEEDS_WITH_STREAMS + usual / 10)
+        .chain(SEEDS_WITH_PRUNES..SEEDS_WITH_PRUNES + usual / 5)
         .collect();
     let seeds = std::env::var("SEEDS").map_or(usual, |seeds| match seeds.split_once("..") {
         Some((start, end)) => (number(start)..number(end)).collect(),

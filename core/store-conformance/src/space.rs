@@ -53,6 +53,7 @@ pub(crate) fn one_gateway_s_reservations_leave_most_of_the_free_space_to_the_oth
         object: object(0, 0, index),
         versions: build(BlockRange::OBJECT, false, |_| version(1, Data)),
         reserve_access: ReserveAccess::WholeReserve,
+        pruned: None,
         until: Time::NEVER,
     };
     assert!((0..100).any(|index| attempt_for(&mut bench, "hoarder", reserve(index)).is_err()));
@@ -71,6 +72,7 @@ pub(crate) fn abandoned_writes_reserve_space_for_their_blocks_only_once<E: Engin
                 version(attempt.into(), Data)
             }),
             reserve_access: ReserveAccess::Ordinary,
+            pruned: None,
             until: Time::NEVER,
         };
         assert_eq!(attempt_for(&mut bench, "gateway", reserve), Ok(Done::Ok), "attempt {attempt}");
@@ -144,6 +146,7 @@ pub(crate) fn reserved_space_goes_to_no_other_write_until_it_is_released_or_expi
         object: object(0, 0, index),
         versions: versions.clone(),
         reserve_access: ReserveAccess::Ordinary,
+        pruned: None,
         until,
     };
     (0..15).for_each(|index| bench.apply(reserve(index)));

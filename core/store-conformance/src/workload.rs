@@ -9,7 +9,7 @@ use paddock_types::{
 use crate::Engine;
 use crate::bench::{Bench, MIB, read, settings, version, write};
 use crate::model::{build, object};
-use crate::seeds::{SEEDS_WITH_STREAMS, SEEDS_WITH_VARIED_CACHE};
+use crate::seeds::{SEEDS_WITH_PRUNES, SEEDS_WITH_STREAMS, SEEDS_WITH_VARIED_CACHE};
 
 pub(crate) const SLOTS: [SlotId; 3] = [SlotId(0), SlotId(1), SlotId(2)];
 
@@ -20,6 +20,7 @@ pub(crate) struct Workload<E: Engine> {
     counter: u64,
     /// For each slot that has a stream, the block that it has come to.
     streams: Vec<u16>,
+    prunes: bool,
 }
 
 impl<E: Engine> Workload<E> {
@@ -34,8 +35,17 @@ impl<E: Engine> Workload<E> {
         if seed >= SEEDS_WITH_VARIED_CACHE {
             settings = E::vary_cache(settings, &mut random);
         }
-        let streams = vec![0; if seed >= SEEDS_WITH_STREAMS { random.usize(1..=SLOTS.len()) } else { 0 }];
-        Self { streams, random, bench: Bench::<E>::on(device, settings), history: Vec::new(), counter: 0 }
+        let prunes = seed >= SEEDS_WITH_PRUNES;
+        let has_streams = seed >= SEEDS_WITH_STREAMS && (!prunes || seed.is_multiple_of(4));
+        let streams = vec![0; if has_streams { random.usize(1..=SLOTS.len()) } else { 0 }];
+        Self {
+            streams,
+            prunes,
+            random,
+            bench: Bench::<E>::on(device, settings),
+            history: Vec::new(),
+            counter: 0,
+        }
     }
 
     /// Submits operations while the device finishes its own at a random pace.
@@ -129,6 +139,10 @@ impl<E: Engine> Workload<E> {
                     blocks: build(BlockRange::OBJECT, true, |_| zero),
                     reserve_access: ReserveAccess::Ordinary,
                 }
+            }
+            37..52 if self.prunes => {
+                let range = if self.random.bool() { range } else { BlockRange::OBJECT };
+                Op::Prune { object, range, into: LayerId(layer.0 ^ 1) }
             }
             _ => self.write(object, range),
         }

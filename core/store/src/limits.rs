@@ -180,6 +180,15 @@ impl Limits {
         capacity.min(file_system).min(objects.min(extents) * OBJECT_BYTES)
     }
 
+    /// How much of the reserve is taken, in the limit that has lost most of its own, and in the units of
+    /// [`Self::free_bytes`].
+    pub(crate) fn reserve_in_use(&self, stored: Amount) -> u64 {
+        let [capacity, file_system, objects, extents] = LIMITS.map(|limit| {
+            self.level(limit, stored).saturating_sub(self.usable(limit, ReserveAccess::Ordinary))
+        });
+        capacity.max(file_system).max(objects.max(extents) * OBJECT_BYTES)
+    }
+
     pub(crate) fn set_file_system_space(
         &mut self,
         stored: Amount,

@@ -9,6 +9,9 @@
 //!
 //! The work goes from coarse to fine, so that its cost follows the data that is stored: it lists the objects
 //! in each slot, finds the written blocks of each object, and copies those.
+//!
+//! A coalesce frees its source as it goes, so it needs space only for the steps that are running. If even that is
+//! lacking, it goes on with the other steps, which may free some, and then makes another pass over what is left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,7 +26,9 @@ use crate::operation::piece::{Piece, PieceResult, Purpose};
 
 /// Steps are few and small, because they share the connections and the drives with guests' I/O.
 const MAX_RUNNING_STEPS: usize = 4;
-const PAGE_BLOCKS: u16 = 64;
+/// The most blocks that one step copies, in successive passes. A single block fits where a page does not, and needs no
+/// space at all if it replaces another.
+const PAGE_BLOCKS: [u16; 3] = [64, 8, 1];
 /// A listing moves no data, and most slots of a thin disk are empty.
 const MAX_RUNNING_LISTINGS: usize = 16;
 /// A step that reads less than this still costs a reconciliation this much of its rate.
@@ -70,6 +75,10 @@ pub(crate) struct Copier {
     /// The outsider with which the work on each slot was begun, where there was one.
     outsiders: BTreeMap<SlotId, Outsider>,
     running: usize,
+    /// How many passes came before this one.
+    passes: usize,
+    /// A step of this pass was skipped for lack of space.
+    has_skipped: bool,
     /// When to start the next step, or to propose the end again.
     resume_at: Time,
 }
@@ -85,7 +94,17 @@ impl Copier {
     pub(crate) fn new(state: &State, transfer: Transfer) -> Self {
         let lineages = sources(state, transfer).map(|(lineage, _)| lineage).collect();
         let (steps, listed, outsiders) = Default::default();
-        Self { transfer, lineages, steps, listed, outsiders, running: 0, resume_at: Time::ZERO }
+        Self {
+            transfer,
+            lineages,
+            steps,
+            listed,
+            outsiders,
+            running: 0,
+            passes: 0,
+            has_skipped: false,
+            resume_at: Time::ZERO,
+        }
     }
 
     pub(crate) fn wake_at(&self, now: Time) -> Option<Time> {
@@ -94,6 +113,10 @@ impl Copier {
 
     /// The next step to run, if one may start now. Its result goes to [`Copier::ended`].
     pub(crate) fn next(&mut self, cx: &Context, pace: &mut ReconciliationPace) -> Option<(Step, Piece)> {
+        if self.has_skipped && self.is_pass_over() {
+            let (passes, resume_at) = (self.passes + 1, cx.now + cx.tuning.repropose);
+            *self = Self { passes, resume_at, ..Self::new(&cx.view, self.transfer) };
+        }
         while self.running == 0 && self.steps.is_empty() {
             if let Some(lineage) = self.lineages.pop() {
                 for slot in cx.view.disk_of(lineage).map(Disk::slots).unwrap_or_default() {
@@ -159,13 +182,17 @@ impl Copier {
             }
             (Step::FindBlocks { index }, Ok(PieceResult::Blocks(versions))) => {
                 let written = versions.iter().filter(|&(_, version, _)| version != Version::UNWRITTEN);
-                let ranges = BlockRange::covering(written.map(|(block, ..)| block), PAGE_BLOCKS);
+                let page_blocks = PAGE_BLOCKS[self.passes % PAGE_BLOCKS.len()];
+                let ranges = BlockRange::covering(written.map(|(block, ..)| block), page_blocks);
                 self.steps.extend(ranges.map(|range| Step::Copy { index, range }));
             }
             (Step::Copy { .. }, Ok(_)) => {}
             (_, Ok(other)) => unreachable!("{step:?} ended with {other:?}"),
             // The lineage was cut off by a flattening, and the one above it now has its objects.
             (Step::List { lineage, .. }, Err(_)) if source(&cx.view, self.transfer, lineage).is_none() => {}
+            (_, Err(IoError::NoSpace)) if matches!(self.transfer.from, TransferSource::Layer(_)) => {
+                self.has_skipped = true
+            }
             (_, Err(_)) => {
                 self.steps.push(step);
                 self.resume_at = cx.now + cx.tuning.repropose;
@@ -203,13 +230,16 @@ impl Copier {
 
     /// Proposes the end of the transfer once everything is copied, and again until the view shows it.
     pub(crate) fn announce(&mut self, cx: &mut Context, disk: DiskId) {
-        let is_done = self.running == 0 && self.steps.is_empty() && self.lineages.is_empty();
-        if is_done && cx.now >= self.resume_at {
+        if self.is_pass_over() && !self.has_skipped && cx.now >= self.resume_at {
             let is_reconciliation = matches!(self.transfer.from, TransferSource::Replicas(_));
             let left_out = self.outsiders.values().copied().filter(|_| is_reconciliation).collect();
             cx.propose(Event::Transferred { disk, transfer: self.transfer, left_out });
             self.resume_at = cx.now + cx.tuning.repropose;
         }
+    }
+
+    fn is_pass_over(&self) -> bool {
+        self.running == 0 && self.steps.is_empty() && self.lineages.is_empty()
     }
 
     /// How many steps have begun and not ended.

@@ -1,7 +1,7 @@
 //! A piece is the unit of work: some blocks of one object, and what to do with them.
 
 use bytes::Bytes;
-use paddock_membership::{Outsider, Transfer};
+use paddock_membership::{Outsider, Transfer, TransferSource};
 use paddock_types::{BlockRange, Blocks, Generation, Lineage, ObjectIndex, SlotId};
 use paddock_wire::IndexPage;
 
@@ -46,6 +46,10 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
+    pub(crate) fn coalesces(&self) -> bool {
+        matches!(self, Self::Transfer { transfer: Transfer { from: TransferSource::Layer(_), .. }, .. })
+    }
+
     /// Whether the piece writes nothing but zeroes, and so may find that it has nothing to do.
     pub(crate) fn zeroes(&self) -> bool {
         match self {

@@ -1,7 +1,7 @@
 //! I/O to the replicas of one slot.
 //!
 //! A [`call`] puts one question to the replicas under one epoch. A [`read`], a [`write`](mod@write), a
-//! [`listing`] and a [`comparison`] each decide whom to ask in such a call, and when enough have answered.
+//! [`listing`], a [`prune`] and a [`comparison`] each decide whom to ask in such a call, and when enough have answered.
 //! All requests go through the [`tracker`], which knows how each replica has been behaving. Which sets of
 //! replicas are enough for what is the business of [`ReplicaSet`](paddock_membership::ReplicaSet).
 
@@ -10,6 +10,7 @@ pub(crate) mod comparison;
 mod health;
 pub(crate) mod listing;
 pub(crate) mod participants;
+pub(crate) mod prune;
 mod ranking;
 pub(crate) mod read;
 pub(crate) mod resolver;

@@ -53,12 +53,15 @@ impl Store {
         }
     }
 
-    /// Once the whole reserve is free again, what each gateway took from it no longer matters.
+    /// No gateway counts as having more of the reserve than is in use. A coalesce takes some and gives it back again
+    /// and again, and would otherwise soon have used up its share.
     pub(super) fn forget_reserve_use(&mut self) {
-        if !self.reserve_used.is_empty()
-            && self.space.limits.free_bytes(self.stored(), ReserveAccess::Ordinary) > 0
-        {
-            self.reserve_used.clear();
+        if !self.reserve_used.is_empty() {
+            let in_use = self.space.limits.reserve_in_use(self.stored());
+            self.reserve_used.retain(|_, used| {
+                *used = in_use.min(*used);
+                *used > 0
+            });
         }
     }
 

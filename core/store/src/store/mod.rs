@@ -6,6 +6,7 @@ mod failed_loads;
 mod interface;
 mod io;
 mod open;
+mod prune;
 mod queue;
 mod read;
 mod read_data;
@@ -53,7 +54,7 @@ pub struct Store {
     is_checkpoint_requested: bool,
     space: Space,
     reservations: Reservations,
-    /// The bytes that each requester has taken from the reserve since the reserve was last untouched.
+    /// The bytes that each requester has taken from the reserve, and may still have.
     reserve_used: BTreeMap<Requester, u64>,
     /// As of the operations submitted, which may still be in the queue.
     assignments: BTreeMap<SlotId, Epoch>,

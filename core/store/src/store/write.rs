@@ -3,8 +3,8 @@
 use bytes::{Bytes, BytesMut};
 use paddock_store_api::{Done, OpError, Requester};
 use paddock_types::{
-    BLOCK_BYTES, BlockRange, Blocks, Content, DigestKey, OBJECT_BLOCKS, ObjectId, ReserveAccess, Stamp, Time,
-    Version,
+    BLOCK_BYTES, BlockRange, Blocks, Content, Digest, DigestKey, LayerId, OBJECT_BLOCKS, ObjectId,
+    ReserveAccess, Stamp, Time, Version,
 };
 use smallvec::SmallVec;
 
@@ -22,7 +22,7 @@ use crate::table_cache::PageState;
 const MIN_KEPT_BYTES: usize = 64 << 10;
 
 /// What a write will do to one object.
-struct Plan {
+pub(super) struct Plan {
     key: DigestKey,
     object: ObjectId,
     old: Record,
@@ -33,11 +33,18 @@ struct Plan {
 }
 
 impl Plan {
-    fn new(key: DigestKey, object: ObjectId, old: Record) -> Self {
+    pub(super) fn new(key: DigestKey, object: ObjectId, old: Record) -> Self {
         Self { key, object, old, new: old, runs: SmallVec::new() }
     }
 
-    fn replace(&mut self, block: u16, old: Entry, version: Version, data_at: usize, in_place: bool) {
+    pub(super) fn replace(
+        &mut self,
+        block: u16,
+        old: Entry,
+        version: Version,
+        data_at: usize,
+        in_place: bool,
+    ) {
         let Self { key, object, new, runs, .. } = self;
         new.replace(*key, *object, block, old.version, version);
         new.data_blocks = new.data_blocks + u16::from(version.has_data()) - u16::from(old.has_bytes());
@@ -47,6 +54,15 @@ impl Plan {
             }
             _ => runs.push((Run { range: BlockRange::new(block, block + 1), version, in_place }, data_at)),
         }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Whether every block of the object will be unwritten.
+    pub(super) fn leaves_nothing(&self) -> bool {
+        self.new.digest == Digest::EMPTY
     }
 
     /// The stamp under which every block of the object becomes zero, if there is one.
@@ -82,7 +98,7 @@ impl Store {
             // The wait may have no end, and reads of the slot would queue behind this write.
             (old, PageState::Cached) if self.ios.waits_for_space() => {
                 let plan = self.plan(object, old.unwrap_or_default(), blocks);
-                if !plan.runs.is_empty() {
+                if !plan.is_empty() {
                     self.done.push_back((token, Err(self.refusal(requester, blocks))));
                     return Attempt::Over;
                 }
@@ -92,7 +108,7 @@ impl Store {
         };
         self.reservations.end(requester, object, blocks);
         let admission = self.admission(requester, self.added(&plan), reserve_access);
-        if plan.runs.is_empty() {
+        if plan.is_empty() {
             // The write changes nothing, but the higher versions that are stored may not be durable yet.
             self.reply_after(self.uncommitted.last_change(object, range), token, Ok(Done::Ok));
         } else if admission == Admission::Refused {
@@ -118,7 +134,7 @@ impl Store {
         token: u64,
         requester: Requester,
         (object, versions): (ObjectId, &Blocks),
-        reserve_access: ReserveAccess,
+        (mut reserve_access, pruned): (ReserveAccess, Option<LayerId>),
         until: Time,
     ) -> Attempt {
         let plan = match self.fetch(object, versions.range()) {
@@ -127,6 +143,15 @@ impl Store {
             (_, PageState::Unreadable) => return self.fail_unreadable(object, Some(token)),
             (_, PageState::NotLoaded) => return Attempt::Later,
         };
+        if let Some(layer) = pruned.filter(|_| reserve_access == ReserveAccess::Ordinary) {
+            match self.fetch(ObjectId { layer, ..object }, versions.range()) {
+                (_, PageState::NotLoaded) => return Attempt::Later,
+                (Some(source), PageState::Cached) if self.only_replaces(&plan, source) => {
+                    reserve_access = ReserveAccess::HalfReserve
+                }
+                _ => {}
+            }
+        }
         self.reservations.end_all(requester, object, versions.range());
         let has_places = self.space.has(plan.needs_extent(), plan.needs_table()) || self.is_freeing_space();
         let amount = self.added(&plan);
@@ -139,6 +164,14 @@ impl Store {
         self.done
             .push_back((token, if fits { Ok(Done::Ok) } else { Err(self.refusal(requester, versions)) }));
         Attempt::Over
+    }
+
+    /// Whether each block to which the write adds data has data in this record of another layer.
+    fn only_replaces(&self, plan: &Plan, other: Record) -> bool {
+        plan.runs.iter().filter(|(run, _)| run.version.has_data()).all(|(run, _)| {
+            let [own, others] = [plan.old, other].map(|record| self.contents.entries(record, run.range));
+            own.iter().zip(&others).all(|(own, other)| own.has_bytes() || other.version.has_data())
+        })
     }
 
     /// A guest discards in order to free space, so a discard that lacks only the overflow area waits and does
@@ -202,7 +235,7 @@ impl Store {
 
     /// What the write adds. Whatever it frees comes back only later.
     fn added(&self, plan: &Plan) -> Amount {
-        let is_new = plan.old.table.is_none() && plan.old.zeroed == Stamp::default() && !plan.runs.is_empty();
+        let is_new = plan.old.table.is_none() && plan.old.zeroed == Stamp::default() && !plan.is_empty();
         let blocks = plan.new.data_blocks.saturating_sub(plan.old.data_blocks);
         let new_parts = if plan.zeroes_all().is_some() { 0 } else { plan.new.parts & !plan.old.parts };
         self.space.limits.amount(
@@ -217,7 +250,7 @@ impl Store {
         !self.contents.freed.is_empty() || in_checkpoint || self.space.expects_more()
     }
 
-    fn apply_plan(&mut self, plan: Plan, range: BlockRange, data: &Bytes) {
+    pub(super) fn apply_plan(&mut self, plan: Plan, range: BlockRange, data: &Bytes) {
         let Plan { object, old, new, .. } = plan;
         self.note_change(object, range, old, new);
         if let Some(zeroed) = plan.zeroes_all() {

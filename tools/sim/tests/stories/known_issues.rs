@@ -54,22 +54,6 @@ fn a_node_that_reboots_while_a_gateway_crashes_does_not_fetch_what_guests_only_r
 }
 
 #[test]
-fn removing_a_snapshot_frees_its_space_in_a_full_cluster() {
-    let (mut cluster, guest, block) = small_cluster();
-    write_blocks(&mut cluster, guest, block, 30);
-    snapshot(&mut cluster, block);
-    // The guest overwrites half of what the snapshot has, and then writes new blocks.
-    let refused = fill(&mut cluster, guest, block.plus(14));
-
-    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
-    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_none());
-    cluster.run_for(minutes(1));
-    let write = cluster.begin_write(guest, refused, "wednesday");
-    let outcome = cluster.finish(write);
-    expect_failure("freed nothing", || assert_eq!(outcome, Ok(""), "the removal freed nothing"));
-}
-
-#[test]
 fn reads_need_no_space_while_a_node_is_away_and_a_gateway_has_crashed() {
     const BLOCKS: u64 = 20;
     let (mut cluster, guest, block) = small_cluster();

@@ -1,0 +1,106 @@
+//! Removing a snapshot gets a full cluster out of trouble, because a coalesce frees its source as it goes.
+
+use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
+use paddock_membership::Command;
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+
+use crate::full_cluster::{SMALL_BYTES, fill};
+use crate::{minutes, monday};
+
+/// Three stores of 64 blocks are full. A snapshot has the first 30 blocks, and the guest has since written those from
+/// `first` on. Also returns the block that was refused.
+fn full_after_a_snapshot(first: u64) -> (Cluster, Guest, Block, Block) {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.settle();
+    }
+    let write = cluster.begin_long_write(guest, block, 30, "tuesday");
+    assert_eq!(cluster.finish(write), Ok(""));
+    cluster.settle();
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.settle();
+    let refused = fill(&mut cluster, guest, block.plus(first - 1));
+    (cluster, guest, block, refused)
+}
+
+fn remove_snapshot(cluster: &mut Cluster, block: Block) {
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_none());
+}
+
+#[test]
+fn removing_a_snapshot_frees_its_space_in_a_full_cluster() {
+    // The guest overwrites half of what the snapshot has, and then writes new blocks.
+    let (mut cluster, guest, block, refused) = full_after_a_snapshot(15);
+    remove_snapshot(&mut cluster, block);
+    cluster.run_for(minutes(1));
+    let write = cluster.begin_write(guest, refused, "wednesday");
+    assert_eq!(cluster.finish(write), Ok(""), "the removal freed nothing");
+}
+
+#[test]
+fn a_coalesce_that_frees_nothing_ends_in_a_full_cluster_although_a_replica_is_away() {
+    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
+    cluster.settle();
+    let [away, ..] = cluster.replicas(block);
+    cluster.stop(away, Ending::Goodbye);
+    remove_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+
+    cluster.start(away);
+    cluster.settle();
+    for number in 0..60 {
+        assert_eq!(cluster.read(guest, block.plus(number)), "tuesday");
+    }
+}
+
+#[test]
+fn a_full_cluster_overwrites_a_block_that_a_coalesce_has_yet_to_copy_and_takes_no_new_one() {
+    let (mut cluster, guest, block, refused) = full_after_a_snapshot(30);
+    let nodes = cluster.nodes();
+    let coalesce = cluster.intercept(Traffic::Io, &nodes, &nodes);
+    remove_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(coalesce));
+
+    let write = cluster.begin_write(guest, refused, "wednesday");
+    assert_eq!(cluster.finish(write), Err(IoError::NoSpace));
+    cluster.write(guest, block.plus(40), "wednesday");
+
+    // That has taken all the space that the coalesce had.
+    cluster.release(coalesce);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    assert_eq!(cluster.read(guest, block.plus(40)), "wednesday");
+}
+
+#[test]
+fn a_full_cluster_takes_any_number_of_overwrites_ahead_of_a_coalesce() {
+    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
+    let nodes = cluster.nodes();
+    let coalesce = cluster.intercept(Traffic::Io, &nodes, &nodes);
+    remove_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(coalesce));
+
+    let write = cluster.begin_long_write(guest, block.plus(40), 8, "wednesday");
+    let outcome = cluster.finish(write);
+    expect_failure("an overwrite is refused", || assert_eq!(outcome, Ok(""), "an overwrite is refused"));
+}
+
+#[test]
+fn a_coalesce_frees_nothing_until_a_replica_that_lost_power_has_been_verified() {
+    let (mut cluster, _, block, _) = full_after_a_snapshot(15);
+    let [unverified, ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.stop(unverified, Ending::PowerLoss);
+    cluster.launch(unverified);
+    cluster.wait_until(|cluster| cluster.takes_requests(unverified));
+    remove_snapshot(&mut cluster, block);
+    assert!(
+        !cluster.comes_within(cluster.lease() * 10, |cluster| !cluster.disk(block).history.is_coalescing())
+    );
+
+    cluster.release(resyncs);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+}
