@@ -1,21 +1,22 @@
-# A node whose file system is nearly full refuses writes again after a restart
+# A node whose file system was nearly full refused writes again after a restart
 
 ## How it showed
 
-It forgets that it may refill what was deleted.
+Removing a small disk let guests write again, but only until the node restarted.
 
 ## Cause
 
-The level at which the shortage began is kept only in memory.
+A store that is low on space may refill what it has deleted since the shortage began. That level was kept only in memory.
 
-## What was tried
+## Fix
 
-Nothing yet. It would have to be in the checkpoint.
+The level need not be stored. The space that the store keeps free beyond it is for the long segments of the write-ahead log that were open when the shortage began.
+A store that has just started has none, and writes only short ones while it is low on space. So it may take all that is free, but for what those need.
 
 ## Cost
 
-None yet.
+After a restart, a store may take up to a few hundred MiB more of a nearly full file system. It still leaves the share of the event log and of other programs.
 
 ## Test
 
-`a_store_that_is_low_on_space_still_refills_what_it_has_deleted_after_a_restart`, which is expected to fail.
+`a_store_that_is_low_on_space_still_refills_what_it_has_deleted_after_a_restart`.

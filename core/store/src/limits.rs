@@ -63,6 +63,8 @@ pub(crate) struct Limits {
     file_system_bytes: u64,
     /// Set while the file system has less space than the write-ahead log and the shadows may need.
     shortage: Option<Shortage>,
+    /// Whether the store has accepted a write since it was opened.
+    pub(crate) has_written: bool,
     /// In a sparse file data takes a page for each block. On a block device it takes whole extents.
     pub(crate) sparse: bool,
     max_objects: u64,
@@ -77,7 +79,7 @@ pub(crate) struct Limits {
 struct Shortage {
     /// The metadata that the store had when the shortage began.
     metadata_bytes: u64,
-    /// What the store took of the file system when the shortage began.
+    /// What the store took of the file system when the shortage began, and may take again.
     level_bytes: u64,
     /// What is left of the overflow area.
     overflow_bytes: u64,
@@ -108,6 +110,7 @@ impl Limits {
             capacity_bytes: capacity_bytes.min(u64::from(end) * OBJECT_BYTES - overhead),
             file_system_bytes: u64::MAX,
             shortage: None,
+            has_written: false,
             sparse: superblock.fixed_bytes.is_none(),
             max_objects,
             max_shadows,
@@ -203,7 +206,10 @@ impl Limits {
             (self.file_system_bytes, self.shortage) = (level.saturating_add(free_bytes - owed), None);
             return;
         }
-        let first = Shortage { metadata_bytes: stored.metadata_bytes, level_bytes: level, overflow_bytes };
+        // The rest of what is owed is kept for the long segments that were open when the shortage began. A store that
+        // has just started has none. Nor does it know what it deleted before, so it may take whatever is free.
+        let level_bytes = if self.has_written { level } else { u64::MAX };
+        let first = Shortage { metadata_bytes: stored.metadata_bytes, level_bytes, overflow_bytes };
         let shortage = Shortage { overflow_bytes, ..self.shortage.unwrap_or(first) };
         // The store may refill what it has deleted since, if that is still free. Otherwise removing a disk
         // that is smaller than the write-ahead log would make no space.

@@ -252,6 +252,7 @@ impl Store {
 
     pub(super) fn apply_plan(&mut self, plan: Plan, range: BlockRange, data: &Bytes) {
         let Plan { object, old, new, .. } = plan;
+        self.space.limits.has_written = true;
         self.note_change(object, range, old, new);
         if let Some(zeroed) = plan.zeroes_all() {
             return self

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use paddock_known_issue::expect_failure;
 use paddock_store::Settings;
 use paddock_store_api::{BlockStore, FileSystemSpace, Op, OpError};
 use paddock_store_conformance::bench::{FIRST, MIB, version, write};
@@ -102,5 +101,9 @@ fn a_store_that_is_low_on_space_still_refills_what_it_has_deleted_after_a_restar
     bench.lose_power();
     bench.store.set_file_system_space(low);
     let outcome = bench.attempt(whole(4));
-    expect_failure("has forgotten", || assert!(outcome.is_ok(), "the store has forgotten what it deleted"));
+    assert!(outcome.is_ok(), "the store has forgotten what it deleted");
+
+    // It still leaves what its short segments need.
+    bench.store.set_file_system_space(FileSystemSpace { free_bytes: 4 * MIB, ..low });
+    assert_eq!(bench.attempt(whole(5)), Err(OpError::Full));
 }
