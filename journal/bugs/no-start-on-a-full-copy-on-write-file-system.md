@@ -1,21 +1,27 @@
-# A node does not start on a full file system that cannot overwrite in place
+# A node did not start on a full file system that cannot overwrite in place
 
 ## How it showed
 
-That is ZFS, or btrfs with a snapshot. It also happens once the overflow area is used up.
+That is ZFS, or btrfs with a snapshot. The same would happen once the overflow area is used up.
 
 ## Cause
 
-A start must write, and counts on overwriting space that stays allocated.
+A start must write, and counted on overwriting space that stays allocated.
 
-## What was tried
+## Fix
 
-Nothing yet. A ballast file that is truncated at the first `ENOSPC` would cover all but a program that keeps filling.
+A node keeps a ballast as large as its overflow area, and shortens it by 4 MiB whenever a start finds no space. In a running node, the store and the event log each give up at most half of what they find,
+and only when a write of theirs has failed. Giving it up as soon as the file system is full only fed the program that was filling it.
+A plain file would not have done on btrfs, because the snapshot that causes the trouble would keep its blocks.
+There it is in a subvolume, which snapshots leave out. On ZFS it is written with incompressible data; that has not been tried on ZFS itself.
+
+What remains is a known issue. A program that keeps filling takes the freed space, which a node cannot keep from it where overwriting needs new blocks. A ZFS snapshot keeps the ballast's blocks.
 
 ## Cost
 
-None yet.
+From 16 MiB to about 1 GiB more of each store's file system, and at most a sixty-fourth of it. On btrfs the data folder contains a subvolume, which `rm -r` removes, but which keeps `btrfs subvolume delete` from removing its parent.
 
 ## Test
 
-`a_node_starts_again_on_a_full_file_system_that_cannot_overwrite_in_place_as_root`, which is expected to fail.
+`a_node_starts_again_on_a_full_file_system_that_cannot_overwrite_in_place_as_root`, `a_disk_is_removed_on_a_full_file_system_that_cannot_overwrite_in_place_as_root` and `a_running_writer_leaves_half_of_the_ballast_for_a_start`.
+`a_node_starts_again_although_another_program_has_taken_the_space_of_its_ballast_as_root` is expected to fail.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use paddock_credentials::Credential;
-use paddock_device::StoreFile;
+use paddock_device::{Ballast, StoreFile};
 use paddock_membership::{Settings, View};
 use paddock_types::{ClusterId, NodeId};
 use rustix::fs::{IFlags, XattrFlags};
@@ -140,6 +140,11 @@ impl DataFolder {
 
     pub(crate) fn log_path(&self) -> PathBuf {
         self.path.join(event_log::CURRENT)
+    }
+
+    /// The ballast of a store in this folder. A node that stores on a device has none to give up.
+    pub(crate) fn ballast(&self) -> Ballast {
+        Ballast::beside(&store_in(&self.path))
     }
 
     /// Fails if the log is of another cluster or format.

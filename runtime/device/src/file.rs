@@ -16,6 +16,7 @@ use rustix::fs::{FallocateFlags, FsWord};
 use rustix::io::Errno;
 use smallvec::{SmallVec, smallvec};
 
+use crate::ballast::Ballast;
 use crate::direct::{self, AlignedBuffer};
 use crate::overflow::Overflow;
 
@@ -78,7 +79,8 @@ impl StoreFile {
         let file = Self::open_with(path, options.read(true).write(true).create(true).mode(0o600))?;
         let failed = |cause| FileError::Io { path: path.into(), cause };
         sync_name(path).map_err(failed)?;
-        file.with_overflow(|overflow| overflow.recover(&file.file)).transpose().map_err(failed)?;
+        file.with_ballast(|| file.with_overflow(|overflow| overflow.recover(&file.file)).transpose())
+            .map_err(failed)?;
         Ok(file)
     }
 
@@ -133,6 +135,16 @@ impl StoreFile {
         let result = act(overflow);
         self.is_overflowing.store(overflow.is_in_use(), Ordering::Release);
         Some(result)
+    }
+
+    /// Repeats a step of a start for as long as it finds no space and there is ballast to give up.
+    fn with_ballast<T>(&self, act: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match act() {
+                Err(error) if is_no_space(&error) && Ballast::beside(&self.path).release_for_start() => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     pub(crate) fn is_overflowing(&self) -> bool {
@@ -307,9 +319,15 @@ impl AsFd for StoreFile {
 
 impl Device for StoreFile {
     fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
-        match self.execute(action)? {
+        let perform = || match self.execute(action)? {
             Outcome::NoSpace(_) => Err(Errno::NOSPC.into()),
             outcome => Ok(outcome),
+        };
+        // Nobody knows what a failed sync of the store's file has lost, so it is not repeated.
+        if matches!(action, Action::Sync) && !self.is_overflowing() {
+            perform()
+        } else {
+            self.with_ballast(perform)
         }
     }
 

@@ -5,6 +5,7 @@
 //! [`Driver::drive_background`] just before it sleeps. When either call returns a [`Batch`], the loop
 //! performs the batch and repeats the call.
 
+mod ballast;
 mod batch;
 mod candidate;
 pub mod direct;
@@ -20,6 +21,7 @@ mod serial_syncs;
 mod space_monitor;
 mod timings;
 
+pub use ballast::Ballast;
 pub use batch::{Batch, Outcomes};
 pub use candidate::{Candidate, CandidateError};
 pub use driver::{Backend, Driver, Slice};

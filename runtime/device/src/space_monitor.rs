@@ -1,14 +1,14 @@
-//! Watches the free space of the file system under a store, and sizes the overflow area. The store's file is
+//! Watches the free space of the file system under a store, and sizes the overflow area and the ballast. The store's file is
 //! sparse, so the file system can fill up before the store does.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::time::{Duration, Instant};
 
-use paddock_store_api::BlockStore;
+use paddock_store_api::{BlockStore, Device};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-use crate::{StoreFile, is_no_space};
+use crate::{Ballast, StoreFile, is_no_space};
 
 const BUSY_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_PERIOD: Duration = Duration::from_secs(2);
@@ -21,9 +21,13 @@ const BACKLOG_STEP_BYTES: u64 = 4 << 20;
 /// It shrinks only when the backlog has been smaller for this long, so that it is not resized with every
 /// checkpoint.
 const BACKLOG_PEAK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The ballast takes at most a sixty-fourth of the file system, because guests cannot use that space.
+const MAX_BALLAST_DIVISOR: u64 = 64;
 
 #[derive(Debug)]
 pub(crate) struct SpaceMonitor {
+    /// `None` on a block device, and in memory.
+    ballast: Option<Ballast>,
     due: Instant,
     /// The largest recent backlog, and when it was seen.
     peak: (u64, Instant),
@@ -31,9 +35,12 @@ pub(crate) struct SpaceMonitor {
 }
 
 impl SpaceMonitor {
-    pub(crate) fn new() -> io::Result<Self> {
+    pub(crate) fn new(file: &StoreFile) -> io::Result<Self> {
         let alarm = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        Ok(Self { due: Instant::now(), peak: (0, Instant::now()), alarm })
+        let ballast =
+            (file.fixed_bytes().is_none() && !file.is_in_memory()).then(|| Ballast::beside(file.path()));
+        let now = Instant::now();
+        Ok(Self { ballast, due: now, peak: (0, now), alarm })
     }
 
     /// Becomes readable when [`Self::update`] has not been called for a while.
@@ -60,9 +67,18 @@ impl SpaceMonitor {
         // A quota, or space that the file system has set aside, shows only when an allocation fails. Any
         // other failure, such as that of a file system that cannot allocate ahead, only leaves the area
         // smaller.
-        let resized = file.resize_overflow(store.wanted_overflow_bytes() + self.peak.0);
+        let wanted_bytes = store.wanted_overflow_bytes() + self.peak.0;
+        let resized = file.resize_overflow(wanted_bytes);
         let is_full = resized.is_err_and(|error| is_no_space(&error)) || file.is_overflowing();
-        let free_bytes = if is_full { 0 } else { free_bytes(file) };
+        let (size, available) = size_and_available_bytes(file);
+        let free_bytes = if is_full { 0 } else { available };
+        if let Some(ballast) = self.ballast.as_mut().filter(|_| is_due) {
+            if store.waits_for_space() {
+                ballast.release_for_write();
+            } else {
+                _ = ballast.grow(wanted_bytes.min(size / MAX_BALLAST_DIVISOR), free_bytes);
+            }
+        }
         store.set_file_system_space(paddock_store_api::FileSystemSpace {
             free_bytes,
             overflow_bytes: file.free_overflow_bytes(),
@@ -89,11 +105,12 @@ impl SpaceMonitor {
     }
 }
 
-fn free_bytes(file: &StoreFile) -> u64 {
+/// The size of the file's file system, and how much of its free space the store may take.
+fn size_and_available_bytes(file: &StoreFile) -> (u64, u64) {
     // Some file systems do not say how large they are.
     let Some(space) = rustix::fs::fstatvfs(file).ok().filter(|space| space.f_blocks > 0) else {
-        return u64::MAX;
+        return (u64::MAX, u64::MAX);
     };
     let [all, free] = [space.f_blocks, space.f_bavail].map(|blocks| blocks.saturating_mul(space.f_frsize));
-    free.saturating_sub((all / 32).min(MAX_LEFT_BYTES))
+    (all, free.saturating_sub((all / 32).min(MAX_LEFT_BYTES)))
 }

@@ -448,9 +448,8 @@ fn a_voter_whose_event_log_hangs_is_reported_gone_and_keeps_other_zones_from_sto
     rig.settle();
 }
 
-#[test]
-fn a_node_starts_again_on_a_full_file_system_that_cannot_overwrite_in_place_as_root() {
-    let mount = Mount::btrfs();
+/// Kills a node on btrfs, takes a snapshot of its data folder, and fills the file system.
+fn killed_on_a_full_btrfs_with_a_snapshot(mount: &Mount) -> Rig {
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
     let (data, folder) = (rig.manifest().unwrap().nodes[0].data.clone(), mount.0.path().join("n1"));
     rig.wipe(&["n1"]).unwrap();
@@ -460,29 +459,67 @@ fn a_node_starts_again_on_a_full_file_system_that_cannot_overwrite_in_place_as_r
     rig.start(&["n1"]).unwrap();
     rig.filled_disks(1);
     rig.settle();
-
-    // Every page that a snapshot shares is copied when it is overwritten, as on ZFS.
     rig.kill(&["n1"]).unwrap();
-    succeed(
-        Command::new("btrfs")
-            .args(["subvolume", "snapshot"])
-            .arg(mount.0.path())
-            .arg(mount.0.path().join("old")),
-    );
-    let mut filler = File::create(mount.0.path().join("filler")).unwrap();
+    snapshot_and_fill(mount);
+    rig
+}
+
+/// Every page that a snapshot shares is copied when it is overwritten, as on ZFS.
+fn snapshot_and_fill(mount: &Mount) {
+    let root = mount.0.path();
+    succeed(Command::new("btrfs").args(["subvolume", "snapshot"]).arg(root).arg(root.join("old")));
+    fill_to_the_last_block(&root.join("filler"));
+}
+
+fn fill_to_the_last_block(path: &Path) {
+    let mut filler = File::options().create(true).append(true).open(path).unwrap();
     for bytes in [1 << 20, 4096] {
         while filler.write_all(&vec![1; bytes]).and_then(|()| filler.sync_all()).is_ok() {}
     }
+}
+
+/// Starts the node, waits until it has rejoined, and kills it.
+fn rejoin_once(rig: &Rig) {
     let session = rig.member("n1").session;
     let mut node = Command::new(PADDOCK);
     let mut node = Background::spawn(node.args(&rig.process("n1").command[1..]).stderr(Stdio::null()));
-    let has_rejoined = || rig.member("n1").session != session && rig.member("n1").state == NodeState::Up;
-    expect_failure("the process has ended", || {
-        until("n1 has rejoined", || {
-            assert!(node.is_running(), "the process has ended before n1 has rejoined");
-            has_rejoined()
-        });
+    until("n1 has rejoined", || {
+        assert!(node.is_running(), "the process has ended before n1 has rejoined");
+        rig.member("n1").session != session && rig.member("n1").state == NodeState::Up
     });
+}
+
+#[test]
+fn a_node_starts_again_on_a_full_file_system_that_cannot_overwrite_in_place_as_root() {
+    let mount = Mount::btrfs();
+    rejoin_once(&killed_on_a_full_btrfs_with_a_snapshot(&mount));
+}
+
+#[test]
+fn a_disk_is_removed_on_a_full_file_system_that_cannot_overwrite_in_place_as_root() {
+    let mount = Mount::btrfs();
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
+    let folders = move_onto(&mount, &rig);
+    rig.run("disk create doomed 1G");
+    rig.settle();
+    until("each node has its ballast", || folders.iter().all(|it| it.join("store.ballast/ballast").exists()));
+
+    // The nodes write nothing meanwhile, or they might hand their ballast to the filler.
+    rig.kill(&rig.nodes()).unwrap();
+    snapshot_and_fill(&mount);
+    rig.start(&rig.nodes()).unwrap();
+    fill_to_the_last_block(&mount.0.path().join("filler"));
+    rig.run("disk remove doomed --yes");
+}
+
+#[test]
+fn a_node_starts_again_although_another_program_has_taken_the_space_of_its_ballast_as_root() {
+    let mount = Mount::btrfs();
+    let rig = killed_on_a_full_btrfs_with_a_snapshot(&mount);
+    File::create(mount.0.path().join("n1/store.ballast/ballast")).unwrap();
+    rustix::fs::syncfs(File::open(mount.0.path()).unwrap()).unwrap();
+    fill_to_the_last_block(&mount.0.path().join("filler"));
+    expect_failure("the process has ended", || rejoin_once(&rig));
 }
 
 #[test]
