@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Scattered small writes can so fill a device long before status counts it as used. `NEAR_FULL` does warn, for `extents`.
+A 256 MiB disk with five snapshots filled three devices of 2 GiB with 1.5 MiB of writes. Status did tell the truth: it showed 4548 of 4704 MiB used, and `NEAR_FULL`.
 
 ## Cause
 
@@ -10,7 +10,8 @@ Every object of every layer has an extent of its own, and a device has no holes.
 
 ## What was tried
 
-Nothing yet. Smaller extents need a new allocator, which is not worth its risk now. The guide says so.
+No cure. A block's page is its number within its object's extent, and the log, the shadows and recovery all rely on that. Sharing an extent, or a smaller one, so needs
+a new allocator and a map of pages, which is not worth its risk now. The quick start, the operator's guide and the page on snapshots say what a device costs.
 
 ## Cost
 
@@ -18,4 +19,4 @@ None yet.
 
 ## Test
 
-`small_writes_take_little_of_a_whole_device_as_root`, which is expected to fail.
+`small_writes_take_little_of_a_whole_device_as_root`, which is expected to fail. It first checks that status counts the extents as used.

@@ -540,6 +540,7 @@ fn small_writes_take_little_of_a_whole_device_as_root() {
         guest.write(object * 4 * MIB, &[7; 4096]).unwrap();
     }
     rig.settle();
+    rig.until_status("status counts the extents as used", |status| status.used_bytes >= 64 * 4 * MIB);
     let percent = rig.metric("n1", r#"paddock_store_utilization_percent{limit="extents"}"#);
     expect_failure("256 KiB took", || assert!(percent < 10, "256 KiB took {percent}% of a device of 1 GiB"));
 }
