@@ -12,12 +12,12 @@ A bar on a whole host forgot which clients had lost the disk.
 
 Every bar keeps those clients. `disk attach` and `gateway readmit` lift only the part that covers the host, and a hypervisor stays barred until its gateway has seen it close or end.
 So does any other process after `attach`; after `readmit` it may open the disk again.
-Clients over TCP have no identity but an address, which a new VM shares. So `attach` is refused while the bar lists one, and `readmit` remains the operator's word that they are gone.
+Clients over TCP and behind proxies were [dealt with later](replaced-guest-writes-over-tcp-or-a-proxy.md).
 
 ## Cost
 
 The state's and the command's formats changed. A long-lived process that lost a disk while it had no connection needs `gateway readmit` to open it again on that host,
-with `--force` if it counts as a hypervisor, as `qemu-storage-daemon` does. Hypervisors on the NBD socket are known by name, so one that `[nbd] hypervisors` lacks is treated like a proxy.
+with `--force` if it counts as a hypervisor, as `qemu-storage-daemon` does.
 
 ## Test
 
@@ -30,5 +30,5 @@ At first every process stayed barred after `readmit`. That shut out a long-lived
 No rule about connections can separate the two: both lose a connection, are refused, fall silent and come back after the readmission, and QEMU is told of the bar in the same words.
 Believing every `readmit` would have let QEMU write again. What differs is the program: a hypervisor's process *is* its guest, so its return proves the operator wrong, while a proxy's proves nothing.
 The bar now records the readmission, and the gateway believes it of all but hypervisors. The name is looked up for each connection and is no part of the identity, so a failed look-up can only keep a client out.
-A VM behind a proxy thus remains in [the known issue](clients-at-one-address-cannot-be-told-apart.md); a proxy's operator would otherwise have had to pass `--force` every time, with the same result.
+That left a VM behind a proxy [to a later fix](replaced-guest-writes-over-tcp-or-a-proxy.md).
 Test: `a_program_that_outlives_its_guest_opens_the_disk_again_once_it_is_readmitted_and_not_before`.

@@ -37,7 +37,7 @@ pub(crate) enum Command {
         /// Only this disk
         #[arg(long)]
         disk: Option<String>,
-        /// Also let in the hypervisors that lost those disks and still run; an old VM among them would write again
+        /// Also let in the processes and addresses that lost those disks; an old VM among them would write again
         #[arg(long)]
         force: bool,
     },

@@ -12,6 +12,7 @@ mod embedded;
 mod faults;
 mod guest;
 mod hosts;
+mod isolation;
 mod lifecycle;
 mod maintenance;
 mod monitoring;

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use paddock_admin_types::{Disk, Gateway};
@@ -10,9 +11,10 @@ use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
 use rustix::process::Signal;
 
-use crate::nbd::proxy::Proxy;
+use crate::isolation::in_own_process;
+use crate::nbd::proxy::{Proxy, forward};
 use crate::nbd::qemu_io::QemuIo;
-use crate::nbd::{complaint_of, raw, reconfigure, tool};
+use crate::nbd::{complaint_of, listen, raw, tool};
 use crate::rig::{self, Rig, WAIT_TIMEOUT, until};
 
 /// Longer than any test.
@@ -231,19 +233,85 @@ fn a_program_that_outlives_its_guest_opens_the_disk_again_once_it_is_readmitted_
 
 #[test]
 fn a_replaced_guest_behind_a_proxy_stays_out_when_its_host_is_readmitted() {
+    in_own_process(|| {
+        let rig = two_hosts(LONG_HOLD);
+        let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g1").socket);
+        let mut old_guest = QemuIo::open_through(proxy.path(), "vm", SHORT_RECONNECT);
+        rig.kill(&["g1"]).unwrap();
+        rig.run("disk take-over vm --yes");
+        rig.start_gateway("g1");
+        rig.run("gateway readmit g1");
+
+        old_guest.begin("write -q -P 1 0 4k");
+        let complaint = old_guest.complaint();
+        assert!(!complaint.is_empty(), "the replaced guest has written");
+
+        QemuIo::open_through(proxy.path(), "vm/second-boot", LONG_RECONNECT).run("write -q -P 2 0 4k");
+        assert_fails(&mut old_guest, "write -q -P 1 0 4k");
+    });
+}
+
+/// The gateway sees just what it sees of a program that outlives its guest.
+#[test]
+fn a_replaced_guest_behind_a_tunnel_that_accepts_no_connection_stays_out_when_its_host_is_readmitted() {
     let rig = two_hosts(LONG_HOLD);
-    let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g1").socket);
-    let mut old_guest = QemuIo::open_through(proxy.path(), "vm", LONG_RECONNECT);
+    let open_through_tunnel = || {
+        let (mut guest, tunnel) = UnixStream::pair().unwrap();
+        let gateway = UnixStream::connect(rig.process("g1").socket).unwrap();
+        forward(&tunnel, &gateway);
+        forward(&gateway, &tunnel);
+        guest.write_all(&raw::export_name("vm")).unwrap();
+        raw::try_await_export(&mut guest).map(|()| guest)
+    };
+    let _old_connection = open_through_tunnel().unwrap();
     rig.kill(&["g1"]).unwrap();
     rig.run("disk take-over vm --yes");
     rig.start_gateway("g1");
     rig.run("gateway readmit g1");
 
-    old_guest.begin("write -q -P 1 0 4k");
-    let complaint = old_guest.complaint();
-    expect_failure("the replaced guest has written", || {
-        assert!(!complaint.is_empty(), "the replaced guest has written");
+    let is_let_in = open_through_tunnel().is_ok();
+    expect_failure("the replaced guest was let in", || assert!(!is_let_in, "the replaced guest was let in"));
+}
+
+#[test]
+fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
+    in_own_process(|| {
+        let rig = two_hosts(LONG_HOLD);
+        rig.run("disk snapshot vm before");
+        let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g1").socket);
+        let mut guest = QemuIo::open_through(proxy.path(), "vm", LONG_RECONNECT);
+        guest.run("write -q -P 1 0 4k");
+
+        proxy.break_connections();
+
+        until("the gateway has seen the close", || rig.vm().held || !rig.vm().in_use);
+        rig.assert_protected();
+        guest.run("read -q -P 1 0 4k");
+        guest.quit();
+        until("the disk is free", || rig.vm().attached_to.is_none());
     });
+}
+
+#[test]
+fn clients_at_one_address_are_told_apart_by_the_names_that_they_give_themselves() {
+    let rig = two_hosts(LONG_HOLD);
+    let address = listen(&rig);
+    let open =
+        |export: &str| Client::open(&format!("nbd://{address}/{export}").parse().unwrap(), WAIT_TIMEOUT);
+    let mut guest = open("vm/first-boot").unwrap();
+    guest.write(0, &[1]).unwrap();
+    for export in ["vm/another", "vm"] {
+        assert!(open(export).unwrap().write(0, &[2]).is_err(), "a second program has written");
+    }
+
+    rig.kill(&["g1"]).unwrap();
+    rig.run("disk take-over vm --yes");
+    rig.start_gateway("g1");
+    for command in ["disk attach vm --to g1", "gateway readmit g1"] {
+        rig.run(command);
+        assert!(open("vm/first-boot").is_err(), "the replaced guest was let in");
+        open("vm/second-boot").unwrap().write(0, &[3]).unwrap();
+    }
 }
 
 #[test]
@@ -433,8 +501,7 @@ fn a_migration_s_source_cannot_come_back_on_a_second_connection_until_its_first_
 fn a_tcp_connection_that_is_reset_holds_its_disk_and_one_that_is_closed_releases_it() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm before");
-    let address = format!("{}:10809", rig.process("g1").address);
-    reconfigure(&rig, &format!("listen = '{address}'"));
+    let address = listen(&rig);
     let uri: Uri = format!("nbd://{address}/vm").parse().unwrap();
 
     let mut connection = TcpStream::connect(&address).unwrap();
@@ -467,4 +534,18 @@ fn a_guest_that_ends_with_a_read_stalled_releases_its_disk() {
 
     drop(guest);
     until("the disk is released", || !rig.vm().in_use);
+}
+
+#[test]
+fn a_tcp_connection_that_ends_without_a_word_from_its_client_holds_its_disk() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm before");
+    let mut tunnel = TcpStream::connect(listen(&rig)).unwrap();
+    tunnel.write_all(&raw::export_name("vm")).unwrap();
+    raw::await_export(&mut tunnel);
+
+    drop(tunnel);
+
+    until("the gateway has seen the close", || rig.vm().held || !rig.vm().in_use);
+    rig.assert_protected();
 }

@@ -16,17 +16,20 @@ pub enum Ending {
     Closed,
     /// The gateway hung up. The client may reconnect, so its host keeps the disk for it.
     Lost,
-    /// The network reset the connection, or it timed out. The host keeps the disk for as long as its hold.
+    /// The network or a relay ended the connection. The host keeps the disk for as long as its hold.
     Broken,
 }
 
 /// What sort of program a client is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClientKind {
-    /// A virtual machine's own process, or any client that is not known to be otherwise. If it lost a disk and
-    /// opens it again, then the old guest still runs, whatever an operator has said.
+    /// A virtual machine's own process. If it lost a disk and opens it again, then the old guest still runs,
+    /// whatever an operator has said.
     Hypervisor,
-    /// Another program, such as a proxy. It may outlive one guest and open the disk again for the next.
+    /// A client over the network, or one that may be behind a proxy. It may be a hypervisor too, and the gateway
+    /// may never hear that it has given a connection up.
+    Relayed,
+    /// Another program. It may outlive one guest and open the disk again for the next.
     Other,
     /// One of several jobs of a program such as fio. They may overwrite each other's data, and never repeat a
     /// write on another connection.
@@ -176,8 +179,9 @@ pub enum OpenError {
     HostBarred { name: String, host: String },
     #[error(
         "{name} has moved to another host or was removed since this client opened it, so it may not reconnect; \
-         start a new client, or if this one is no VM that had the disk, have an admin let it back in with \
-         `paddock gateway readmit {host} --disk {name}`, and `--force` for a hypervisor"
+         start a new client, which over TCP or a proxy must ask for `{name}/NEW-CLIENT-NAME`, or if this one is no \
+         VM that had the disk, have an admin let it back in with `paddock gateway readmit {host} --disk {name}`, and \
+         `--force` if that is not enough"
     )]
     ClientBarred { name: String, host: String },
     #[error("this gateway has too many clients to open {name}; close some")]

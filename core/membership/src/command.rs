@@ -160,7 +160,7 @@ pub enum Command {
         force: bool,
     },
     /// Lifts the host's bar on the disk of this name, or all its bars. The operator thereby says that the
-    /// old guests have stopped. A hypervisor that lost one of those disks shows otherwise, and stays barred
+    /// old guests have stopped. A client that lost one of those disks, and may be such a guest, stays barred
     /// until it has closed or ended, unless `force` is set.
     Readmit {
         host: GatewayId,

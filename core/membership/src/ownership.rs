@@ -61,6 +61,9 @@ pub enum ClientIdentity {
     Address(u32),
     /// An import, an export or an apply, which shares its disk with nobody and never reconnects.
     Copy(CopyId),
+    /// A hash of the name that a client has given itself, so that it can be told from others at its address or
+    /// behind its proxy.
+    Named(u32),
 }
 
 /// Which hosts have claims on a disk.
@@ -164,8 +167,8 @@ pub struct Bar {
     /// New clients are refused too, until an operator readmits the host. It was absent when the disk was
     /// taken, or the operator gave it up.
     pub covers_host: bool,
-    /// An operator has said since then that the old guests have stopped. A process that is no hypervisor may
-    /// then open the disk again, as a proxy does for its next guest.
+    /// An operator has said since then that the old guests have stopped. A process that is neither a hypervisor
+    /// nor a relay may then open the disk again.
     pub is_readmitted: bool,
 }
 
@@ -215,6 +218,11 @@ impl ClientIdentity {
     /// Whether this stands for one client alone, whose end its gateway can see.
     pub fn is_process(self) -> bool {
         matches!(self, Self::Process { .. })
+    }
+
+    /// Whether this may stand for several clients, so that a new one can pass for an old one.
+    pub fn is_address(self) -> bool {
+        matches!(self, Self::Address(_))
     }
 }
 

@@ -139,6 +139,18 @@ impl Transmission {
         }
     }
 
+    /// Whether the client has ended the connection with `NBD_CMD_DISC`, or does so with `rest`, which is all that has
+    /// not been decoded.
+    pub fn ends_with(&self, rest: &[u8]) -> bool {
+        match self.stage {
+            Stage::Ended => true,
+            Stage::Header { filled: 0, .. } => {
+                rest.try_into().is_ok_and(|it| matches!(Header::decode(it), Ok(None)))
+            }
+            _ => false,
+        }
+    }
+
     /// The missing part of the write that is arriving, so that it can be received in place.
     /// Report how many bytes were received to [`payload_received`](Self::payload_received).
     pub fn payload_buffer(&mut self) -> &mut [u8] {

@@ -372,10 +372,10 @@ impl Clients {
     fn disconnect(&mut self, now: Time, core: &mut Gateway, key: usize, reason: &Disconnect) {
         let client = &mut self.clients[key];
         reason.log(&self.disks.by_key[client.usage.disk].name);
-        let ending = match &client.stage {
+        let ending = match &mut client.stage {
             Stage::Open(frontend) => frontend.ending(),
             Stage::Opening(_) => Ending::Lost,
-            &Stage::Disconnected(ending) => ending,
+            Stage::Disconnected(ending) => *ending,
         };
         client.stage = Stage::Disconnected(ending);
         core.note_hang_up(client.usage.id);

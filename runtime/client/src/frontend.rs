@@ -33,7 +33,7 @@ pub trait PendingClient: Send {
     /// Must be the same whenever the same client reconnects. See [`identity`](crate::identity).
     fn identity(&self) -> ClientIdentity;
 
-    /// The default is the kind that is allowed least.
+    /// The default suits a protocol that only hypervisors speak.
     fn kind(&self) -> ClientKind {
         ClientKind::Hypervisor
     }
@@ -79,8 +79,8 @@ pub trait Frontend: Send {
     /// A client that opens the disk next then does not count as a second one.
     fn has_hung_up(&self) -> bool;
 
-    /// Who ends the connection, if the worker drops it now.
-    fn ending(&self) -> Ending {
+    /// Who ends the connection. The worker drops it right after this call.
+    fn ending(&mut self) -> Ending {
         if self.has_hung_up() { Ending::Closed } else { Ending::Lost }
     }
 

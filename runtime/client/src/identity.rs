@@ -2,7 +2,7 @@
 //!
 //! A host keeps a disk for a client whose connection was lost, and bars a client from a disk that has since moved
 //! elsewhere. Both need an identity that outlives a connection: the process for a client on this host, and the
-//! IP address for any other.
+//! IP address for any other, unless the client gives itself a name.
 
 use std::fs;
 use std::net::IpAddr;
@@ -63,6 +63,11 @@ fn of_process(pid: Option<u32>) -> ClientIdentity {
 /// A client that connects over the network.
 pub fn of_address(address: IpAddr) -> ClientIdentity {
     ClientIdentity::Address(hash(address.to_canonical().to_string().as_bytes()))
+}
+
+/// A client that has given itself this name.
+pub fn of_name(name: &str) -> ClientIdentity {
+    ClientIdentity::Named(hash(name.as_bytes()))
 }
 
 /// False in case of doubt. Waiting in vain for a dead client only delays another host's open, whereas giving up

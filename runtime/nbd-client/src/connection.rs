@@ -1,6 +1,7 @@
 //! One NBD connection that never blocks, so that one thread can drive thousands.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::mem;
 use std::net::ToSocketAddrs;
 
 use bytes::{Buf, BufMut};
@@ -15,6 +16,7 @@ use crate::{Address, Errno, Error, Export, Uri};
 
 pub(crate) const REQUEST_MAGIC: u32 = 0x2560_9513;
 const REQUEST_BYTES: usize = 28;
+const DISCONNECT: u16 = 2;
 const REPLY_MAGIC: u32 = 0x6744_6698;
 const REPLY_BYTES: usize = 16;
 const RECEIVE_BYTES: usize = 256 << 10;
@@ -80,9 +82,10 @@ impl<T> Connection<T> {
         self.in_flight.iter().map(|(_, entry)| entry)
     }
 
-    /// Hangs up, and returns the requests that got no answer.
-    pub fn close(self) -> impl Iterator<Item = (Request, T)> {
-        self.in_flight.into_iter().map(|(_, entry)| entry)
+    /// Hangs up without a word, as a client does that means to reconnect. Returns the requests that got no answer.
+    pub fn close(mut self) -> impl Iterator<Item = (Request, T)> {
+        self.export = None;
+        mem::take(&mut self.in_flight).into_iter().map(|(_, entry)| entry)
     }
 
     /// Queues a request. For a write, `fill` makes the payload in place.
@@ -165,5 +168,18 @@ impl<T> Connection<T> {
         let (request, context) = self.in_flight.remove(cookie);
         answered(request, context, if errno == 0 { Ok(data) } else { Err(Errno(errno)) });
         Ok(Some(REPLY_BYTES + data.len()))
+    }
+}
+
+impl<T> Drop for Connection<T> {
+    /// Says that the client is done, without which a server may keep the export for its return.
+    fn drop(&mut self) {
+        if self.export.is_some() && self.outgoing.bytes().is_empty() {
+            let mut request = [0; REQUEST_BYTES];
+            let mut head = &mut request[..];
+            head.put_u32(REQUEST_MAGIC);
+            head.put_u32(DISCONNECT.into());
+            _ = self.socket.write(&request);
+        }
     }
 }

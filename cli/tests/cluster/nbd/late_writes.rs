@@ -6,8 +6,8 @@ use std::net::TcpStream;
 
 use paddock_known_issue::expect_failure;
 
-use super::{raw, reconfigure, small_cluster};
-use crate::rig::{Rig, WAIT_TIMEOUT};
+use super::{listen, raw, small_cluster};
+use crate::rig::WAIT_TIMEOUT;
 
 const BLOCK_BYTES: u32 = 4096;
 
@@ -102,12 +102,6 @@ fn first_byte(stream: &mut (impl Read + Write)) -> u8 {
     let mut reply = [0; 16 + 1];
     stream.read_exact(&mut reply).unwrap();
     reply[16]
-}
-
-fn listen(rig: &Rig) -> String {
-    let address = format!("{}:10809", rig.process("g1").address);
-    reconfigure(rig, &format!("listen = '{address}'"));
-    address
 }
 
 fn open(address: &str) -> TcpStream {

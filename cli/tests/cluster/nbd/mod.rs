@@ -39,6 +39,13 @@ pub(crate) fn complaint_of(command: &mut Command) -> String {
     String::from_utf8_lossy(&output.stderr).into_owned()
 }
 
+/// Has the first gateway serve TCP too, and returns the address.
+pub(crate) fn listen(rig: &Rig) -> String {
+    let address = format!("{}:10809", rig.process("g1").address);
+    reconfigure(rig, &format!("listen = '{address}'"));
+    address
+}
+
 pub(crate) fn reconfigure(rig: &Rig, lines: &str) {
     reconfigure_gateway(rig, "g1", lines);
 }

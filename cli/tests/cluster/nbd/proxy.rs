@@ -3,27 +3,40 @@
 use std::net::Shutdown;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::{io, thread};
+
+use crate::isolation::assert_in_own_process;
 
 pub(crate) struct Proxy {
     path: PathBuf,
     listener: Arc<UnixListener>,
+    clients: Arc<Mutex<Vec<UnixStream>>>,
 }
 
 impl Proxy {
     pub(crate) fn start(path: PathBuf, server: PathBuf) -> Self {
-        let proxy = Self { listener: Arc::new(UnixListener::bind(&path).unwrap()), path };
-        let listener = proxy.listener.clone();
+        assert_in_own_process();
+        let proxy =
+            Self { listener: Arc::new(UnixListener::bind(&path).unwrap()), path, clients: Arc::default() };
+        let (listener, clients) = (proxy.listener.clone(), proxy.clients.clone());
         thread::spawn(move || {
             for client in listener.incoming().map_while(Result::ok) {
                 if let Ok(server) = UnixStream::connect(&server) {
                     forward(&client, &server);
                     forward(&server, &client);
+                    clients.lock().unwrap().push(client);
                 }
             }
         });
         proxy
+    }
+
+    /// Breaks the connections from its clients, and so closes its own to the server.
+    pub(crate) fn break_connections(&self) {
+        for client in self.clients.lock().unwrap().drain(..) {
+            _ = client.shutdown(Shutdown::Both);
+        }
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -38,7 +51,7 @@ impl Drop for Proxy {
     }
 }
 
-fn forward(from: &UnixStream, to: &UnixStream) {
+pub(crate) fn forward(from: &UnixStream, to: &UnixStream) {
     let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
     thread::spawn(move || {
         _ = io::copy(&mut from, &mut to);

@@ -50,6 +50,12 @@ impl QemuIo {
         printed.trim().strip_suffix("qemu-io>").expect("qemu-io has ended").trim().to_owned()
     }
 
+    /// Ends in an orderly way, unlike a drop.
+    pub(crate) fn quit(mut self) {
+        self.begin("quit");
+        self.child.wait().unwrap();
+    }
+
     pub(crate) fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }

@@ -29,7 +29,11 @@ pub(crate) fn export_name(disk: &str) -> Vec<u8> {
 }
 
 pub(crate) fn await_export(stream: &mut impl Read) {
-    stream.read_exact(&mut [0; 18 + 10]).unwrap();
+    try_await_export(stream).unwrap();
+}
+
+pub(crate) fn try_await_export(stream: &mut impl Read) -> std::io::Result<()> {
+    stream.read_exact(&mut [0; 18 + 10])
 }
 
 pub(super) fn open(rig: &Rig, disk: &str) -> UnixStream {

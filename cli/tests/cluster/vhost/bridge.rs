@@ -15,6 +15,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use vm_memory::{Bytes, FileOffset, GuestAddress, GuestMemoryMmap};
 
 use super::hypervisor::*;
+use crate::isolation::assert_in_own_process;
 use crate::rig::until;
 
 /// How many requests the driver has space for. The load sends no more at once.
@@ -42,6 +43,7 @@ struct Request {
 
 /// Each client of the export gets a device of its own on `socket`, whose disk has `size` bytes.
 pub(crate) fn bridge(socket: PathBuf, size: u64) -> Uri {
+    assert_in_own_process();
     let path = socket.parent().unwrap().with_file_name(socket.file_name().unwrap());
     let listener = UnixListener::bind(&path).unwrap();
     // A client that fails the bridge has hung up, and one that the bridge fails reports it.
@@ -102,6 +104,7 @@ impl Bridge {
         let (kind, data) = match command {
             0 => (0, vec![GARBAGE; length as usize]),
             1 => (1, self.receive(length as usize)?),
+            2 => return Err(io::Error::other("the client has disconnected")),
             _ => (13, bytes(&[offset / 512, u64::from(length) / 512])),
         };
         let place = (0..PLACES).find(|&place| self.places[usize::from(place)].is_none()).unwrap();

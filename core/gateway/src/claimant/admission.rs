@@ -75,7 +75,7 @@ impl Claimant {
                 }
                 Decision::Admit(admission, claim_since) => {
                     answers.opened.push((id, Ok(admission)));
-                    if identity.is_process() || !admission.may_write {
+                    if !identity.is_address() || !admission.may_write {
                         self.awaited.remove(&identity);
                     }
                     self.connections[index].may_write = admission.may_write;

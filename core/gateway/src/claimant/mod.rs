@@ -339,8 +339,9 @@ impl Claimant {
     ///
     /// - If an admin is migrating the disk back here, a process that opens it beside its fenced connection is
     ///   the intended target.
-    /// - If an admin has said that the old guests have stopped, a process that is no hypervisor is not waited
-    ///   for once it opens the disk again. Its old guest may have ended while it had no connection to close.
+    /// - If an admin has said that the old guests have stopped, a process that is neither a hypervisor nor a
+    ///   relay is not waited for once it opens the disk again. Its old guest may have ended while it had no
+    ///   connection to close.
     fn stays_barred(&self, cx: &Context, client: ClientIdentity) -> bool {
         let is_destination =
             cx.view.disk_named(&self.name).is_some_and(|it| it.ownership.is_destination(cx.me.gateway));
@@ -348,7 +349,8 @@ impl Claimant {
         let is_fenced = self.connections_of(client).any(|it| matches!(it.state, ConnectionState::Fenced));
         let opening = self.connections_of(client).find(|it| matches!(it.state, ConnectionState::Opening(_)));
         let opens_anew = is_destination && client.is_process() && opening.is_some();
-        let has_new_guest = is_readmitted && opening.is_some_and(|it| it.kind != ClientKind::Hypervisor);
+        let has_new_guest = is_readmitted
+            && opening.is_some_and(|it| matches!(it.kind, ClientKind::Other | ClientKind::SharedWriter));
         (self.awaited.contains(&client) && !has_new_guest) || (is_fenced && !opens_anew)
     }
 

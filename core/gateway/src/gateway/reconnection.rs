@@ -57,7 +57,7 @@ impl Gateway {
     /// the gateway may notice its loss only minutes later.
     pub(super) fn end_guarding(&mut self, client: ClientId, ending: Ending) -> Ending {
         let Some(record) = self.clients.get_mut(&client) else { return ending };
-        let is_process = record.identity.is_process();
+        let is_address = record.identity.is_address();
         let Some(ended) = record.guard.take() else { return ending };
         let loses_newest = ended.is_superseded && ended.newer.is_empty() && ending == Ending::Lost;
         let others = [ended.older, ended.newer].concat();
@@ -69,8 +69,8 @@ impl Gateway {
                 guard.has_outlived_newest |= loses_newest;
             }
         }
-        // The other connections of an address may be another program's, but those of a process are its own.
-        let is_replaced = ended.is_replaced || (ended.is_superseded && is_process && !others.is_empty());
+        // The other connections of an address may be another program's, but any other client's are its own.
+        let is_replaced = ended.is_replaced || (ended.is_superseded && !is_address && !others.is_empty());
         match ending {
             _ if self.cx.is_stopping => ending,
             _ if ended.has_outlived_newest => Ending::Broken,

@@ -221,15 +221,14 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Lets the host's new clients open one name, or all. An old process stays in the bar, unless the
-    /// operator insists: only its gateway can see whether it is a hypervisor. An old client at some address
-    /// cannot be told from a new one, so for those the operator's word must do.
+    /// Lets the host's new clients open one name, or all. The clients that lost the disk stay in the bar,
+    /// unless the operator insists. That goes for an address too, although it keeps new clients from there out.
     pub(super) fn readmit(&mut self, host: GatewayId, name: Option<&str>, force: bool) -> Outcome {
         self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
         let barred = self.state.bars.iter().filter(|(_, bars)| bars.contains_key(&host));
         let names = barred.map(|(barred, _)| barred).filter(|&barred| name.is_none_or(|name| name == barred));
         for name in Vec::from_iter(names.cloned()) {
-            self.narrow_bar(&name, host, false, |client| client.is_process() && !force);
+            self.narrow_bar(&name, host, false, |_| !force);
             if let Some(bar) = self.state.bar(&name, host).cloned() {
                 self.set_bar(&name, host, Some(Bar { is_readmitted: true, ..bar }));
             }
@@ -248,13 +247,6 @@ impl Change<'_> {
             {
                 let (name, gateway) = (disk.name.clone(), self.state.host_name(other));
                 return Err(Refusal::AttachedElsewhere { name, gateway });
-            }
-            // Attaching readmits the host, but says nothing of old clients that a new one could pass for.
-            if let Some(bar) = self.state.bar(&disk.name, to)
-                && bar.covers_host
-                && !bar.clients.iter().all(|client| client.is_process())
-            {
-                return Err(Refusal::Barred { name: disk.name.clone(), host: self.state.host_name(to) });
             }
         }
         let source_stays = disk.attached_to().is_some_and(|source| access.allows(source));

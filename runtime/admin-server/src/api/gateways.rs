@@ -27,7 +27,7 @@ pub(super) struct Eviction {
 pub(super) struct Readmission {
     /// Lift only the bar on the disk of this name.
     disk: Option<String>,
-    /// Also let in the hypervisors that lost those disks and still run. An old VM among them would write again.
+    /// Also let in the processes and addresses that lost those disks. An old VM among them would write again.
     #[serde(default)]
     force: bool,
 }
@@ -66,7 +66,7 @@ pub(super) async fn evict(
     run_blocking(move || gateway_response(&view, &name)).await
 }
 
-/// Let a host open the disks that were taken from it. Hypervisors that lost them stay barred; VMs over TCP or behind a proxy must have been stopped
+/// Let a host open the disks that were taken from it. The VMs that lost them stay barred, and so do their addresses and proxies
 #[utoipa::path(
     post, path = "/gateways/{name}/readmit", operation_id = "readmit_gateway",
     params(("name" = String, Path), Readmission, IdempotencyKeyHeader), responses((status = OK, body = Gateway))

@@ -39,6 +39,9 @@ pub(crate) struct Connection {
     input: Input,
     /// If set, block status shows the changes since this generation instead of what is allocated.
     since: Option<Generation>,
+    /// Only `NBD_CMD_DISC` shows that the client is done with the disk. The socket's end may be a relay's doing, and
+    /// the client behind that then reconnects.
+    must_disconnect: bool,
     payload_awaited_since: Option<Time>,
     reply_unread_since: Option<Time>,
 }
@@ -60,9 +63,11 @@ impl Connection {
         transmission: Transmission,
         backlog: Vec<u8>,
         since: Option<Generation>,
+        must_disconnect: bool,
     ) -> Self {
         Self {
             since,
+            must_disconnect,
             socket,
             transmission,
             input: if backlog.is_empty() { Input::Socket } else { Input::Deferred },
@@ -87,6 +92,14 @@ impl Connection {
             self.backlog = Bytes::copy_from_slice(input);
             Ok(())
         })
+    }
+
+    /// Whether the client has sent `NBD_CMD_DISC`. If its hang-up has overtaken that, it is still in the socket.
+    fn has_disconnected(&mut self) -> bool {
+        let mut rest = [0; 64];
+        let bytes =
+            if self.input == Input::Socket { self.socket.read_now(&mut rest).unwrap_or(0) } else { 0 };
+        self.transmission.ends_with(&rest[..bytes])
     }
 
     fn resume(&mut self, context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
@@ -188,8 +201,10 @@ impl Frontend for Connection {
         self.socket.has_hung_up()
     }
 
-    fn ending(&self) -> Ending {
-        if self.input == Input::Ended {
+    fn ending(&mut self) -> Ending {
+        if self.must_disconnect && (self.input == Input::Ended || self.socket.has_hung_up()) {
+            if self.has_disconnected() { Ending::Closed } else { Ending::Broken }
+        } else if self.input == Input::Ended {
             Ending::Closed
         } else if !self.socket.has_hung_up() {
             Ending::Lost

@@ -9,8 +9,10 @@ mod connection;
 mod listener;
 mod negotiation;
 mod programs;
+mod relays;
 mod server;
 mod socket;
+mod tcp_sockets;
 
 pub use config::{Config, StartError, Tls};
 pub use programs::Programs;

@@ -1,6 +1,8 @@
 //! Tells what sort of program a client of the unix socket is. NBD has no way for a client to say so.
 
-use paddock_client::ClientKind;
+use paddock_client::{ClientIdentity, ClientKind, identity};
+
+use crate::relays::RelayDetector;
 
 /// The programs that are treated differently from the rest.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,14 +23,20 @@ impl Default for Programs {
 }
 
 impl Programs {
-    /// Takes a process's [names](paddock_client::identity::names_of). In case of doubt it is a hypervisor, so
-    /// that a VM gains nothing by a name that it was given.
-    pub(crate) fn kind_of(&self, names: Option<[String; 2]>) -> ClientKind {
-        let Some(names) = names else { return ClientKind::Hypervisor };
+    pub(crate) fn classify(&self, client: ClientIdentity, relays: &mut RelayDetector) -> ClientKind {
+        let ClientIdentity::Process { pid, .. } = client else { return ClientKind::Relayed };
+        self.kind_of(identity::names_of(client), || relays.may_be_relay(pid))
+    }
+
+    /// Takes a process's [names](identity::names_of). In case of doubt it is a relay, which is allowed least.
+    fn kind_of(&self, names: Option<[String; 2]>, may_be_relay: impl FnOnce() -> bool) -> ClientKind {
+        let Some(names) = names else { return ClientKind::Relayed };
         if names.iter().any(|name| self.hypervisors.iter().any(|word| name.contains(word))) {
             ClientKind::Hypervisor
         } else if self.shared_writers.contains(&names[0]) {
             ClientKind::SharedWriter
+        } else if may_be_relay() {
+            ClientKind::Relayed
         } else {
             ClientKind::Other
         }
@@ -40,12 +48,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_hypervisor_is_recognised_whatever_it_calls_itself_and_so_is_a_process_that_cannot_be_seen() {
-        let kind_of = |names: [&str; 2]| Programs::default().kind_of(Some(names.map(str::to_owned)));
-        assert_eq!(kind_of(["web-1", "qemu-system-x86_64"]), ClientKind::Hypervisor);
-        assert_eq!(kind_of(["fio", "kvm"]), ClientKind::Hypervisor);
-        assert_eq!(Programs::default().kind_of(None), ClientKind::Hypervisor);
-        assert_eq!(kind_of(["fio", "fio"]), ClientKind::SharedWriter);
-        assert_eq!(kind_of(["socat", "socat"]), ClientKind::Other);
+    fn a_hypervisor_is_recognised_whatever_it_calls_itself_and_a_process_that_cannot_be_seen_is_a_relay() {
+        let kind_of = |names: [&str; 2], has_accepted| {
+            Programs::default().kind_of(Some(names.map(str::to_owned)), || has_accepted)
+        };
+        assert_eq!(kind_of(["web-1", "qemu-system-x86_64"], true), ClientKind::Hypervisor);
+        assert_eq!(kind_of(["fio", "kvm"], false), ClientKind::Hypervisor);
+        assert_eq!(Programs::default().kind_of(None, || false), ClientKind::Relayed);
+        assert_eq!(kind_of(["fio", "fio"], false), ClientKind::SharedWriter);
+        assert_eq!(kind_of(["socat", "socat"], true), ClientKind::Relayed);
+        assert_eq!(kind_of(["nbdcopy", "nbdcopy"], false), ClientKind::Other);
     }
 }

@@ -17,6 +17,7 @@ use rustls::ServerConfig;
 
 use crate::listener::{self, PathListener};
 use crate::negotiation::{Negotiation, Progress};
+use crate::relays::RelayDetector;
 use crate::socket::Socket;
 use crate::{Config, StartError, Tls};
 
@@ -41,6 +42,7 @@ pub struct Server {
     /// Applies to `tcp` only.
     tls: Option<Arc<ServerConfig>>,
     programs: crate::Programs,
+    relays: RelayDetector,
     pool: Arc<WorkerPool>,
     barrier: ReadBarrier,
     mailbox: Arc<Mailbox<ToServer>>,
@@ -93,6 +95,7 @@ impl Server {
             tcp,
             tls,
             programs: config.programs.clone(),
+            relays: RelayDetector::default(),
             barrier: pool.read_barrier(),
             pool,
             negotiations: BTreeMap::new(),
@@ -157,9 +160,9 @@ impl Server {
 
     fn accept(&mut self) {
         for _ in 0..MAX_ACCEPTS_PER_TURN {
-            let Self { unix, tcp, tls, programs, .. } = &*self;
+            let Self { unix, tcp, tls, programs, relays, .. } = &mut *self;
             let by_path =
-                unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?, programs)?, None)));
+                unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?, programs, relays)?, None)));
             let by_tcp = tcp.as_ref().map(|listener| Ok((Socket::tcp(listener.accept()?.0)?, tls.clone())));
             let mut has_accepted = false;
             for accepted in [by_path, by_tcp].into_iter().flatten() {

@@ -16,6 +16,7 @@ use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
 
 use crate::Programs;
+use crate::relays::RelayDetector;
 
 /// With the default size, the reply to a large read would take many wake-ups to send. The kernel may cap this.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
@@ -56,10 +57,14 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub(crate) fn unix(stream: UnixStream, programs: &Programs) -> io::Result<Self> {
+    pub(crate) fn unix(
+        stream: UnixStream,
+        programs: &Programs,
+        relays: &mut RelayDetector,
+    ) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
         let mut socket = Self::new(identity::of_unix_peer(&stream), Box::new(stream));
-        socket.kind = programs.kind_of(identity::names_of(socket.identity));
+        socket.kind = programs.classify(socket.identity, relays);
         Ok(socket)
     }
 
@@ -76,7 +81,7 @@ impl Socket {
         Self {
             stream,
             identity,
-            kind: ClientKind::Hypervisor,
+            kind: ClientKind::Relayed,
             tls: None,
             token,
             readable: true,
@@ -133,6 +138,12 @@ impl Socket {
     /// Whether the network ended the connection, or may have. Then the client may be about to reconnect.
     pub(crate) fn is_broken(&self) -> bool {
         self.stream.is_broken()
+    }
+
+    /// Like [`read`](Self::read), but does not rely on the events so far.
+    pub(crate) fn read_now(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.readable = true;
+        self.read(buffer)
     }
 
     /// Returns zero if nothing has arrived. The end of the input is an error.

@@ -99,14 +99,14 @@ fn a_replaced_guest_stays_out_when_its_host_is_readmitted_or_has_the_disk_attach
 }
 
 #[test]
-fn a_disk_is_not_attached_to_a_host_whose_replaced_guest_came_over_tcp_until_it_is_readmitted() {
+fn a_replaced_guest_s_address_stays_out_after_an_attach_and_until_it_is_readmitted_by_force() {
     let (mut cluster, old, block) = monday_over_tcp();
     let (disk, host) = (block.disk, cluster.gateway_id(old.gateway));
     order(&mut cluster, Command::TakeOver { disk });
     order(&mut cluster, Command::SetAccess { disk, access: Access::Only(host) });
-    assert_host_is_barred(restart_and_reconnect(&mut cluster, old));
+    assert!(matches!(restart_and_reconnect(&mut cluster, old), Err(OpenError::ClientBarred { .. })));
 
-    cluster.readmit(old.gateway, block);
+    order(&mut cluster, Command::Readmit { host, disk: None, force: true });
     cluster.open_from(1, old.gateway, "web-1").unwrap();
 }
 
@@ -461,12 +461,13 @@ fn a_client_that_opens_as_the_last_one_closes_does_not_wait_for_the_voters_once_
 
 #[test]
 fn a_replaced_guest_over_tcp_stays_out_when_its_host_is_readmitted() {
-    expect_failure("the replaced guest was let in", || {
-        let (mut cluster, old, block) = monday_over_tcp();
-        order(&mut cluster, Command::TakeOver { disk: block.disk });
-        cluster.readmit(old.gateway, block);
-        assert!(restart_and_reconnect(&mut cluster, old).is_err(), "the replaced guest was let in");
-    });
+    let (mut cluster, old, block) = monday_over_tcp();
+    order(&mut cluster, Command::TakeOver { disk: block.disk });
+    cluster.readmit(old.gateway, block);
+    assert!(restart_and_reconnect(&mut cluster, old).is_err(), "the replaced guest was let in");
+
+    let next = cluster.open_from(2, old.gateway, "web-1").unwrap();
+    cluster.write(next, block, "tuesday");
 }
 
 #[test]
@@ -479,13 +480,18 @@ fn a_second_program_at_a_guest_s_address_does_not_write_its_disk() {
     });
 }
 
+/// A client over TCP that has ended unseen looks just like one that is idle.
 #[test]
-fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
-    expect_failure("another host has got the disk", || {
-        let (mut cluster, proxy, block) = monday(Sim::new());
-        cluster.disconnect(proxy);
-        assert!(cluster.try_open(cluster.gateway(2), block).is_err(), "another host has got the disk");
-    });
+fn a_disk_stays_held_for_a_client_that_has_gone_unseen_until_it_is_taken_over() {
+    let (mut cluster, gone, block) = monday_over_tcp();
+    cluster.stop(gone.gateway, Ending::Kill);
+    cluster.end_process(gone);
+    cluster.launch(gone.gateway);
+    cluster.run_for(cluster.state().settings().hold * 2);
+    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
+
+    let next = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(next, block), "monday");
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! The operator of the virtual machines: starts clients, stops gateways and gives commands, whatever is running.
 //!
 //! The operator makes every mistake that the cluster must catch. It avoids only what no cluster could, where
-//! clients share an address and so cannot be told apart: it then never runs two guests of one disk on one host, and
-//! ends a host's old guests before it readmits that host.
+//! clients share an address and so cannot be told apart: it then never runs two guests of one disk on one host. It
+//! ends a host's old guests only before it readmits that host by force.
 
 use paddock_membership::{Access, Claim, Command, Disk, Hold};
 use paddock_types::OBJECT_BYTES;
@@ -139,7 +139,7 @@ impl Vms {
                 Some(Command::Readmit {
                     host,
                     disk: self.rng.pick(&[None, Some(disk.name.clone())]),
-                    force: false,
+                    force: self.share_addresses && self.rng.one_in(2),
                 })
             }
             Intervention::SetAccess => {
@@ -212,7 +212,7 @@ impl Vms {
             world.command_anywhere(Command::Readmit {
                 host: gateway,
                 disk: Some(disk.name.clone()),
-                force: false,
+                force: self.share_addresses,
             });
         } else {
             self.start(world, at, host, Role::Starting);

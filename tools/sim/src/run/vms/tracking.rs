@@ -57,12 +57,14 @@ impl Vms {
         disks.any(|disk| self.disks.iter().any(|own| own.name == disk.name))
     }
 
-    /// Stops a host's old guests when the host is readmitted, if they are known only by their address. An admin must
+    /// Stops a host's old guests when the host is readmitted by force. An admin must
     /// do that first. It is done here because the command may be committed late.
     fn follow_readmissions(&mut self, world: &mut World, at: usize, events: &[Event]) {
         for event in events {
-            let &Event::Command(Command::Readmit { host, ref disk, .. }, _) = event else { continue };
-            if !self.share_addresses || disk.as_ref().is_some_and(|name| *name != self.disks[at].name) {
+            let &Event::Command(Command::Readmit { host, ref disk, force: true }, _) = event else {
+                continue;
+            };
+            if disk.as_ref().is_some_and(|name| *name != self.disks[at].name) {
                 continue;
             }
             let host = host_of(world, host);

@@ -1,0 +1,11 @@
+# Changed tests: clients over TCP and behind proxies
+
+| Test | Why it changed | What is as strict now |
+| --- | --- | --- |
+| The story `a_disk_is_not_attached_to_a_host_whose_replaced_guest_came_over_tcp_until_it_is_readmitted` | It required a plain `readmit` to let the old address in, which was the bug. `attach` is no longer refused, since it keeps the address barred. | `a_replaced_guest_s_address_stays_out_after_an_attach_and_until_it_is_readmitted_by_force` |
+| The story `a_guest_keeps_its_disk_when_its_proxy_closes_the_connection`, an expected failure | It told the core that the client had closed. What a socket's end means is decided in the NBD front end, which the simulator lacks. | The cluster test of that name, with QEMU behind a real proxy. |
+| `a_hypervisor_is_recognised_whatever_it_calls_itself_*` | A process that cannot be seen counted as a hypervisor, and `socat` as a plain program. | Both count as relays, which are allowed no more than hypervisors. |
+| The simulator's virtual machines | Where clients share an address, the operator stopped old guests at every `readmit`, and the last guest needed no `--force`. | Old guests go on running unless it is forced. The last guest at a shared address is readmitted by force. |
+| `a_replaced_guest_behind_a_proxy_stays_out_when_its_host_is_readmitted` | It passed as it was, but took the two minutes for which its guest kept trying. | The guest tries for 3 s, like the other replaced guests, and tries again once a new guest has written. |
+| The vhost bridge | It took the `NBD_CMD_DISC` that the load now sends for a zeroing of no bytes. | It ends the connection. |
+| The tests that accept connections: through a proxy, over the vhost bridge, and with a node's impostor | None had failed. They would make the gateways take the whole test program for a proxy. | Each runs as it was, in a process of its own. |
