@@ -11,12 +11,22 @@ It is the price of [the rule that keeps a dead connection's write from landing l
 
 ## What was tried
 
-No fix was built, because none is safe. A relay on the Unix socket that delivers a write late sends the same bytes, from one process and in the same order, as a client that
-writes through its connections in turn: compare the test below with `a_write_that_a_proxy_delivers_late_never_lands_on_newer_data`. Three exemptions were worked through:
+No rule can be safe and let this client through. Take one process with two connections, A and B, both open and idle. A write on B is answered, and then a write of the same block arrives on A.
 
+- In one run the process is the client, and has sent the second write after the first was answered. It must land.
+- In the other it is a proxy, and had that write from its client before the client gave A up and went on over B. It must not land.
+
+The bytes, their order and their times can be the same. So can all that the kernel shows: the peer is the same process, it has not closed A, and A's queue was empty when B's write was answered, since the late write was in the proxy's memory.
+NBD gives a server no message that only the real client could answer. The tests have both runs: `connections_of_one_client_overwrite_each_other_s_data_and_stay_open`, and the second round of
+`a_write_that_a_proxy_delivers_late_never_lands_on_newer_data` or, with the connections in this order, `a_late_write_never_lands_on_newer_data_after_a_failover_*`. Each exemption therefore lets a late write through:
+
+- **Connections whose peer has not closed, or whose write was not yet queued.** Both hold for the proxy.
 - **Connections that were all opened before any made a request.** That lets a first write through that a relay has held up, and one from before a failover.
 - **Writes that are no exact repeat of another connection's.** A guest that has crashed, or was given an error, repeats nothing.
+- **Processes that do not look like relays.** The gateway [looks for that](replaced-guest-writes-over-tcp-or-a-proxy.md), but a tunnel that accepts no connection passes, as a test shows. The sign is good enough to add caution, and not to lift it.
 - **Processes that are known not to be relays.** Only the operator knows that, and says so in `[nbd] shared_writers`. With the checker's program named there, the same check passed.
+
+The old bug overwrote acknowledged data, so its fix stays, and writers are not offered several connections.
 
 ## Cost
 

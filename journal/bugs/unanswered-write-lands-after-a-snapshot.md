@@ -12,26 +12,37 @@ then retries the write in the next generation. [Hanging up on a superseded conne
 
 ## Fix
 
-When a gateway's view shows a snapshot that it did not quiesce the disk for, it gives up the unanswered writes of every connection that has ended, or beside which a newer one may write.
-They get no answer, and the connection is hung up on, so a client that is still there repeats them. Such a write may be an orphan on one replica. But the disk became unclean when the gateway
-lost it, and was checked before the snapshot, so both agree on it.
+When a gateway's view shows that the disk has been sealed, each connection that may have been given up writes no more. Its unanswered writes get no answer, and it is hung up on, so a client that is still there repeats them.
+
+| A connection | may have been given up if |
+| --- | --- |
+| over TCP, through a proxy or with a name | it has ended, or a newer one has been opened, or the gateway has missed the snapshot |
+| of any other client, whose close always arrives | it has ended, or a newer one has been opened and the gateway has missed the snapshot |
+
+After a missed snapshot such a write may be an orphan on one replica. But the disk became unclean when the gateway lost it, and was checked before the snapshot, so both agree on it.
 
 Giving up such writes at every new generation was rejected: a client may send writes and close, and those should land.
 
 ## What remains
 
-- If no close has arrived and no newer connection is open, the gateway cannot tell a dead connection from a guest that waits, and the write still lands. Hanging up on every connection would
-  cure that, but would give I/O errors to clients that do not reconnect, for a fault that should only cost time.
-- A write that the gateway itself holds back while it quiesces the disk starts after the snapshot, even if its connection ends meanwhile.
-
-The run of real processes that showed the bug has not been repeated.
+A client sends a write, gives its connection up and does not reconnect. A snapshot is taken. Only then does the network or a proxy deliver the write, ahead of the close. In another run the client is well, and sends the same bytes
+after the snapshot. The gateway sees the same in both, and must let the second land. Hanging up on every relayed writer after every snapshot would cure it, and would give an error to each that does not reconnect, with no fault at all.
 
 ## Cost
 
-After such a snapshot, a client with several connections is hung up on, on each but the newest that has an unanswered write.
+The hang-ups in the table. A client that does not reconnect gets an error from them. Writes that a client has sent before it closed, and has not waited for, are dropped if a snapshot comes first.
 
 ## Test
 
-*sim* `a_dead_connection_s_write_does_not_land_after_a_snapshot_that_was_taken_without_its_gateway`, `a_broken_connection_s_writes_end_with_what_the_check_before_the_snapshot_has_found`
-and `a_guest_that_is_still_connected_has_its_write_answered_after_a_snapshot_without_its_gateway`.
-`a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_its_connection_is_dead` is expected to fail.
+The stories in `missed_snapshots.rs`, with four mutants. `a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_its_connection_is_dead` is expected to fail.
+
+## Attack
+
+Someone who had not written the first fix found four ways round it. That fix acted only on a missed snapshot, and only on writes that had arrived. Each now has a story, which fails without its cure:
+
+- A write that was held back for an ordinary snapshot landed after it, although its connection had ended. So would one that waited for the disk's limit.
+- A replaced connection's write that arrived only after the snapshot landed, and a successor that had closed again did not count.
+- The gateway looked for the disk's last snapshot, and so missed one that had been taken, exported and removed while it was cut off. It now goes by the top layer.
+- Over TCP, a write landed after a missed snapshot if no close had arrived. That had been left for the sake of clients that do not reconnect. But a right answer comes first, and direct clients need not pay for it.
+
+The first fix's reasoning about orphans held. The attacker wrote these cures, and nobody has attacked them.

@@ -9,3 +9,13 @@
 | `a_replaced_guest_behind_a_proxy_stays_out_when_its_host_is_readmitted` | It passed as it was, but took the two minutes for which its guest kept trying. | The guest tries for 3 s, like the other replaced guests, and tries again once a new guest has written. |
 | The vhost bridge | It took the `NBD_CMD_DISC` that the load now sends for a zeroing of no bytes. | It ends the connection. |
 | The tests that accept connections: through a proxy, over the vhost bridge, and with a node's impostor | None had failed. They would make the gateways take the whole test program for a proxy. | Each runs as it was, in a process of its own. |
+| `a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_*`, an expected failure | Its client was a local process whose close never arrived, which takes a network or a proxy. | Over TCP the same story passes, as `a_write_over_tcp_does_not_land_after_a_snapshot_without_its_gateway_*`. The expected failure now shows what is left: a write that arrives after an ordinary snapshot. |
+
+## Review of the simulator's allowance for abandoned writes
+
+By someone who did not write it. `superseded` in `world/effects.rs` counts a write that gets no answer as failed, if its connection was given up or has a successor. Before, it stayed pending and failed the run.
+
+- It is as strict about data. A failed write may have happened, but once a later read has missed it, it must never show.
+- It took any newer client of the disk on that host for a successor, even another process's. Only the same client's counts now.
+- It does not require that a snapshot was taken. A gateway that dropped the writes of ended connections for no reason would pass, which breaks no promise. One that drops a live, lone connection's write still fails.
+- The random runs do not compare an ended connection's writes with snapshots. Only the stories and their mutants check that.

@@ -29,6 +29,15 @@ use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
 use crate::quorum::tracker::ReplicaTracker;
 
+/// This gateway's part in the sealing of a disk's top layer, which is what takes a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Seal {
+    /// It has quiesced the disk, or is a migration's destination.
+    Ordinary,
+    /// It was done without this gateway, which was reported gone.
+    Missed,
+}
+
 #[derive(Debug)]
 pub(crate) struct DiskAttachment {
     pub name: String,
@@ -193,17 +202,17 @@ impl DiskAttachment {
             && (self.is_background || self.demand != Demand::None)
     }
 
-    /// Whether the view shows a new snapshot that this gateway did not quiesce the disk for. Ask before
-    /// [`observe`](Self::observe).
-    pub(crate) fn has_missed_snapshot(&self, me: Attachment, disk: &Disk) -> bool {
-        let has_quiesced = match self.stage {
-            Stage::Sealing(_) => disk.attachment == Some(me),
-            Stage::Detaching(_) => true,
-            _ => false,
+    /// Whether the view shows that the disk has been sealed once more, and how. Ask before
+    /// [`observe`](Self::observe). It goes by the top layer, since the snapshot may have been copied and removed.
+    pub(crate) fn new_seal(&self, cx: &Context, disk: &Disk) -> Option<Seal> {
+        let known = self.io_target()?.fencing_token()?.generation;
+        let seal = match self.stage {
+            Stage::Sealing(_) if disk.attachment == Some(cx.me) => Seal::Ordinary,
+            Stage::Detaching(_) => Seal::Ordinary,
+            _ if disk.ownership.is_destination(cx.me.gateway) => Seal::Ordinary,
+            _ => Seal::Missed,
         };
-        let known = self.io_target().and_then(IoTarget::fencing_token).map(|token| token.generation);
-        let latest = disk.history.snapshots.last().map(|snapshot| snapshot.sealed);
-        !has_quiesced && known.is_some() && latest > known
+        (cx.view.oldest_writable_generation(disk) > known).then_some(seal)
     }
 
     /// Takes in what the view says of the disk. Returns whether the [`IoTarget`] has changed, in which case

@@ -1,7 +1,7 @@
 //! Opening and closing disks and snapshots.
 
 use paddock_membership::{ClientIdentity, View};
-use paddock_types::Time;
+use paddock_types::{Generation, Time};
 
 use super::reconnection::ReconnectGuard;
 use super::{Gateway, Output, limits_of};
@@ -16,10 +16,14 @@ pub(super) struct Client {
     /// it is fenced.
     pub(super) target: Option<ExportId>,
     pub(super) identity: ClientIdentity,
-    kind: ClientKind,
+    pub(super) kind: ClientKind,
     pub(super) may_write: bool,
     /// One side has hung up on the connection, which still has requests.
     pub(super) has_left: bool,
+    /// The disk's generation when the connection was admitted.
+    pub(super) admitted_in: Generation,
+    /// The connection may have been given up before a snapshot, and so may write no more.
+    pub(super) is_overtaken: bool,
     /// `None` unless the client may write, and may repeat its writes on another connection.
     pub(super) guard: Option<ReconnectGuard>,
 }
@@ -46,6 +50,8 @@ impl Gateway {
                 kind,
                 may_write: false,
                 has_left: false,
+                admitted_in: Generation::default(),
+                is_overtaken: false,
                 guard: None,
             },
         );
@@ -182,6 +188,8 @@ impl Gateway {
         let record = self.clients.get_mut(&client).expect("only clients open");
         let result = admission.map(|Admission { target, may_write }| {
             (record.target, record.may_write) = (Some(target), may_write);
+            record.admitted_in =
+                self.cx.view.disk(target.0).expect("it was just found in this view").generation;
             let export = Export::of(&self.cx.view, &record.export).expect("it was just found in this view");
             Export { read_only: !may_write, ..export }
         });

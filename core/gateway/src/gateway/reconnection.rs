@@ -12,12 +12,18 @@
 //! order of their submission.
 //!
 //! Reads count because a guest that has crashed repeats nothing, and the next one must not see a block change.
+//!
+//! A snapshot reads the whole disk. So a connection that may have been given up before one writes nothing after it.
 
 use std::mem;
 
+use paddock_membership::Disk;
+
 use super::Gateway;
 use super::byte_ranges::ByteRanges;
-use crate::{ClientId, Ending, Io};
+use super::opening::Client;
+use crate::attachment::Seal;
+use crate::{ClientId, ClientKind, Ending, Io};
 
 /// What is known of one connection that may write, for the rule above.
 #[derive(Debug, Default)]
@@ -25,6 +31,8 @@ pub(super) struct ReconnectGuard {
     /// The disk's other connections that may write, by whether they were opened before this one.
     older: Vec<ClientId>,
     newer: Vec<ClientId>,
+    /// A newer connection has been opened, although it may have ended since.
+    has_had_newer: bool,
     /// What this connection may no longer write.
     forbidden: ByteRanges,
     is_superseded: bool,
@@ -46,6 +54,7 @@ impl Gateway {
             if let Some(guard) = self.guard(other) {
                 guard.newer.push(client);
                 guard.has_outlived_newest = false;
+                guard.has_had_newer = true;
                 older.push(other);
             }
         }
@@ -86,9 +95,10 @@ impl Gateway {
         let Some(record) = self.clients.get_mut(&client).filter(|it| it.target.is_some()) else {
             return true;
         };
-        let Some(guard) = &mut record.guard else { return true };
+        let is_overtaken = io.writes() && record.is_overtaken;
+        let Some(guard) = &mut record.guard else { return !is_overtaken };
         let bytes = io.offset()..io.offset().saturating_add(io.length().into());
-        guard.is_superseded |= io.writes() && guard.forbidden.overlaps(&bytes);
+        guard.is_superseded |= is_overtaken || (io.writes() && guard.forbidden.overlaps(&bytes));
         if guard.is_superseded {
             return false;
         }
@@ -112,19 +122,21 @@ impl Gateway {
         true
     }
 
-    /// Gives up the unanswered writes of connections that have ended, or that a newer one may have replaced.
-    /// They would otherwise land after a snapshot that was taken without this gateway, and lacks them.
+    /// Gives up the writes of the connections that may have been given up before a snapshot, which lacks them. That
+    /// goes both for those that are unanswered, and for those that have yet to arrive.
     ///
-    /// Such a write may be an orphan on one replica. But the disk became unclean when this gateway lost it,
-    /// and was checked before the snapshot, so the disk and the snapshot agree on whether it happened.
-    pub(super) fn abandon_writes_of_ended_connections(&mut self, export: &str) {
+    /// If the seal was missed, such a write may be an orphan on one replica. But the disk became unclean when this
+    /// gateway lost it, and was checked before the snapshot, so the disk and the snapshot agree on whether it happened.
+    pub(super) fn abandon_overtaken_writes(&mut self, disk: &Disk, seal: Seal) {
+        let (export, sealed) = (disk.name.as_str(), self.cx.view.oldest_writable_generation(disk));
+        for client in self.clients.values_mut().filter(|client| client.export == export && client.may_write) {
+            client.is_overtaken |= client.admitted_in < sealed && client.may_be_given_up(seal);
+        }
         let writes = (self.requests.iter())
             .filter(|(_, request)| request.writes && self.scheduler.export_of(request.flow) == export)
             .map(|(number, request)| (number, request.client));
         for (number, client) in Vec::from_iter(writes) {
-            let has_left = self.has_client_left(number);
-            let has_newer = self.guard(client).is_some_and(|guard| !guard.newer.is_empty());
-            if has_left || has_newer {
+            if self.clients.get(&client).is_none_or(|client| client.is_overtaken) {
                 self.requests.get_mut(number).expect("it was just listed").is_abandoned = true;
                 if let Some(guard) = self.guard(client) {
                     guard.is_superseded = true;
@@ -139,5 +151,22 @@ impl Gateway {
 
     fn guard(&mut self, client: ClientId) -> Option<&mut ReconnectGuard> {
         self.clients.get_mut(&client)?.guard.as_mut()
+    }
+}
+
+impl Client {
+    /// A relayed client can give its connection up unseen. It is taken to have done so if it may have reconnected, or
+    /// if this gateway was gone for long enough to miss a snapshot. Either alone is too little against any other
+    /// client, whose close would have arrived.
+    fn may_be_given_up(&self, seal: Seal) -> bool {
+        let has_had_newer = self.guard.as_ref().is_some_and(|guard| guard.has_had_newer);
+        let is_missed = seal == Seal::Missed;
+        let is_suspect = match self.kind {
+            ClientKind::Relayed => has_had_newer || is_missed,
+            ClientKind::Hypervisor | ClientKind::Other | ClientKind::SharedWriter => {
+                has_had_newer && is_missed
+            }
+        };
+        self.has_left || is_suspect
     }
 }

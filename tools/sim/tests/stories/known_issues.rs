@@ -2,11 +2,10 @@
 
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
-use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim};
 use paddock_types::OBJECT_BLOCKS;
 
 use crate::full_cluster::{SMALL_BYTES, fill};
-use crate::missed_snapshots::{read_elsewhere, snapshot_without_gateway};
 use crate::resyncing::catch_up_beside_a_rebalance;
 use crate::{minutes, monday};
 
@@ -70,23 +69,6 @@ fn reads_need_no_space_while_a_node_is_away_and_a_gateway_has_crashed() {
         cluster.stalls(read)
     });
     expect_failure("waits for space", || assert!(!waits, "a read waits for space"));
-}
-
-#[test]
-fn a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_its_connection_is_dead() {
-    let (mut cluster, dead, block) = monday(Sim::new());
-    let io = cluster.intercept(Traffic::Io, &[dead.gateway], &cluster.everyone());
-    let write = cluster.begin_write(dead, block, "tuesday");
-    assert!(cluster.stalls(write));
-    cluster.abandon(dead);
-
-    let clone = snapshot_without_gateway(&mut cluster, dead, block, io);
-    let in_snapshot = read_elsewhere(&mut cluster, clone);
-    let guest = cluster.reconnect(dead, "web-1").unwrap();
-    let on_disk = cluster.read(guest, block);
-    expect_failure("after the snapshot", || {
-        assert_eq!(on_disk, in_snapshot, "the write landed after the snapshot")
-    });
 }
 
 #[test]

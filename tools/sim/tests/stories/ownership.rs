@@ -28,7 +28,7 @@ fn migrating() -> (Cluster, [Guest; 2], Block) {
     (cluster, [source, destination], block)
 }
 
-fn monday_over_tcp() -> (Cluster, Guest, Block) {
+pub(crate) fn monday_over_tcp() -> (Cluster, Guest, Block) {
     let mut cluster = Sim::new().start();
     let block = cluster.create_disk("web-1");
     let guest = cluster.open_from(1, cluster.gateway(1), "web-1").unwrap();
