@@ -85,7 +85,7 @@ None of these tests was changed.
 | Test | What happened | Cause |
 | --- | --- | --- |
 | `a_guest_migrates_there_and_back_*`, `a_small_month_*`, `no_request_in_a_vhost_user_queue_*` | Each missed a bound on time once, under a load average of 130 on 32 cores. | Taken for a lack of CPU; not proved. They passed in the next run. |
-| `a_gateway_that_is_stopped_and_started_*`, and the same for `killed` | A gateway took over a second to start, so QEMU's second try came too early, and its third after 3 s. That happened in 4 of about 270 runs, all beside builds or seeds. | Not found. A start takes 20 ms otherwise. Asking the contacts for revocations can take a second, but no run with that traced showed the delay. |
+| `a_gateway_that_is_stopped_and_started_*`, and the same for `killed` | A gateway took over a second to start, so QEMU's second try came too early, and its third after 3 s. That happened in 4 of about 270 runs, all beside builds or seeds. | Most likely [`paddock dev` waited for a compiler](bugs/dev-waits-for-other-programs.md), which is fixed. |
 | Any | Two clusters got the same addresses, once. | The subnet's lock ended before the nodes listened. It is now held, and has no test. |
 | `a_paused_gateway_that_wakes_*` | The paused gateway vanished, once. | Not found. `paddock dev` now logs the signal that ended a process. |
 

@@ -217,7 +217,7 @@ impl Cluster {
         let _lock = self.lock()?;
         let saved = self.manifest()?;
         let mut manifest = saved.clone();
-        let table = ProcessTable::read();
+        let table = ProcessTable::read(saved.processes().map(|process| process.command[0].as_str()));
         for process in manifest.processes_mut() {
             record(process, table.find(process).as_ref());
         }

@@ -3,7 +3,7 @@
 //! A process is known by its arguments, and signalled through a pidfd. So an id that the kernel has
 //! reused is never signalled, and a zombie that nobody reaps counts as gone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
@@ -28,15 +28,28 @@ pub(crate) struct Run {
     pub(crate) started: u64,
 }
 
-/// The machine's processes at one moment, by their arguments. The program's path is left out, since
+/// The kernel cuts a process's name to this length.
+const MAX_NAME_BYTES: usize = 15;
+
+/// The machine's Paddock processes at one moment, by their arguments. The program's path is left out, since
 /// someone may have started a node with another build.
 pub(crate) struct ProcessTable(BTreeMap<Vec<u8>, i32>);
 
 impl ProcessTable {
-    pub(crate) fn read() -> Self {
+    /// Takes in the processes that are named like one of `programs`, or `paddock`. Reading a process's arguments
+    /// waits for the lock on its memory, which a compiler on a busy machine can hold for half a second. Reading its
+    /// name does not.
+    pub(crate) fn read<'a>(programs: impl Iterator<Item = &'a str>) -> Self {
+        let names = BTreeSet::from_iter(programs.chain(["paddock"]).map(|program| {
+            let name = program.rsplit('/').next().unwrap_or(program).as_bytes();
+            &name[..name.len().min(MAX_NAME_BYTES)]
+        }));
         let arguments_of = |entry: io::Result<fs::DirEntry>| {
             let entry = entry.ok()?;
             let pid = entry.file_name().to_str()?.parse().ok()?;
+            if !names.contains(fs::read(entry.path().join("comm")).ok()?.trim_ascii_end()) {
+                return None;
+            }
             let mut command = fs::read(entry.path().join("cmdline")).ok()?;
             let program_end = command.iter().position(|&byte| byte == 0)?;
             Some((command.split_off(program_end + 1), pid))
@@ -155,4 +168,22 @@ fn stat_field(stat: &str, number: usize) -> Option<&str> {
 
 fn start_time(pid: i32) -> Option<u64> {
     stat_field(&fs::read_to_string(format!("/proc/{pid}/stat")).ok()?, START_TIME)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_arguments_of_other_programs_are_not_read() {
+        let this_test = std::env::current_exe().unwrap();
+        let has_this_test = |program: &str| {
+            ProcessTable::read([program].into_iter())
+                .0
+                .values()
+                .any(|&pid| pid == std::process::id().cast_signed())
+        };
+        assert!(has_this_test(this_test.to_str().unwrap()));
+        assert!(!has_this_test("/usr/bin/paddock"));
+    }
 }

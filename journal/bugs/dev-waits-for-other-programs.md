@@ -1,0 +1,24 @@
+# `paddock dev` waited for other programs while it restarted a process
+
+## How it showed
+
+The tests that restart a gateway under QEMU failed in 4 of about 270 runs, all beside builds or seeds. The gateway was away for over a second, so QEMU's second try came too early, and its third after 3 s.
+
+## Cause
+
+At each step, `dev` read the arguments of every process on the machine, to find nodes that somebody else had started. That read waits for the lock on the process's memory. Two or three such scans lay between a gateway's end and its start.
+
+650 restarts were timed beside builds, under a load average of about 55 on 32 cores. The gateway itself never took more than 79 ms from its launch until it listened, so it was not the question about revocations.
+But `dev` took up to 509 ms to stop it, and single reads of a compiler's arguments took up to 529 ms. No run failed, so that this caused those four failures is inferred.
+
+## Fix
+
+`dev` reads each process's name, which takes no such lock, and then the arguments only of Paddock's.
+
+## Cost
+
+A node that is started by hand is found only if its program has the recorded file name, or is called `paddock`.
+
+## Test
+
+`the_arguments_of_other_programs_are_not_read`.
