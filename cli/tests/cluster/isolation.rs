@@ -3,7 +3,7 @@
 //! A gateway takes a process that has accepted a connection for a proxy. A test that plays a server would so change
 //! how the clients of every other test are treated.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::{env, thread};
 
 use crate::scratch::Scratch;
@@ -18,8 +18,10 @@ pub(crate) fn in_own_process(test: impl FnOnce()) {
     let _permit = Scratch::new();
     let name = thread::current().name().expect("a test's thread has its name").to_owned();
     let mut process = Command::new(env::current_exe().unwrap());
-    let output = process.args(["--exact", &name]).env(ISOLATED, "1").output().unwrap();
-    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    // Its standard error has the notes of expected failures.
+    let output =
+        process.args(["--exact", &name]).env(ISOLATED, "1").stderr(Stdio::inherit()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && said.contains("1 passed"), "{said}");
 }
 

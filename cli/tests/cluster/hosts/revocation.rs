@@ -21,6 +21,7 @@ use serde_json::json;
 
 use super::{Site, free_address, join_gateway, node_arguments};
 use crate::api::Api;
+use crate::isolation::{assert_in_own_process, in_own_process};
 use crate::rig::until;
 
 const ADMIN_TOKEN: &str = r#"{"role": "admin", "lasts_seconds": 3600}"#;
@@ -82,6 +83,7 @@ impl Impostor {
         let mut tls = Credential::load(&site.path(&format!("{node}/node.pem"))).unwrap().open_server_config();
         tls.alpn_protocols = vec![Lane::Control.protocol().to_vec()];
         let (tls, address) = (Arc::new(tls), site.address(node));
+        assert_in_own_process();
         let listener = TcpListener::bind(address).unwrap();
         let [is_followed, is_ending] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
         let (followed, ending) = (is_followed.clone(), is_ending.clone());
@@ -269,18 +271,20 @@ fn a_credential_that_was_issued_under_a_fast_clock_and_never_used_is_revoked() {
 
 #[test]
 fn an_admin_does_not_believe_a_revoked_node_that_shows_an_unused_credential_from_a_fast_clock() {
-    let mut site = Site::with_nodes(4);
-    site.stop("n4");
-    let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
-    let authority = Authority::load(&site.path("n1/authority.pem")).unwrap();
-    authority.issue_with(Role::Node, "n4", tomorrow).unwrap().save(&site.path("n4/node.pem")).unwrap();
-    site.run("credential revoke node n4 --yes");
-    let impostor = Impostor::of(&site, "n4");
-    site.run("disk list");
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.stop("n4");
+        let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
+        let authority = Authority::load(&site.path("n1/authority.pem")).unwrap();
+        authority.issue_with(Role::Node, "n4", tomorrow).unwrap().save(&site.path("n4/node.pem")).unwrap();
+        site.run("credential revoke node n4 --yes");
+        let impostor = Impostor::of(&site, "n4");
+        site.run("disk list");
 
-    site.set_admins_nodes("n1", &[impostor.address]);
+        site.set_admins_nodes("n1", &[impostor.address]);
 
-    assert!(site.refusal("", "disk list").contains("Revoked"));
+        assert!(site.refusal("", "disk list").contains("Revoked"));
+    });
 }
 
 #[test]
@@ -309,131 +313,143 @@ fn one_token_admits_one_node_of_a_name() {
 
 #[test]
 fn an_admin_does_not_believe_a_revoked_node_even_one_who_was_away_when_it_was_revoked() {
-    let mut site = Site::with_nodes(4);
-    site.run("disk create web-1 1G");
-    site.add_admin("away");
-    site.stop("n4");
-    site.run("credential revoke node n4 --yes");
-    let impostor = Impostor::of(&site, "n4");
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.run("disk create web-1 1G");
+        site.add_admin("away");
+        site.stop("n4");
+        site.run("credential revoke node n4 --yes");
+        let impostor = Impostor::of(&site, "n4");
 
-    site.set_admins_nodes("away", &[impostor.address, site.founder]);
-    until("the other admin is told the truth", || {
-        site.run("--config away/admin.toml disk list").contains("web-1")
+        site.set_admins_nodes("away", &[impostor.address, site.founder]);
+        until("the other admin is told the truth", || {
+            site.run("--config away/admin.toml disk list").contains("web-1")
+        });
+
+        site.set_admins_nodes("n1", &[impostor.address]);
+        assert!(site.refusal("", "disk list").contains("Revoked"));
     });
-
-    site.set_admins_nodes("n1", &[impostor.address]);
-    assert!(site.refusal("", "disk list").contains("Revoked"));
 }
 
 #[test]
 fn a_revoked_node_does_not_turn_an_admin_against_the_others() {
-    let mut site = Site::with_nodes(4);
-    site.run("disk create web-1 1G");
-    site.add_admin("away");
-    site.stop("n4");
-    site.run("credential revoke node n4 --yes");
-    let impostor = Impostor::accusing(&site, "n4", &["n1", "n2", "n3"]);
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.run("disk create web-1 1G");
+        site.add_admin("away");
+        site.stop("n4");
+        site.run("credential revoke node n4 --yes");
+        let impostor = Impostor::accusing(&site, "n4", &["n1", "n2", "n3"]);
 
-    site.set_admins_nodes("away", &[impostor.address, site.founder, site.address("n2")]);
+        site.set_admins_nodes("away", &[impostor.address, site.founder, site.address("n2")]);
 
-    until("the admin is told the truth", || {
-        let listed = site.command("--config away/admin.toml disk list").output().unwrap();
-        String::from_utf8_lossy(&listed.stdout).contains("web-1")
+        until("the admin is told the truth", || {
+            let listed = site.command("--config away/admin.toml disk list").output().unwrap();
+            String::from_utf8_lossy(&listed.stdout).contains("web-1")
+        });
     });
 }
 
 #[test]
 fn an_admin_who_knows_the_voters_believes_neither_the_answers_nor_the_accusations_of_a_revoked_node_that_answers_alone()
  {
-    let mut site = Site::with_nodes(4);
-    site.run("disk create web-1 1G");
-    site.add_admin("away");
-    site.run("--config away/admin.toml disk list");
-    site.stop("n4");
-    site.run("credential revoke node n4 --yes");
-    let impostor = Impostor::accusing(&site, "n4", &["n1", "n2", "n3"]);
-    let file = site.path("away/admin.toml");
-    let nodes = vec![impostor.address.to_string()];
-    AdminConfig { nodes, ..AdminConfig::load(&file).unwrap() }.save(&file).unwrap();
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.run("disk create web-1 1G");
+        site.add_admin("away");
+        site.run("--config away/admin.toml disk list");
+        site.stop("n4");
+        site.run("credential revoke node n4 --yes");
+        let impostor = Impostor::accusing(&site, "n4", &["n1", "n2", "n3"]);
+        let file = site.path("away/admin.toml");
+        let nodes = vec![impostor.address.to_string()];
+        AdminConfig { nodes, ..AdminConfig::load(&file).unwrap() }.save(&file).unwrap();
 
-    site.signal(&["n1", "n2", "n3"], Signal::STOP);
-    assert!(site.refusal("", "--config away/admin.toml disk list").contains("no quorum"));
+        site.signal(&["n1", "n2", "n3"], Signal::STOP);
+        assert!(site.refusal("", "--config away/admin.toml disk list").contains("no quorum"));
 
-    site.signal(&["n1", "n2", "n3"], Signal::CONT);
-    until("the admin is told the truth", || {
-        let listed = site.command("--config away/admin.toml disk list").output().unwrap();
-        String::from_utf8_lossy(&listed.stdout).contains("web-1")
+        site.signal(&["n1", "n2", "n3"], Signal::CONT);
+        until("the admin is told the truth", || {
+            let listed = site.command("--config away/admin.toml disk list").output().unwrap();
+            String::from_utf8_lossy(&listed.stdout).contains("web-1")
+        });
     });
 }
 
 #[test]
 fn a_gateway_that_knows_the_voters_does_not_follow_a_revoked_node_that_answers_alone() {
-    let mut site = Site::with_nodes(4);
-    site.run("disk create web-1 1G");
-    site.add_gateway("g1");
-    site.client("g1", "web-1").write(0, b"monday").unwrap();
-    until("g1 has saved the voters", || file_of(&site, "g1", "voters-").is_some());
-    site.stop("g1");
-    site.stop("n4");
-    site.run("credential revoke node n4 --yes");
-    let impostor = Impostor::of(&site, "n4");
-    site.set_gateways_contacts("g1", &[impostor.address]);
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.run("disk create web-1 1G");
+        site.add_gateway("g1");
+        site.client("g1", "web-1").write(0, b"monday").unwrap();
+        until("g1 has saved the voters", || file_of(&site, "g1", "voters-").is_some());
+        site.stop("g1");
+        site.stop("n4");
+        site.run("credential revoke node n4 --yes");
+        let impostor = Impostor::of(&site, "n4");
+        site.set_gateways_contacts("g1", &[impostor.address]);
 
-    site.signal(&["n1", "n2", "n3"], Signal::STOP);
-    site.start("gateway", "g1");
-    until("g1 has made up its mind", || {
-        site.log("g1").contains("no two nodes have agreed") || impostor.is_followed.load(Ordering::SeqCst)
+        site.signal(&["n1", "n2", "n3"], Signal::STOP);
+        site.start("gateway", "g1");
+        until("g1 has made up its mind", || {
+            site.log("g1").contains("no two nodes have agreed") || impostor.is_followed.load(Ordering::SeqCst)
+        });
+        site.signal(&["n1", "n2", "n3"], Signal::CONT);
+
+        assert!(!impostor.is_followed.load(Ordering::SeqCst));
+        assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
     });
-    site.signal(&["n1", "n2", "n3"], Signal::CONT);
-
-    assert!(!impostor.is_followed.load(Ordering::SeqCst));
-    assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
 }
 
 #[test]
 fn an_admin_who_can_reach_only_a_revoked_node_and_never_heard_of_that_does_not_believe_it() {
-    expect_failure("the revoked node is believed", || {
-        let mut site = Site::with_nodes(4);
-        site.add_admin("away");
-        site.stop("n4");
-        site.run("credential revoke node n4 --yes");
-        let impostor = Impostor::of(&site, "n4");
+    in_own_process(|| {
+        expect_failure("the revoked node is believed", || {
+            let mut site = Site::with_nodes(4);
+            site.add_admin("away");
+            site.stop("n4");
+            site.run("credential revoke node n4 --yes");
+            let impostor = Impostor::of(&site, "n4");
 
-        site.set_admins_nodes("away", &[impostor.address]);
+            site.set_admins_nodes("away", &[impostor.address]);
 
-        let listed = site.feed("", "--config away/admin.toml disk list");
-        assert!(!listed.status.success(), "the revoked node is believed");
+            let listed = site.feed("", "--config away/admin.toml disk list");
+            assert!(!listed.status.success(), "the revoked node is believed");
+        });
     });
 }
 
 #[test]
 fn a_gateway_that_starts_does_not_follow_a_revoked_node_even_if_it_was_down_when_that_was_revoked() {
-    let mut site = Site::with_nodes(4);
-    site.run("disk create web-1 1G");
-    site.add_gateway("g1");
-    site.client("g1", "web-1").write(0, b"monday").unwrap();
-    site.stop("g1");
-    site.stop("n4");
-    site.run("credential revoke node n4 --yes");
-    let impostor = Impostor::of(&site, "n4");
-    until("n1 knows", || file_of(&site, "n1", "revoked-").is_some());
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.run("disk create web-1 1G");
+        site.add_gateway("g1");
+        site.client("g1", "web-1").write(0, b"monday").unwrap();
+        site.stop("g1");
+        site.stop("n4");
+        site.run("credential revoke node n4 --yes");
+        let impostor = Impostor::of(&site, "n4");
+        until("n1 knows", || file_of(&site, "n1", "revoked-").is_some());
 
-    site.set_gateways_contacts("g1", &[impostor.address, site.founder]);
-    site.start("gateway", "g1");
-    until("g1 knows", || file_of(&site, "g1", "revoked-").is_some());
-    assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
-    site.stop("g1");
+        site.set_gateways_contacts("g1", &[impostor.address, site.founder]);
+        site.start("gateway", "g1");
+        until("g1 knows", || file_of(&site, "g1", "revoked-").is_some());
+        assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
+        site.stop("g1");
 
-    // Now only its list of revoked nodes can protect it.
-    fs::remove_file(file_of(&site, "g1", "voters-").unwrap()).unwrap();
-    site.signal(&["n1", "n2", "n3"], Signal::STOP);
-    let logged = site.log("g1").len();
-    site.start("gateway", "g1");
-    until("g1 has dialled the impostor", || {
-        site.log("g1")[logged..].contains("is revoked") || impostor.is_followed.load(Ordering::SeqCst)
+        // Now only its list of revoked nodes can protect it.
+        fs::remove_file(file_of(&site, "g1", "voters-").unwrap()).unwrap();
+        site.signal(&["n1", "n2", "n3"], Signal::STOP);
+        let logged = site.log("g1").len();
+        site.start("gateway", "g1");
+        until("g1 has dialled the impostor", || {
+            site.log("g1")[logged..].contains("is revoked") || impostor.is_followed.load(Ordering::SeqCst)
+        });
+
+        assert!(!impostor.is_followed.load(Ordering::SeqCst));
     });
-
-    assert!(!impostor.is_followed.load(Ordering::SeqCst));
 }
 
 /// The host's file whose name begins so, and ends in the cluster's fingerprint.
