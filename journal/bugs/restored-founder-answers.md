@@ -10,8 +10,7 @@ A sole voter took its own log for proof, and of two histories the shorter one st
 
 ## Fix
 
-A sole voter needs its note, or the operator. `paddock init` writes the first note, so an image from before the first start founds nothing either. Only a host that can keep no notes
-still founds from its first file, and [that stops nobody](stranger-s-event-log-erases-the-cluster.md).
+A sole voter needs its note, or the operator. `paddock init` writes the first note, so an image from before the first start founds nothing either. [A host without notes](founder-without-notes-founds-again.md) came later.
 
 ## Cost
 

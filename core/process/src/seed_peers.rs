@@ -1,10 +1,8 @@
-//! Keeps a cluster's first node from starting a second cluster after a restore (voter-recovery rule).
+//! Lets a cluster's first node find the others after its data folder was emptied or restored.
 //!
-//! The first node is configured with no contacts, since it had nobody to join. Suppose that its data folder is
-//! restored from a backup of its first day. Its log then says that it is the only voter, and it knows nobody who could
-//! tell it otherwise, so it would elect itself and begin a second history. To prevent that, it saves the voters'
-//! addresses outside its data folder as soon as there are several. At later starts it takes these *seed peers* for its
-//! contacts, and a sole voter does not vote until all its contacts have answered.
+//! The first node is configured with no contacts, since it had nobody to join. With no log, or one from its first day,
+//! it would know nobody to ask. So it saves the voters' addresses outside its data folder as soon as there are several.
+//! At later starts it takes these *seed peers* for its contacts.
 
 #[cfg(feature = "node")]
 use paddock_learner::{Config, Role};

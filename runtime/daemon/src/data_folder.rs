@@ -15,7 +15,7 @@ use paddock_types::{ClusterId, NodeId};
 use rustix::fs::{IFlags, XattrFlags};
 
 use crate::event_log::{self, EventLog};
-use crate::notes::Notes;
+use crate::notes::{self, Notes};
 use crate::{DaemonError, NodeConfig};
 
 const STORE: &str = "store";
@@ -32,7 +32,7 @@ pub(crate) struct DataFolder {
 /// drive cannot start a second cluster under the same credentials.
 ///
 /// The founder's first start needs the note that this writes, so a copy of the host from before that start founds
-/// nothing. A host that can keep no notes cannot tell such a copy from itself.
+/// nothing.
 pub fn init(credential: &Credential, node: &NodeConfig, settings: Settings) -> Result<(), DaemonError> {
     let folder = DataFolder::lock(&node.data)?;
     check_unused(node)?;
@@ -40,10 +40,10 @@ pub fn init(credential: &Credential, node: &NodeConfig, settings: Settings) -> R
     let founder = NodeId::of(&credential.identity().name);
     let mut note = folder.open_notes(node.notes.as_deref(), credential)?.voter;
     note.write(Some(paddock_consensus::GENESIS_NOTE))?;
-    let genesis = match note.read() {
-        Some(_) => paddock_consensus::genesis_with_note(settings, founder),
-        None => paddock_consensus::genesis(settings, founder),
-    };
+    if note.read().is_none() {
+        notes::founder::write(credential)?;
+    }
+    let genesis = paddock_consensus::genesis(settings, founder);
     folder.open_log()?.replace(&genesis).map_err(DaemonError::file(folder.log_path()))
 }
 
@@ -59,7 +59,7 @@ pub fn undo_init(node: &NodeConfig) -> Result<(), DaemonError> {
     if log.contents().is_empty() || view.is_ok_and(|view| view.is_some_and(is_genesis)) {
         log.remove().map_err(DaemonError::file(folder.log_path()))?;
         if let Some(notes) = &node.notes {
-            crate::notes::remove(notes);
+            notes::remove(notes);
         }
     }
     Ok(())
@@ -129,8 +129,8 @@ impl DataFolder {
         let length = rustix::fs::fgetxattr(&self.handle, &attribute, &mut buffer).unwrap_or(0);
         if buffer[..length] != *place {
             let former = Path::new(OsStr::from_bytes(&buffer[..length]));
-            if crate::notes::is_in_memory(former) {
-                crate::notes::remove(former);
+            if notes::is_in_memory(former) {
+                notes::remove(former);
             }
             // Not every file system has extended attributes.
             _ = rustix::fs::fsetxattr(&self.handle, &attribute, place, XattrFlags::empty());

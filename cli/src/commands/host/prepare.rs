@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use paddock_admin_types::{Kind, Problem};
+use paddock_credentials::Credential;
+use paddock_daemon::notes;
 use rustix::fs::{Gid, Uid};
 
 use super::run::load;
@@ -41,8 +43,9 @@ impl Prepare {
         for path in paddock_daemon::data_files(node).filter(|path| path.symlink_metadata().is_ok()) {
             give(&path)?;
         }
-        if let Some(notes) = &node.notes {
-            paddock_daemon::notes::give_to(notes, user.as_raw()).map_err(failed("cannot_write"))?;
+        let first_note = Credential::load(&config.credential).ok().map(|it| notes::founder::folder(&it));
+        for folder in node.notes.iter().chain(&first_note.filter(|folder| folder.exists())) {
+            notes::give_to(folder, user.as_raw()).map_err(failed("cannot_write"))?;
         }
         Ok(())
     }

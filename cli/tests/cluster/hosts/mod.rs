@@ -40,9 +40,20 @@ struct Site {
 impl Site {
     /// `n1` is set up, and not yet started.
     fn founded() -> Self {
+        Self::founded_with(|_| ())
+    }
+
+    /// `n1` has its notes on no tmpfs, and so keeps none.
+    fn founded_without_notes() -> Self {
+        Self::founded_with(|init| _ = init.env("PADDOCK_VOLATILE", "/nonexistent"))
+    }
+
+    fn founded_with(prepare: impl FnOnce(&mut Command)) -> Self {
         let (scratch, memory) = (Scratch::new(), Scratch::under("/dev/shm".as_ref()));
         let site = Self { scratch, memory, running: Vec::new(), founder: free_address() };
-        site.run(&format!("init --lease 3s {}", node_arguments("n1", site.founder)));
+        let mut init = site.command(&format!("init --lease 3s {}", node_arguments("n1", site.founder)));
+        prepare(&mut init);
+        succeed(&mut init);
         site
     }
 

@@ -48,7 +48,15 @@ fn a_founder_whose_folder_is_put_back_to_its_first_day_begins_no_second_history(
 
 #[test]
 fn a_copy_of_the_founder_from_before_its_first_start_founds_nothing() {
-    let site = Site::founded();
+    put_the_founder_back_to_before_its_first_start(Site::founded());
+}
+
+#[test]
+fn a_copy_of_a_founder_that_keeps_no_notes_founds_nothing_either() {
+    put_the_founder_back_to_before_its_first_start(Site::founded_without_notes());
+}
+
+fn put_the_founder_back_to_before_its_first_start(site: Site) {
     succeed(Command::new("cp").arg("-a").args([site.path("n1"), site.path("image")]));
     let mut site = Site::grow(site, 3);
     site.run("disk create vm 4M");

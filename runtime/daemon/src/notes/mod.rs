@@ -5,6 +5,7 @@
 //! is not. So a node keeps notes only in a private folder on a tmpfs, and leaves none behind that it cannot update.
 
 mod folder;
+pub mod founder;
 #[cfg(test)]
 mod tests;
 
