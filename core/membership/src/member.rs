@@ -7,6 +7,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Continuity, Session};
 
+/// Names the processes of a node that share one note, and so remember each other's votes (voter-recovery rule).
+/// A process that finds no note begins a later boot, and the voters then ignore all earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VoterBoot {
+    /// The serial of the host's credential. A new host outranks every boot of the one that it replaces.
+    pub serial: u64,
+    pub number: u64,
+}
+
 /// A storage node, as the cluster knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -26,6 +35,8 @@ pub struct Member {
     pub serial: u64,
     /// Credentials of its name with a lower serial belong to hosts that it has replaced.
     pub first_serial: u64,
+    /// The latest boot in which it has asked to vote, and the entry that says so.
+    pub voter_boot: (VoterBoot, Position),
     pub intent: Intent,
     /// Lasts from when the node leaves until it rejoins. Each absence has a grace period of its own.
     pub absence: Option<Absence>,

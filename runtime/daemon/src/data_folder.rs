@@ -54,7 +54,8 @@ pub fn undo_init(node: &NodeConfig) -> Result<(), DaemonError> {
     }
     let folder = DataFolder::lock(&node.data)?;
     let log = folder.open_log()?;
-    let is_genesis = |view: Arc<View>| view.position() == paddock_consensus::GENESIS_NOTE.last.position;
+    let is_genesis =
+        |view: Arc<View>| view.position() == paddock_consensus::GENESIS_NOTE.watermark.last.position;
     let view = paddock_consensus::recorded_view(log.contents());
     if log.contents().is_empty() || view.is_ok_and(|view| view.is_some_and(is_genesis)) {
         log.remove().map_err(DaemonError::file(folder.log_path()))?;

@@ -77,6 +77,19 @@ impl RaftNode {
         self.election_timer.expire_soon(now);
     }
 
+    /// The node takes no part until it has recovered again.
+    pub(crate) fn stop_voting(&mut self) {
+        self.library.step_down(self.term());
+        self.participation = Participation::Recovering;
+    }
+
+    /// Gives up an election or a term in which the voter's word so far could still decide something.
+    pub(crate) fn stop_counting_on(&mut self, voter: NodeId) {
+        if self.library.counts_on(voter) {
+            self.library.step_down(self.term());
+        }
+    }
+
     pub(crate) fn raise_term(&mut self, term: u64) {
         if term > self.term() {
             self.library.step_down(term);

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use paddock_consensus::Exit;
+use paddock_consensus::{Exit, Tuning};
 use paddock_known_issue::expect_failure;
 
 use crate::cluster::{Cluster, creation};
@@ -28,6 +28,89 @@ fn a_process_stops_once_a_copy_of_its_host_has_rejoined() {
     cluster.wait(LEASE, "it stops", |cluster| cluster.hosts[2].exit == Some(Exit::Replaced));
     cluster.run_for(LEASE);
     assert_eq!(cluster.newest.position(), position);
+}
+
+#[test]
+fn a_running_voter_does_not_vote_beside_a_copy_of_its_drive_that_has_yet_to_rejoin() {
+    // The copy recovers through a leader, or else by a survey.
+    for has_leader in [true, false] {
+        for moment in (0..60).map(|step| millis(step * 2)) {
+            let mut cluster = Cluster::of(3, 3);
+            cluster.run_for(seconds(1));
+            let (original, file) = (cluster.hosts[2].process.take(), cluster.hosts[2].file.clone());
+            cluster.power_off([2]);
+            if !has_leader {
+                cluster.power_off([0, 1]);
+                cluster.start([0, 1]);
+            }
+            cluster.start([2]);
+            cluster.run_for(moment);
+            cluster.cut_off(&[1]);
+            cluster.lose_frames_for(&[1]);
+            cluster.tell(0, |process, now| process.control.propose(now, creation("perhaps-committed")));
+            cluster.run_for(seconds(3));
+
+            cluster.power_off([0, 2]);
+            cluster.run_for(seconds(1));
+            cluster.cuts.clear();
+            (cluster.hosts[2].process, cluster.hosts[2].file) = (original, file);
+            cluster.tell(2, |process, now| process.control.propose(now, creation("in-a-second-history")));
+            cluster.run_for(LEASE);
+        }
+    }
+}
+
+/// The same happens on one host, if it runs the node without notes and then with its former ones.
+#[test]
+fn a_voter_does_not_vote_by_its_note_once_a_copy_of_its_drive_has_voted() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    cluster.kill([2]);
+    let original = (cluster.hosts[2].file.clone(), cluster.hosts[2].note.take());
+    cluster.start([2]);
+    cluster.settle(seconds(3));
+    cluster.cut_off(&[1]);
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0, 2]);
+    cluster.run_for(seconds(1));
+
+    (cluster.hosts[2].file, cluster.hosts[2].note) = original;
+    cluster.cuts.clear();
+    cluster.start([2]);
+    cluster.run_for(LEASE * 2);
+    assert_eq!(cluster.quorum_status(1).leader, None);
+
+    cluster.start([0]);
+    cluster.settle(seconds(5));
+    assert!(cluster.newest.disk_named("committed").is_some());
+}
+
+/// Voter 3 never hears of the newcomer, and voter 2 only answers its survey. The command calls this safe.
+#[test]
+fn a_voter_that_has_heard_of_a_forced_replacement_helps_no_candidate_that_counts_on_the_first_host() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, 5, 5, Tuning::default());
+        cluster.run_for(seconds(1));
+        cluster.kill([2, 3, 4]);
+        let first_host = (mem::take(&mut cluster.hosts[4].file), cluster.hosts[4].note.take(), 1);
+        cluster.power_off([0, 1]);
+        cluster.hosts[4].serial = 2;
+        cluster.start([0, 1, 2, 4]);
+        cluster.run_for(seconds(3));
+        let seen = cluster.quorum_status(0).running.clone();
+        cluster.cut_off(&[2]);
+        cluster.tell(0, |process, now| process.control.force_quorum(now, seen, None));
+        cluster.create_disk(0, "committed");
+        cluster.power_off([0, 1, 4]);
+        cluster.run_for(seconds(1));
+
+        let host = &mut cluster.hosts[4];
+        (host.file, host.note, host.serial) = first_host;
+        cluster.cuts.clear();
+        cluster.start([3, 4]);
+        cluster.run_for(LEASE * 2);
+        assert_eq!(cluster.quorum_status(3).leader, None, "seed {seed}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use paddock_consensus::{GENESIS_NOTE, LogWatermark};
+use paddock_consensus::{GENESIS_NOTE, Note};
 use paddock_credentials::Credential;
 use tracing::warn;
 
@@ -28,7 +28,7 @@ pub(crate) fn write(credential: &Credential) -> Result<(), DaemonError> {
 }
 
 /// Removes the note and returns it, if there is one. Every start must call this, or the note would go stale.
-pub(crate) fn take(credential: &Credential) -> Result<Option<LogWatermark>, DaemonError> {
+pub(crate) fn take(credential: &Credential) -> Result<Option<Note>, DaemonError> {
     let folder = folder(credential);
     if !folder.exists() {
         return Ok(None);

@@ -15,7 +15,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use paddock_consensus::{LogId, LogWatermark};
+use paddock_consensus::{self as consensus, LogId, LogWatermark};
 use paddock_credentials::Credential;
 use paddock_types::{Epoch, NodeId, Position, StoreId, Watermark};
 use tracing::warn;
@@ -84,18 +84,18 @@ pub(crate) struct VoterNote {
 }
 
 impl VoterNote {
-    pub(crate) fn read(&self) -> Option<LogWatermark> {
-        let [cluster, node, serial, term, last_term, position] = self.note.read()?;
-        let last = LogId { term: last_term, position: Position(position) };
-        ([cluster, node, serial] == self.owner).then_some(LogWatermark { term, last })
+    pub(crate) fn read(&self) -> Option<consensus::Note> {
+        let [cluster, node, serial, term, last_term, position, boot] = self.note.read()?;
+        let watermark = LogWatermark { term, last: LogId { term: last_term, position: Position(position) } };
+        ([cluster, node, serial] == self.owner).then_some(consensus::Note { watermark, boot })
     }
 
     /// `None` empties the note. After an error the process must end.
-    pub(crate) fn write(&mut self, watermark: Option<LogWatermark>) -> io::Result<()> {
+    pub(crate) fn write(&mut self, note: Option<consensus::Note>) -> io::Result<()> {
         let [cluster, node, serial] = self.owner;
-        match watermark {
-            Some(new) => {
-                self.note.write([cluster, node, serial, new.term, new.last.term, new.last.position.0])
+        match note {
+            Some(consensus::Note { watermark: LogWatermark { term, last }, boot }) => {
+                self.note.write([cluster, node, serial, term, last.term, last.position.0, boot])
             }
             None => self.note.empty(),
         }

@@ -8,7 +8,10 @@ use tempfile::TempDir;
 use super::*;
 use crate::data_folder::DataFolder;
 
-const LOG: LogWatermark = LogWatermark { term: 7, last: LogId { term: 6, position: Position(40) } };
+const LOG: consensus::Note = consensus::Note {
+    watermark: LogWatermark { term: 7, last: LogId { term: 6, position: Position(40) } },
+    boot: 5,
+};
 const COMMITS: Watermark = Watermark { boot: Epoch(3), commits: 12, store: StoreId(9) };
 const NOBODY: u32 = 65534;
 
@@ -38,7 +41,7 @@ impl Host {
         notes.voter.write(Some(LOG)).unwrap();
     }
 
-    fn finds(&self) -> (Option<Watermark>, Option<LogWatermark>) {
+    fn finds(&self) -> (Option<Watermark>, Option<consensus::Note>) {
         let notes = self.start().unwrap();
         (notes.store.read(COMMITS.store), notes.voter.read())
     }

@@ -1,0 +1,64 @@
+//! Lets only one of a node's hosts vote: its replacement, or the later of a host and a copy of its drive.
+//!
+//! A process without a note cannot know that the node's last process has ended. That may still run on another host,
+//! or have left its note there. So it begins a new [`VoterBoot`], and votes only once a member of every majority
+//! ignores the earlier ones. Like a proposal number of Paxos, a boot that is refused is replaced by a higher one.
+//!
+//! The log records each boot. Without a leader, the voters that answer a survey keep it in their files instead, as a
+//! *newcomer*. A candidate or leader that has not heard of it could still count the earlier boot, so each of their Raft
+//! messages names their newcomers. That is the crash vector of "Recovering Shared Objects Without Stable Storage"
+//! (Michael, Ports, Sharma and Szekeres, 2017).
+
+use paddock_learner::message::Newcomers;
+use paddock_membership::{Session, State, VoterBoot};
+use paddock_types::NodeId;
+
+/// A boot's number counts above this many random bits, which tell two copies of one drive apart.
+const RANDOM_BITS: u32 = 16;
+
+/// This node's own boot, and the latest ones of the others.
+pub(crate) struct Boots {
+    own: VoterBoot,
+    session: Session,
+    newcomers: Newcomers,
+}
+
+impl Boots {
+    /// `own` is the boot of the node's last process.
+    pub(super) fn new(own: VoterBoot, session: Session, newcomers: Newcomers) -> Self {
+        Self { own, session, newcomers }
+    }
+
+    pub(crate) fn own(&self) -> VoterBoot {
+        self.own
+    }
+
+    pub(crate) fn newcomers(&self) -> &Newcomers {
+        &self.newcomers
+    }
+
+    /// Nothing that an earlier boot of the node says in Raft or in a survey counts.
+    pub(crate) fn latest(&self, node: NodeId, state: &State) -> VoterBoot {
+        let logged = state.member(node).map(|member| member.voter_boot.0);
+        logged.max(self.newcomers.get(&node).copied()).unwrap_or_default()
+    }
+
+    pub(super) fn begin_after(&mut self, number: u64) {
+        self.own.number =
+            (((number >> RANDOM_BITS) + 1) << RANDOM_BITS) | (self.session.0 >> (u64::BITS - RANDOM_BITS));
+    }
+
+    /// `boot` must be no earlier than the node's latest.
+    pub(super) fn add_newcomer(&mut self, node: NodeId, boot: VoterBoot) {
+        self.newcomers.insert(node, boot);
+    }
+
+    /// Forgets a newcomer once an entry with events follows its record. Whoever has that entry has installed the
+    /// record, and this voter helps no candidate or leader that lacks it.
+    pub(super) fn forget_logged(&mut self, state: &State) {
+        self.newcomers.retain(|&node, boot| {
+            let logged = state.member(node).map(|member| member.voter_boot);
+            logged.is_none_or(|(logged, position)| logged < *boot || position >= state.mark().position)
+        });
+    }
+}
