@@ -153,3 +153,10 @@ fn size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     };
     bytes.ok_or_else(|| D::Error::custom(r#"this is not a size; write one like "500G" or "10 TiB""#))
 }
+
+/// Where a process keeps what must outlast its data folder: beside the credential, unless systemd has made that
+/// folder read-only and provides another.
+pub(crate) fn state_folder(credential_file: &Path) -> PathBuf {
+    let beside = || credential_file.parent().unwrap_or(Path::new("")).to_owned();
+    std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from)
+}

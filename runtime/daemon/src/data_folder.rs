@@ -1,7 +1,7 @@
 //! A node's data folder, which contains the event log and usually the store. A lock keeps any other process out of it.
 
 use std::ffi::OsStr;
-use std::fs::{DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
@@ -13,6 +13,7 @@ use paddock_device::{Ballast, StoreFile};
 use paddock_membership::{Settings, View};
 use paddock_types::{ClusterId, NodeId};
 use rustix::fs::{IFlags, XattrFlags};
+use tracing::warn;
 
 use crate::event_log::{self, EventLog};
 use crate::notes::{self, Notes};
@@ -38,7 +39,7 @@ pub fn init(credential: &Credential, node: &NodeConfig, settings: Settings) -> R
     check_unused(node)?;
     let settings = Settings { cluster: credential.cluster(), ..settings };
     let founder = NodeId::of(&credential.identity().name);
-    let mut note = folder.open_notes(node.notes.as_deref(), credential)?.voter;
+    let mut note = folder.open_notes(node.notes.as_deref(), credential, None)?.voter;
     note.write(Some(paddock_consensus::GENESIS_NOTE))?;
     if note.read().is_none() {
         notes::founder::write(credential)?;
@@ -118,23 +119,46 @@ impl DataFolder {
     }
 
     /// Opens the node's notes, and removes those that it last kept elsewhere. They would go stale, and be believed if
-    /// the configuration were changed back. Their place is in an extended attribute, which outlasts emptying the folder.
+    /// the configuration were changed back.
+    ///
+    /// Their place is recorded twice. A file in the `state` folder outlasts an exchange of the drive, and needs no
+    /// extended attributes. An attribute of the data folder is also found by a process with another `state` folder.
     pub(crate) fn open_notes(
         &self,
         notes: Option<&Path>,
         credential: &Credential,
+        state: Option<&Path>,
     ) -> Result<Notes, DaemonError> {
-        let attribute = format!("user.paddock.notes.{}", credential.identity().name);
+        let name = &credential.identity().name;
         let place = notes.map_or([].as_slice(), |notes| notes.as_os_str().as_bytes());
-        let mut buffer = [0; 4096];
-        let length = rustix::fs::fgetxattr(&self.handle, &attribute, &mut buffer).unwrap_or(0);
-        if buffer[..length] != *place {
-            let former = Path::new(OsStr::from_bytes(&buffer[..length]));
+        let remove = |former: &[u8]| {
+            let former = Path::new(OsStr::from_bytes(former));
             if notes::is_in_memory(former) {
                 notes::remove(former);
             }
+        };
+
+        let attribute = format!("user.paddock.notes.{name}");
+        let mut buffer = [0; 4096];
+        let length = rustix::fs::fgetxattr(&self.handle, &attribute, &mut buffer).unwrap_or(0);
+        if buffer[..length] != *place {
+            remove(&buffer[..length]);
             // Not every file system has extended attributes.
             _ = rustix::fs::fsetxattr(&self.handle, &attribute, place, XattrFlags::empty());
+        }
+
+        if let Some(state) = state {
+            let file = state.join(format!("notes-{name}-{:016x}", credential.cluster().0));
+            let former = fs::read(&file).unwrap_or_default();
+            if former != place {
+                remove(&former);
+                if let Err(error) = paddock_durable::replace(&file, place) {
+                    warn!(
+                        "cannot write {}: {error}; if you change `notes`, delete the former folder",
+                        file.display()
+                    );
+                }
+            }
         }
         Notes::open(notes, credential)
     }

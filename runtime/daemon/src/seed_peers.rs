@@ -10,15 +10,15 @@ use std::path::{Path, PathBuf};
 use paddock_credentials::Credential;
 use tracing::warn;
 
+use crate::config::state_folder;
+
 #[derive(Clone)]
 pub(crate) struct SeedPeersFile(PathBuf);
 
 impl SeedPeersFile {
-    /// The file lies beside the credential, unless systemd has made that folder read-only and provides another.
-    /// Its name contains the cluster's fingerprint, since the host may found another cluster later.
+    /// The file's name contains the cluster's fingerprint, since the host may found another cluster later.
     pub(crate) fn of(credential: &Credential, credential_file: &Path) -> Self {
-        let beside = || credential_file.parent().unwrap_or(Path::new("")).to_owned();
-        let folder = std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from);
+        let folder = state_folder(credential_file);
         Self(folder.join(format!("voters-{:.16}", credential.authority().to_string())))
     }
 

@@ -2,7 +2,6 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
 
 use paddock_credentials::{Authority, Role};
-use paddock_known_issue::expect_failure;
 use tempfile::TempDir;
 
 use super::*;
@@ -68,7 +67,7 @@ fn notes_are_not_believed_after_the_node_has_run_with_another_folder_or_with_non
         return eprintln!("skipped: the temporary folder has no extended attributes");
     }
     let data = DataFolder::lock(data.path()).unwrap();
-    let start = |notes: Option<&Path>| data.open_notes(notes, &host.credential).unwrap().voter;
+    let start = |notes: Option<&Path>| data.open_notes(notes, &host.credential, None).unwrap().voter;
     for meanwhile in [Some(host.memory.path().join("other")), None] {
         start(Some(&host.folder())).write(Some(LOG)).unwrap();
         assert_eq!(start(Some(&host.folder())).read(), Some(LOG));
@@ -79,17 +78,18 @@ fn notes_are_not_believed_after_the_node_has_run_with_another_folder_or_with_non
 
 #[test]
 fn notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes() {
-    let host = Host::new();
+    let (host, state) = (Host::new(), TempDir::new().unwrap());
     // Each start has a new data folder, and so finds no attribute.
     let start = |notes: Option<&Path>| {
         let data = TempDir::new().unwrap();
-        DataFolder::lock(data.path()).unwrap().open_notes(notes, &host.credential).unwrap().voter
+        let data = DataFolder::lock(data.path()).unwrap();
+        data.open_notes(notes, &host.credential, Some(state.path())).unwrap().voter
     };
     start(Some(&host.folder())).write(Some(LOG)).unwrap();
     start(None);
 
     let found = start(Some(&host.folder())).read();
-    expect_failure("a stale note is believed", || assert_eq!(found, None, "a stale note is believed"));
+    assert_eq!(found, None, "a stale note is believed");
 }
 
 #[test]
