@@ -18,13 +18,6 @@ pub struct Interception(u64);
 pub struct Backup(Media);
 
 impl Backup {
-    /// This folder without any write that was not synced, such as the marker of the last commit.
-    #[must_use]
-    pub fn without_unsynced_writes(mut self) -> Self {
-        self.0.device.lose_unsynced();
-        self
-    }
-
     /// This folder with the store of `other`. The consensus log stays as it is.
     #[must_use]
     pub fn with_store_of(self, other: Self) -> Self {
@@ -206,6 +199,13 @@ impl Cluster {
 
     pub fn back_up(&self, node: HostId) -> Backup {
         Backup(self.world.host(node).media.after_power_loss())
+    }
+
+    /// As [`Self::back_up`], without any write that was not synced, such as the marker of the last commit.
+    pub fn back_up_what_is_synced(&self, node: HostId) -> Backup {
+        let mut media = self.world.host(node).media.clone();
+        media.device.lose_unsynced();
+        Backup(media.after_power_loss())
     }
 
     /// Cuts the node's power, and puts an older data folder in place of its own.
