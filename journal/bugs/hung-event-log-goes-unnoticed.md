@@ -12,7 +12,7 @@ Only the store and the data threads could stop a node's heartbeats, and a reply 
 
 The log's thread has a stopwatch too. If its drive keeps it waiting for a lease, the node stops its heartbeats, is reported gone, and is replaced as a voter.
 
-Waiting for space is not counted. When every file system is full, that would end every lease, and with them all reads.
+Waiting for space is not counted. When every file system is full, that would end every lease, and with them all reads. [The leader notices that](voter-without-space-counts-as-voting.md) instead.
 
 ## Cost
 

@@ -22,7 +22,8 @@ pub(crate) fn compile(
             // for good.
             VoterState::Waiting
         } else if raft.is_recovered() && raft.hears(now, voter) {
-            VoterState::Voting
+            let is_stuck = raft.waited_for(now, voter) > state.settings().lease;
+            if is_stuck { VoterState::Silent } else { VoterState::Voting }
         } else if voter == me || liveness.is_recovering(voter) {
             VoterState::Waiting
         } else {
@@ -45,6 +46,7 @@ pub(crate) fn compile(
         position: state.position(),
         last_revocation: state.last_revocation(),
         voters,
+        written: raft.written(),
         voters_moving: raft.leads() && !VoterPlan::plan(state, |_| Fitness::Ready).is_reached(state),
         heard,
     }

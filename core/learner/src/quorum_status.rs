@@ -25,6 +25,8 @@ pub struct QuorumStatus {
     /// The latest revocation that a voter who answered has applied, with or without a quorum.
     pub last_revocation: Position,
     pub voters: Vec<(NodeId, VoterState)>,
+    /// How far the leader knows each voter's log to be durable. Empty without a leader.
+    pub written: BTreeMap<NodeId, Position>,
     /// The voters that answered. It may leave some out if there is a leader.
     pub running: Vec<RunningVoter>,
     /// The leader still intends to add or replace voters.
@@ -37,6 +39,7 @@ pub enum VoterState {
     Voting,
     /// The voter has restarted, and cannot yet prove that its log is current (voter-recovery rule).
     Waiting,
+    /// The voter does not answer, or has been unable to write its log for a lease.
     Silent,
 }
 
@@ -68,6 +71,8 @@ pub struct QuorumReport {
     pub last_revocation: Position,
     /// Every voter if the sender leads, and otherwise only the sender.
     pub voters: Vec<(NodeId, VoterState)>,
+    /// Empty unless the sender leads.
+    pub written: BTreeMap<NodeId, Position>,
     pub voters_moving: bool,
     /// Each process's latest heartbeat, with its age. This is large, so it is empty if another voter leads.
     pub heard: Vec<(Peer, Duration, Report)>,
@@ -124,6 +129,7 @@ impl StatusRequest {
                 position: report.position,
                 last_revocation: report.last_revocation,
                 voters: report.voters.clone(),
+                written: report.written.clone(),
                 running,
                 voters_moving: report.voters_moving,
                 heard: self.heard(report),
@@ -145,6 +151,7 @@ impl StatusRequest {
                 .voters()
                 .map(|voter| own_state(voter).unwrap_or((voter, VoterState::Silent)))
                 .collect(),
+            written: BTreeMap::new(),
             running,
             voters_moving: fullest.is_some_and(|report| report.voters_moving),
             heard: fullest.map(|report| self.heard(report)).unwrap_or_default(),

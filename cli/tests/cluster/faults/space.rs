@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
-use paddock_admin_types::{NodeState, Status};
+use paddock_admin_types::{NodeState, Status, VoterState};
 use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use paddock_load::nbd::{Errno, Error};
@@ -426,26 +426,60 @@ impl Drop for Frozen<'_> {
     }
 }
 
+/// Moves the node's data folder to the file system, while its store stays outside. Returns the new folder.
+fn move_event_log(rig: &Rig, node: &str, mount: &Mount) -> PathBuf {
+    rig.stop(&[node]).unwrap();
+    let data = rig.manifest().unwrap().node(node).unwrap().data.clone();
+    let (moved, store) = (mount.0.path().join("data"), paddock_daemon::store_in(&data));
+    let outside = rig.dir().join(format!("store-of-{node}"));
+    fs::rename(&store, &outside).unwrap();
+    succeed(Command::new("mv").arg(&data).arg(&moved));
+    symlink(&moved, &data).unwrap();
+    symlink(outside, &store).unwrap();
+    rig.start(&[node]).unwrap();
+    rig.settle();
+    moved
+}
+
 #[test]
 fn a_voter_whose_event_log_hangs_is_reported_gone_and_keeps_other_zones_from_stopping_as_root() {
     let mount = Mount::ext4();
     let rig = Rig::with(&Options { nodes: 3, ..options() });
-    // The data folder moves to the file system that will hang, and the store stays outside it.
-    rig.stop(&["n2"]).unwrap();
-    let data = rig.manifest().unwrap().node("n2").unwrap().data.clone();
-    let (moved, store) = (mount.0.path().join("data"), paddock_daemon::store_in(&data));
-    fs::rename(&store, rig.dir().join("store-of-n2")).unwrap();
-    succeed(Command::new("mv").arg(&data).arg(&moved));
-    symlink(&moved, &data).unwrap();
-    symlink(rig.dir().join("store-of-n2"), &store).unwrap();
-    rig.start(&["n2"]).unwrap();
-    rig.settle();
+    move_event_log(&rig, "n2", &mount);
 
     let frozen = Frozen::new(&mount);
     rig.until_status("n2 is reported gone", |status| status.nodes.away == 1);
     assert_eq!(rig.attempt("maintenance begin n1").status.code(), Some(3));
     drop(frozen);
     rig.settle();
+}
+
+#[test]
+fn a_voter_whose_event_log_waits_for_space_keeps_other_zones_from_stopping_as_root() {
+    let mount = Mount::new();
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    let folder = move_event_log(&rig, "n2", &mount);
+
+    // The log loses the space that it had allocated, and the file system fills before the node can take any.
+    rig.pause(&["n2"]).unwrap();
+    let log = File::options().write(true).open(folder.join("events")).unwrap();
+    log.set_len(log.metadata().unwrap().len()).unwrap();
+    let mut filler = File::create(mount.0.path().join("filler")).unwrap();
+    while filler.write_all(&[1; 1 << 16]).is_ok() {}
+    rig.resume(&["n2"]).unwrap();
+    // Each request adds to the log, until its last page is full.
+    rig.until_status("n2 no longer counts as voting", |status| {
+        status.voters.iter().any(|voter| voter.node == "n2" && voter.state == VoterState::Silent)
+            && fs::read_to_string(&rig.manifest().unwrap().node("n2").unwrap().process.log)
+                .is_ok_and(|log| log.contains("waits to be written"))
+    });
+
+    let refusal = rig.attempt("maintenance begin n1");
+    assert_eq!(refusal.status.code(), Some(3));
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("n2, a voter in another zone"));
+    filler.set_len(0).unwrap();
+    rig.settle();
+    assert!(rig.attempt("maintenance begin n1").status.success());
 }
 
 /// Kills a node on btrfs, takes a snapshot of its data folder, and fills the file system.

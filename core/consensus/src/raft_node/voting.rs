@@ -1,5 +1,6 @@
 //! Elections and replication, within what the voter-recovery rule allows.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_learner::log::LogId;
@@ -52,6 +53,17 @@ impl RaftNode {
     /// part.
     pub(crate) fn hears(&self, now: Time, voter: NodeId) -> bool {
         voter == self.me || self.heard.get(&voter).is_some_and(|&at| now - at < SILENCE_TIMEOUT)
+    }
+
+    /// How far each voter has acknowledged the log. Empty unless this node leads.
+    pub(crate) fn written(&self) -> BTreeMap<NodeId, Position> {
+        let voters = self.voters.iter().filter(|_| self.leads());
+        voters.map(|&voter| (voter, self.library.acknowledged(voter))).collect()
+    }
+
+    /// For how long this leader has waited for the voter to acknowledge an entry.
+    pub(crate) fn waited_for(&self, now: Time, voter: NodeId) -> Duration {
+        if self.leads() { self.write_progress.waited_for(now, voter) } else { Duration::ZERO }
     }
 
     /// The floor, for as long as this node's own log is behind it.
@@ -185,6 +197,7 @@ impl RaftNode {
         if now >= self.tick_at {
             self.tick_at = now + TICK;
             self.library.tick();
+            self.write_progress.update(now, self.log().last_id().position, self.written());
         }
         if !self.leads() && now >= self.election_timer.due() {
             self.election_timer.expire_soon(now);

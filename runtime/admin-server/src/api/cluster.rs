@@ -13,7 +13,7 @@ use paddock_daemon::Handle;
 use paddock_membership::{
     Caller, Command, Disk, Era, Event, Outcome, ProposalId, Provenance, ReceivedReport, Reports, View,
 };
-use paddock_types::{Generation, NodeId};
+use paddock_types::{Generation, NodeId, Position};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
@@ -258,6 +258,11 @@ impl Deref for Committed {
 }
 
 impl ClusterReport {
+    /// Whether the leader knows the voter's log to be durable up to `position`.
+    pub(super) fn has_written(&self, voter: NodeId, position: Position) -> bool {
+        self.quorum_status.written.get(&voter).is_some_and(|&written| written >= position)
+    }
+
     pub(super) fn voter_state(&self, node: NodeId) -> Option<VoterState> {
         let state =
             self.quorum_status.voters.iter().find(|(voter, _)| *voter == node).map(|&(_, state)| state);

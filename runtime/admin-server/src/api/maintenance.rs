@@ -62,20 +62,24 @@ pub(super) async fn begin(
 /// Waits until heartbeats that were sent after the request began show that the other zones can take every write.
 ///
 /// The state lists a node as `Up` for a lease after it has died, and for as long as it is full or cut off from a
-/// gateway. Stopping another zone then would leave some slots with one replica.
+/// gateway. Stopping another zone then would leave some slots with one replica. Their voters must also have
+/// written an entry since, or too few might be left to order events.
 async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) -> Result<(), ApiError> {
     let began = Instant::now();
     let view = cluster.view().await?;
-    let wave = find_nodes(&view, &request.nodes)?;
+    let (barrier, wave) = (view.position(), find_nodes(&view, &request.nodes)?);
     let zones: BTreeSet<_> = wave.iter().filter_map(|&node| Some(&view.member(node)?.zone)).collect();
     let refusal =
         |code| Problem::new(Kind::Unsafe, code, format!("cannot stop {}", request.nodes.join(", ")));
     loop {
         let waited = began.elapsed();
-        let ClusterReport { view, reports, .. } = cluster.report(Freshness { last_known: true }).await?;
+        let report = cluster.report(Freshness { last_known: true }).await?;
+        let ClusterReport { view, reports, .. } = &report;
+        let is_needed = |member: &Member| member.state.is_present() && !zones.contains(&member.zone);
         let is_heard = |node| reports.get(&Peer::Node(node)).is_some_and(|heard| heard.age <= waited);
-        let is_missed = |(node, member): &(NodeId, &Member)| {
-            member.state.is_present() && !zones.contains(&member.zone) && !is_heard(*node)
+        let is_missed = |&(node, member): &(NodeId, &Member)| is_needed(member) && !is_heard(node);
+        let is_stuck = |&(node, member): &(NodeId, &Member)| {
+            is_needed(member) && view.is_voter(node) && !report.has_written(node, barrier)
         };
         let waited_in_all = Duration::from_millis(request.waited_ms) + waited;
         let problem = if let Some((_, silent)) = view.members().find(is_missed) {
@@ -83,7 +87,10 @@ async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) 
                 .because(format!("{}, in another zone, has fallen silent", silent.name))
                 .next("paddock wait")
         } else if !request.force
-            && let Some(reason) = reason_not_to_stop(&view, &reports, &wave, waited_in_all)
+            && let Some(reason) = reason_not_to_stop(view, reports, &wave, waited_in_all).or_else(|| {
+                let (_, stuck) = view.members().find(is_stuck)?;
+                Some(format!("{}, a voter in another zone, does not write its event log", stuck.name))
+            })
         {
             refusal(MaintenanceReservation::REPLICA_BEHIND)
                 .because(reason)

@@ -1,0 +1,22 @@
+# A voter whose event log waited for space counted as voting
+
+## How it showed
+
+By reading, and then with real nodes. One voter of three could not append to its log. Status was `ok`, and `maintenance begin` let a second one stop.
+
+## Cause
+
+A reply to Raft's heartbeat needs no write, and [a wait for space must not end the node's lease](hung-event-log-goes-unnoticed.md#fix). `maintenance begin` did not look at the voters at all.
+
+## Fix
+
+The leader reports how far each voter has acknowledged the log. A voter that has owed an acknowledgement for a lease is listed as silent.
+`maintenance begin` orders an entry, and is refused unless every running voter of the other zones acknowledges it. That also covers a log that has only just begun to hang, and a voter that may not vote yet.
+
+## Cost
+
+The leader's report is a few bytes longer. A voter without space is not replaced, so it holds up maintenance until it has some, or the operator adds `--force`.
+
+## Test
+
+`a_voter_whose_log_waits_for_space_does_not_count_as_voting` and `a_voter_whose_event_log_waits_for_space_keeps_other_zones_from_stopping_as_root`.
