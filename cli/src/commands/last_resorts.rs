@@ -87,7 +87,8 @@ fn risk_of_forcing(voters: &[VoterStatus]) -> String {
     if 2 * missing.len() > voters.len() {
         return format!(
             "This is not safe. These voters are silent or have lost their event logs, and may have been the only ones \
-             to know of the latest changes: {}. Disks and snapshots may vanish, and acknowledged writes may be lost.",
+             to know of the latest changes: {}. Disks and snapshots may vanish, and acknowledged writes may be lost. \
+             If their hosts ever run again with the drives that they had, they can go on as a second cluster.",
             missing.join(", ")
         );
     }

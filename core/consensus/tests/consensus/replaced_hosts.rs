@@ -186,38 +186,94 @@ fn force_a_replacement_and_start_the_first_host(meanwhile: fn(&mut Cluster)) {
     assert_eq!(cluster.quorum_status(1).leader, None);
 }
 
-/// No voter can tell this from a pause of the host.
 #[test]
 fn a_voter_that_is_reverted_with_its_memory_begins_no_second_history() {
-    expect_failure("two entries were installed at one position", || {
-        let mut cluster = Cluster::of(3, 3);
-        cluster.run_for(seconds(1));
-        cluster.cut_off(&[2]);
-        let snapshot = (cluster.hosts[1].file.clone(), cluster.hosts[1].note);
-        cluster.create_disk(0, "committed");
-        cluster.power_off([0, 1]);
-        cluster.run_for(seconds(1));
+    let mut cluster = return_two_voters_of_three(true);
+    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+}
 
-        (cluster.hosts[1].file, cluster.hosts[1].note) = snapshot;
-        cluster.cuts.clear();
-        cluster.start([1]);
-        cluster.run_for(LEASE * 2);
-    });
+/// Why the test above cannot pass.
+#[test]
+fn a_voter_that_is_reverted_with_its_memory_cannot_tell_that_from_a_crash_that_it_must_survive() {
+    let [reverted, mut killed] = [true, false].map(return_two_voters_of_three);
+    for voter in 1..3 {
+        let [one, other] = [&reverted, &killed].map(|cluster| &cluster.hosts[voter]);
+        assert!((&one.file, one.note) == (&other.file, other.note), "voter {voter} can tell");
+    }
+    killed.create_disk(2, "resumed");
+}
+
+/// Voter 2 is cut off, and voter 1 has a snapshot taken. Voter 0 loses power, and voter 1 starts as it was then.
+fn return_two_voters_of_three(is_committed_meanwhile: bool) -> Cluster {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    cluster.cut_off(&[2]);
+    let snapshot = (cluster.hosts[1].file.clone(), cluster.hosts[1].note);
+    if is_committed_meanwhile {
+        cluster.create_disk(0, "committed");
+    }
+    cluster.power_off([0, 1]);
+    cluster.run_for(seconds(1));
+
+    (cluster.hosts[1].file, cluster.hosts[1].note) = snapshot;
+    cluster.cuts.clear();
+    cluster.start([1]);
+    cluster
+}
+
+/// Any two majorities of an even number of voters have two voters in common, and one of them remembers.
+#[test]
+fn six_voters_survive_one_that_is_reverted_with_its_memory() {
+    let mut cluster = Cluster::of(6, 3);
+    cluster.run_for(seconds(1));
+    cluster.cut_off(&[4, 5]);
+    let snapshot = (cluster.hosts[3].file.clone(), cluster.hosts[3].note);
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0, 1, 3]);
+    cluster.run_for(seconds(1));
+
+    (cluster.hosts[3].file, cluster.hosts[3].note) = snapshot;
+    cluster.cuts.clear();
+    cluster.cut_off(&[2]);
+    cluster.start([3]);
+    cluster.run_for(LEASE * 2);
+    cluster.cuts.clear();
+    cluster.create_disk(4, "resumed");
+    assert!(cluster.newest.disk_named("committed").is_some());
 }
 
 /// The operator takes voters 2 and 3 for dead, although they are only cut off.
 #[test]
 fn voters_that_a_forced_replacement_never_reached_do_not_elect_the_first_host() {
+    let mut cluster = return_three_voters_of_five(true);
+    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+}
+
+/// Why the test above cannot pass.
+#[test]
+fn voters_that_a_forced_quorum_never_reached_cannot_tell_it_from_a_failure_that_they_must_survive() {
+    let [forced, mut unforced] = [true, false].map(return_three_voters_of_five);
+    for voter in 2..5 {
+        let [one, other] = [&forced, &unforced].map(|cluster| &cluster.hosts[voter]);
+        assert!((&one.file, one.note) == (&other.file, other.note), "voter {voter} can tell");
+    }
+    unforced.create_disk(2, "resumed");
+}
+
+/// Voters 2 and 3 are cut off and voter 4 is killed. Then the other two lose power, and those three return.
+fn return_three_voters_of_five(is_forced_meanwhile: bool) -> Cluster {
     let mut cluster = Cluster::of(5, 5);
     cluster.run_for(seconds(1));
     cluster.kill([4]);
     let first_host = (mem::take(&mut cluster.hosts[4].file), cluster.hosts[4].note.take(), 1);
     cluster.cut_off(&[2, 3]);
-    cluster.hosts[4].serial = 2;
-    cluster.start([4]);
-    cluster.run_for(seconds(3));
-    cluster.force_quorum(0);
-    cluster.create_disk(0, "committed");
+    if is_forced_meanwhile {
+        cluster.hosts[4].serial = 2;
+        cluster.start([4]);
+        cluster.run_for(seconds(3));
+        cluster.force_quorum(0);
+        cluster.create_disk(0, "committed");
+    }
     cluster.power_off([0, 1, 4]);
     cluster.run_for(seconds(1));
 
@@ -225,6 +281,5 @@ fn voters_that_a_forced_replacement_never_reached_do_not_elect_the_first_host() 
     (host.file, host.note, host.serial) = first_host;
     cluster.cuts.clear();
     cluster.start([4]);
-
-    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    cluster
 }
