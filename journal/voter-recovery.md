@@ -33,7 +33,7 @@ An earlier form of the rule began a second history in each of these.
 
 ## What it costs
 
-In how many of 30 runs ordering waited for `force-quorum`, with attestation → without, for nodes in three zones. `who_waits` in the consensus tests measures the second figure.
+In how many of 30 runs ordering waited for `force-quorum`, with attestation → without, for nodes in three zones. The consensus tests in `waits.rs` assert the second figure for up to seven nodes, with one run for each zone.
 A count of 10 or 20 means that it depends on the zone.
 
 | Case | 3 or 4 nodes | 5 | 6 | 7 | 9 | 30 |
@@ -79,7 +79,8 @@ The store's note and the voter's share one module, `runtime/daemon/src/notes`, a
 | The folder is on a drive | The node runs without notes. |
 | The node is run once by another user | Root removes the notes. Any other user is refused if the folder is root's. |
 | The node is run with another environment | The folder is named in `node.toml`, and nowhere else. |
-| `notes` is changed, and later changed back | The data folder remembers the last folder, and [the node removes that](bugs/notes-go-stale-when-their-folder-is-changed.md). |
+| `notes` is changed, and later changed back | The node remembers the last folder, and [removes that](bugs/notes-go-stale-when-their-folder-is-changed.md). |
 | Another host has had the name | The newcomer revokes the older credentials, and the note names its credential's serial. |
+| A copy of the drive has run elsewhere | It began [a later boot](bugs/copy-of-a-voter-votes-beside-it.md), and the voters ignore the one in the note. |
 | A second process of the node runs on the host | The folder is locked, and it does not start. |
 | A VM is reverted with its memory | That looks like a pause, and has no cure with three or five voters. A process that notices removes its notes. |

@@ -10,14 +10,16 @@ A process knew only the folder that its own configuration named.
 
 ## Fix
 
-An extended attribute of the data folder names the last folder of notes, and a process that uses another one, or none, removes it.
-That does nothing on a file system without such attributes, or if the drive is exchanged together with the setting. The operator's guide says to delete the folder then.
+The node records its last folder of notes, and a process that uses another one, or none, removes it. The first form of this had only an extended attribute of the data folder, which some
+file systems lack and an exchange of the drive takes away. A file beside the credential, or in the service's state folder, now names it too.
+
+A stale note that escapes both is no longer enough to vote. The process in between began [a later boot](copy-of-a-voter-votes-beside-it.md), so the voters ignore the one in the note.
 
 ## Cost
 
-None.
+One more small file.
 
 ## Test
 
-`notes_are_not_believed_after_the_node_has_run_with_another_folder_or_with_none`.
-The case without attributes is open: `notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes` is an expected failure.
+`notes_are_not_believed_after_the_node_has_run_with_another_folder_or_with_none`, `notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes` and
+`a_voter_does_not_vote_by_its_note_once_a_copy_of_its_drive_has_voted`.

@@ -12,12 +12,11 @@ Raft knows voters only by name, and a process that saw a later rejoin of its nam
 
 - A member with no claim first has the older credentials of its name revoked, and votes only after a later entry. The former host is then refused with an alert of its own, and stops.
 - A forced newcomer votes before that. But it has first heard from the voters with whole logs, and those ignore lower serials of its name from then on. They keep the serial in their
-  log's frames until the revocation is there, so that a restart does not lose it.
+  log's frames until the revocation is there, so that a restart does not lose it, and [pass it on](candidate-counts-a-replaced-host.md).
 - A rejoin with a later credential revokes the older ones too, and so does a host with such a credential and a copied drive, before it votes.
 - A process stops when it installs a later rejoin of its name by another process.
 
-A copy of a running host has the same credential. Once the copy has rejoined, the original stops at the first entries that it gets. Until then both can vote.
-That is [the same as a host that is reverted with its memory](voter-reverted-with-its-memory.md).
+A copy of a running host has the same credential. Once the copy has rejoined, the original stops at the first entries that it gets. Until then [only the later of the two votes](copy-of-a-voter-votes-beside-it.md).
 
 ## Cost
 

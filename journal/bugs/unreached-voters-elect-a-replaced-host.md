@@ -10,7 +10,16 @@ Those three are a majority whose logs and notes are whole, and none of them has 
 
 ## What was tried
 
-No fix was built. Nothing that those three have tells this from a failure of the other two voters, which they must survive. It takes a `force-quorum` beside voters that were not in fact gone.
+No fix is possible while `force-quorum` can replace a lost majority. Call the two voters that were cut off and the former host *the three*, and the rest *the others*.
+
+1. The three cannot tell this run from one in which the others simply lost power and nothing was forced. They have the same drives and notes, and get no packet from the others in either.
+   There they must go on, as any majority of sound voters must.
+2. The others cannot tell this run from one in which the three were destroyed. There the operator's command must work, or the cluster would be lost for good.
+
+So both sides go on. Only the operator can know that the three stay off, and the command now says what happens if they do not.
+
+It takes a majority of voters that are silent or replaced, which is exactly when the command says that it is not safe. Otherwise every majority has a voter that has answered the newcomer.
+That case [forked too, and is fixed](candidate-counts-a-replaced-host.md). The former host stops as soon as it reaches a node that has its revocation.
 
 ## Cost
 
@@ -19,3 +28,4 @@ None.
 ## Test
 
 `voters_that_a_forced_replacement_never_reached_do_not_elect_the_first_host`, an expected failure.
+`voters_that_a_forced_quorum_never_reached_cannot_tell_it_from_a_failure_that_they_must_survive` plays both runs of the first point, and compares the drives and notes byte for byte.

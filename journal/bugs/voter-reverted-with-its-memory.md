@@ -10,11 +10,15 @@ The note lives in the memory that was reverted, so it agrees with the old drive.
 
 ## What was tried
 
-Nothing can work with three voters. Take a second run in which n1 goes down, and n2 is merely paused, at the moment of the snapshot. n2 and n3 have the same state and get the same packets
-in both runs, and in the second they must go on. The same holds for a copy of a running host beside its original, each with one other voter. A copy without the memory
-could in principle be told apart, if every voter durably refused all but the latest start of each other voter. That was not built: it is stopped once it has rejoined, and not before.
+No fix is possible with three voters. Take a second run, in which n1 goes down and n2 is merely killed or paused at the moment of the snapshot. n2 and n3 have the same drives and memory in both runs,
+and get the same packets, since only n1 knows more. In the second run they must go on: two of three voters run, and nothing was restored. So they go on in the first.
+Clocks do not help, because a pause can be as long as the time since the snapshot. With five voters, two take the place of n1 and two that of n3.
+A running host that is cloned with its memory is the same, with the clone as the reverted n2.
 
-A voter that heard the later process makes the reverted one stop. By argument, six or eight voters survive one such host while the voters do not change, since two majorities share two voters.
+Only something outside the host's drive and memory could tell, such as a generation counter of the hypervisor's. Not every host has one.
+
+What could be closed is closed. A copy or a revert without the memory [never votes beside the original](copy-of-a-voter-votes-beside-it.md), nor does a snapshot from before the host's last reboot.
+A voter that heard the later process makes the reverted one stop. Six or eight voters survive one such host while the voters do not change, since two majorities share two voters.
 
 ## Cost
 
@@ -23,3 +27,5 @@ None.
 ## Test
 
 `a_voter_that_is_reverted_with_its_memory_begins_no_second_history`, which is expected to fail.
+`a_voter_that_is_reverted_with_its_memory_cannot_tell_that_from_a_crash_that_it_must_survive` plays both runs, and compares the drives and notes byte for byte.
+`six_voters_survive_one_that_is_reverted_with_its_memory` passes.

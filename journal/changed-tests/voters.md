@@ -60,3 +60,15 @@ By somebody who wrote none of these changes. Each was compared with its earlier 
 | `a_corrupt_or_torn_file_counts_as_an_old_drive` | As strict, and not flaky: these tests use no clock and only seeded randomness. It had failed because of the new rule for nodes that never catch up. |
 
 A second reviewer read the changes that came with this review. Two expected failures became plain tests with the same assertions, and the stories' helper for lost entries stages the same for three nodes.
+
+## Changed with the voters' boots, and the founder's note
+
+| Test | Why it changed | What is now as strict |
+| --- | --- | --- |
+| story `right_although_corruption_of_the_last_commit_passes_for_a_torn_write` | Its staging failed once the founder began sooner. It dropped the unsynced writes from a backup that had already kept each of them at random. | It drops them first. Its assertions are the same. |
+| story `a_blackout_while_the_verifier_is_being_rebuilt_needs_no_operator_and_loses_nothing` | A heartbeat happened to leave between the write and the blackout, and reached a restarted voter. Two replicas were then known to have lost data, which needs the operator. | That heartbeat is lost. Its assertions are the same. |
+| unit `a_torn_append_costs_only_itself` | The founder's first file never makes a claim now. | It demands no claim there, and the same as before after any append. |
+| consensus `forks.rs`, two tests, and every simulated founding | A first file alone founds nothing now. | The founder is given its note too. The same fork follows, and the same side must stop. |
+| unit `notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes` | It is fixed. | The same assertion. Each start is given the host's state folder, as a node is. |
+| consensus `who_waits` | It was ignored, and asserted nothing. | The five tests in `waits.rs` assert every row of the accepted table, for three to seven nodes. |
+| mutants `seed_peers_ignored` and `store_ahead_of_the_log_is_trusted` | A second mechanism now covers the story of each. | The first has a story of a wiped first node. The second breaks both mechanisms. |

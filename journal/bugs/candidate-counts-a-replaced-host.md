@@ -1,0 +1,23 @@
+# After a forced quorum that was called safe, a candidate counted the replaced host
+
+## How it showed
+
+In a consensus test of five voters. One was replaced while a second was down, and a third answered the newcomer's survey and was then cut off. The second later won an election with the votes
+of the third and of the former host, and began a second history.
+
+## Cause
+
+The third voter ignored the former host, but it never had to hear from it. Only the candidate did, and that knew nothing of the newcomer.
+
+## Fix
+
+Every Raft message names the newcomers that its sender knows of. The receiver ignores their former hosts from then on, and gives up an election or a term in which it still counts on one.
+A voter goes on naming a newcomer until an entry with events follows the log's record of it, since only then has every candidate that it could help installed that record.
+
+## Cost
+
+A few bytes in Raft's messages, until the log has those entries.
+
+## Test
+
+`a_voter_that_has_heard_of_a_forced_replacement_helps_no_candidate_that_counts_on_the_first_host`
