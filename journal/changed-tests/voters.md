@@ -66,7 +66,7 @@ A second reviewer read the changes that came with this review. Two expected fail
 | Test | Why it changed | What is now as strict |
 | --- | --- | --- |
 | story `right_although_corruption_of_the_last_commit_passes_for_a_torn_write` | Its staging failed once the founder began sooner. It dropped the unsynced writes from a backup that had already kept each of them at random. | It drops them first. Its assertions are the same. |
-| story `a_blackout_while_the_verifier_is_being_rebuilt_needs_no_operator_and_loses_nothing` | A heartbeat happened to leave between the write and the blackout, and reached a restarted voter. Two replicas were then known to have lost data, which needs the operator. | That heartbeat is lost. Its assertions are the same. |
+| story `a_blackout_while_the_verifier_is_being_rebuilt_needs_no_operator_and_loses_nothing`, and the three that begin `with_a_verifier_that_cannot_be_rebuilt` | A heartbeat happened to leave between the write and the blackout, and reached a restarted voter. Two replicas were then known to have lost data, which needs the operator. | That heartbeat is lost. Its assertions are the same. |
 | unit `a_torn_append_costs_only_itself` | The founder's first file never makes a claim now. | It demands no claim there, and the same as before after any append. |
 | consensus `forks.rs`, two tests, and every simulated founding | A first file alone founds nothing now. | The founder is given its note too. The same fork follows, and the same side must stop. |
 | unit `notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes` | It is fixed. | The same assertion. Each start is given the host's state folder, as a node is. |
