@@ -1,4 +1,4 @@
-# Intact drives that are put back are not trusted (open)
+# Intact drives that are put back were not trusted
 
 ## How it showed
 
@@ -9,24 +9,29 @@ Two replicas of a slot were stopped cleanly, and started once with empty data fo
 
 A rejoin replaces the node's watermark with that of the new store, so the returning drive counts as one more new one. Only a rebuild from two trusted copies ends distrust.
 
-## What was tried
+## Fix
 
-No change to the code was tried. The obvious one, to remember the last trusted store and trust it again, is wrong: an untrusted replica acknowledges writes, so the two empty drives
-may have been alone with one, and it would be lost with no error. A story shows that case, and that the slot stalls today.
-
-A cure needs three parts, and a review, since it changes whom the rejoin rule trusts:
+To trust the drive again would be wrong, since its replacement may have acknowledged writes. So it is still rebuilt, but from other sources. See `core/membership/src/replaced_drive.rs`.
 
 1. An untrusted replica stores no write while another replica of the slot is untrusted too, unless the loss was accepted.
-2. The state remembers the watermark of a store that was trusted and verified everywhere when it was replaced.
-3. If that store returns, it is unverified and not untrusted in each slot with which no later store was trusted, and in which no loss was accepted.
+2. When a node rejoins with another drive, the state remembers the one that it had, if that was verified everywhere.
+3. If that drive returns, closed or with its note, its copy has *returned* in each slot with which the node has not been trusted since, and in which no loss was accepted.
+4. A returned copy is rebuilt from the other replicas that are trusted or have returned, if the slot is whole as below. The slot then no longer counts as lost.
 
-Meanwhile the runbook says what happens, and a node whose data folder is not mounted no longer starts under the packaged unit.
+**Why it is right.** Two replicas X and Y acknowledge a write under one epoch. By step 1, one of them was trusted then. The write is on one of their present drives in each of these cases:
+
+- X is trusted now. It has never lost the write, or has been rebuilt since. If it is unverified and the node that rebuilds is its lost verifier, nothing is rebuilt, as before.
+- Both have returned. Whichever was trusted stored the write on the drive that is back, and that drive is proven complete.
+- X has returned, and Y had lost its data before X's drive was replaced. Y was absent or untrusted for as long as the replacement ran, so the write is on X's first drive.
+
+If one of those holds for all three pairs, the slot is whole: the returned copy and its sources have every acknowledged write. Nothing is trusted before it has resynced from all of them.
+A returned drive brings back no orphan write that a consistency check has ruled out, because such a check needs every replica to be trusted.
 
 ## Cost
 
-None.
+Writes to a slot with two untrusted replicas wait, as its reads did already. A member's record is larger. A drive that was not stopped cleanly still needs `accept-loss`, because the replacement has overwritten its note
+and it could be an older copy. So does one whose replacement shared writes with a drive that is not back. The state remembers one drive for each node.
 
 ## Test
 
-`two_drives_that_are_put_back_intact_need_no_operator`, which is expected to fail, and
-`a_write_that_only_two_replacement_drives_had_is_not_lost_silently_when_the_first_ones_are_put_back`.
+`two_drives_that_are_put_back_intact_need_no_operator` and the four stories after it, in `old_drives/restored_drives.rs`.

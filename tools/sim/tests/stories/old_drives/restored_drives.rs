@@ -1,8 +1,7 @@
 //! Drives that are put back after they were replaced.
 
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Intent, MemberState};
-use paddock_sim::story::{Ending, Sim, Traffic};
+use paddock_sim::story::{Backup, Block, Cluster, Ending, HostId, Sim, Traffic};
 
 use crate::{minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
@@ -68,30 +67,108 @@ fn two_drives_that_are_put_back_intact_need_no_operator() {
     }
     let read = cluster.begin_read(guest, block);
     cluster.run_for(minutes(1));
-    expect_failure("the intact drives are not trusted", || {
-        assert!(cluster.has_ended(read), "the intact drives are not trusted");
-    });
+    assert!(cluster.has_ended(read), "the intact drives are not trusted");
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }
 
-/// This is why a drive that is put back cannot simply be trusted again.
+/// Stops the node cleanly, starts it on an empty drive, and returns the one that it had.
+fn replace_drive(cluster: &mut Cluster, node: HostId) -> Backup {
+    cluster.stop(node, Ending::Goodbye);
+    let drive = cluster.back_up(node);
+    cluster.wipe(node);
+    cluster.start(node);
+    drive
+}
+
+/// The host keeps the note of the other drive.
+fn put_back(cluster: &mut Cluster, node: HostId, drive: Backup) {
+    cluster.stop(node, Ending::Goodbye);
+    cluster.exchange_drive(node, drive);
+    cluster.start(node);
+}
+
+#[track_caller]
+fn assert_stays_lost(cluster: &mut Cluster, block: Block) {
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+}
+
 #[test]
-fn a_write_that_only_two_replacement_drives_had_is_not_lost_silently_when_the_first_ones_are_put_back() {
+fn one_of_two_drives_that_were_replaced_together_brings_back_the_write_that_only_they_had() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [_, replaced @ ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&replaced, guest, block, "tuesday");
+    cluster.stop_all(&replaced, Ending::Goodbye);
+    cluster.wait_until(|cluster| replaced.iter().all(|&node| !cluster.member(node).state.is_present()));
+    let drive = cluster.back_up(replaced[0]);
+    for node in replaced {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    cluster.lose(resyncs);
+    assert_stays_lost(&mut cluster, block);
+
+    put_back(&mut cluster, replaced[0], drive);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+    cluster.settle();
+}
+
+#[test]
+fn a_drive_that_is_put_back_waits_for_the_one_that_shared_a_write_with_its_replacement() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, first, second] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let first_drive = replace_drive(&mut cluster, first);
+    cluster.write_to(&[first, second], guest, block, "tuesday");
+    let second_drive = replace_drive(&mut cluster, second);
+    put_back(&mut cluster, first, first_drive);
+    cluster.lose(resyncs);
+    assert_stays_lost(&mut cluster, block);
+
+    put_back(&mut cluster, second, second_drive);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+    cluster.settle();
+}
+
+#[test]
+fn a_drive_that_is_put_back_must_prove_that_it_is_complete() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, replaced @ ..] = cluster.replicas(block);
+    cluster.run_for(cluster.lease() * 2);
+    let older = cluster.back_up(replaced[0]);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&replaced, guest, block, "tuesday");
+    cluster.stop_all(&replaced, Ending::PowerLoss);
+    cluster.wait_until(|cluster| replaced.iter().all(|&node| !cluster.member(node).state.is_present()));
+    for node in replaced {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    put_back(&mut cluster, replaced[0], older);
+    cluster.lose(resyncs);
+    assert_stays_lost(&mut cluster, block);
+}
+
+/// A write that only they had would be lost with no error.
+#[test]
+fn two_replacement_drives_acknowledge_no_write_before_the_first_ones_are_put_back() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [third, replaced @ ..] = cluster.replicas(block);
     cluster.stop_all(&replaced, Ending::Goodbye);
     let drives = replaced.map(|node| (node, cluster.back_up(node)));
     for node in replaced {
         cluster.wipe(node);
         cluster.start(node);
     }
-    let repairs = cluster.intercept_all(Traffic::Resyncs);
-    cluster.write_to(&replaced, guest, block, "tuesday");
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &[third]);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    assert!(cluster.stalls(write));
+
     for (node, drive) in drives {
         cluster.restore(node, drive);
         cluster.start(node);
     }
-    cluster.lose(repairs);
-    let read = cluster.begin_read(guest, block);
-    cluster.run_for(minutes(1));
-    assert!(!cluster.has_ended(read));
+    assert!(cluster.finish(write).is_ok());
+    assert_eq!(cluster.read(guest, block), "tuesday");
 }
