@@ -10,7 +10,7 @@ A connection is closed, and a disk is detached, only once every operation has en
 
 ## Fix
 
-The gateway withdraws a stalled read that has written nothing that matters. If the disk must be detached, the read waits outside, and fails once the disk has moved. If its client has gone and it has waited
+The gateway withdraws a stalled read that has written nothing that matters. At a switch-over the read waits outside, and fails once the disk has moved. If its client has gone and it has waited
 for a lease, it is dropped unanswered. The same goes for a read that has yet to start, as one at a migration's destination.
 
 A read that is already writing a required repair is not withdrawn. Like a guest's write, that may land at any time, so the disk would not be quiesced.
@@ -21,4 +21,5 @@ A client that shuts its direction of the socket and goes on waiting for a stalle
 
 ## Test
 
-*sim* `a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone`, `a_stalled_read_at_the_source_does_not_hold_up_the_switch_over`, and *cluster* `a_guest_that_ends_with_a_read_stalled_releases_its_disk`
+*sim* `a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone`, `a_stalled_read_at_the_source_does_not_hold_up_the_switch_over`,
+`a_stalled_read_is_not_started_over_while_its_disk_waits_to_be_detached`, and *cluster* `a_guest_that_ends_with_a_read_stalled_releases_its_disk`

@@ -5,8 +5,8 @@
 //! or by keeping the disk from being quiesced for a snapshot while all new I/O is held back. So a stalled
 //! piece leaves the window, and a snapshot holds back no I/O while the disk has such a piece.
 //!
-//! A stalled read could also keep the disk from its next host. So it is withdrawn if its client has gone, or if the
-//! disk is to be detached.
+//! A stalled read could also keep the disk from its next host. So it is withdrawn if its client has gone, or if a
+//! migration's destination waits for the disk.
 //!
 //! The gateway looks for stalled operations on a timer, which runs only while a piece waits, a disk is
 //! being quiesced, or a client has left a read behind.
@@ -82,23 +82,17 @@ impl Gateway {
         let (mut abandoned, mut disks) = (Vec::new(), BTreeSet::new());
         // The latest come first, so that the pieces that are put back keep their order.
         for (id, io_target, requester) in self.operations.stalled(&self.cx, &self.tracker).into_iter().rev() {
-            let leaving = self.disks.get_mut(&io_target.disk()).filter(|attachment| {
-                matches!(io_target, IoTarget::Disk(_))
-                    && attachment.is_quiescing()
-                    && self
-                        .cx
-                        .view
-                        .disk(io_target.disk())
-                        .is_some_and(|it| attachment.must_detach(&self.cx, it))
-            });
-            if (leaving.is_some() || is_unwanted(requester).is_some())
+            let (disk, request) = (io_target.disk(), is_unwanted(requester));
+            if (request.is_some() || self.is_in_the_way(io_target, requester))
                 && let Some(piece) = self.operations.withdraw(&mut self.tracker, id)
             {
-                abandoned.extend(is_unwanted(requester));
-                disks.insert(io_target.disk());
-                match leaving.filter(|_| requester.guest_request().is_some()) {
-                    Some(attachment) => attachment.deferred.insert(0, (piece, requester)),
-                    None => self.operations.fail(requester, io_target, IoError::Fenced),
+                abandoned.extend(request);
+                disks.insert(disk);
+                match (self.disks.get_mut(&disk), requester, request) {
+                    (Some(attachment), Requester::Guest { .. }, None) => {
+                        attachment.deferred.insert(0, (piece, requester));
+                    }
+                    _ => self.operations.fail(requester, io_target, IoError::Fenced),
                 }
             }
         }
@@ -113,6 +107,18 @@ impl Gateway {
         }
         for disk in disks {
             self.step_disk(disk);
+        }
+    }
+
+    /// Whether the operation keeps its disk from being detached, and would not start again if it were withdrawn.
+    fn is_in_the_way(&self, io_target: IoTarget, requester: Requester) -> bool {
+        let IoTarget::Disk(token) = io_target else { return false };
+        let Some((attachment, disk)) = self.disks.get(&token.disk).zip(self.cx.view.disk(token.disk)) else {
+            return false;
+        };
+        match requester {
+            Requester::Guest { .. } => self.cx.view.is_switching_over(disk),
+            _ => attachment.must_detach(&self.cx, disk),
         }
     }
 

@@ -128,3 +128,18 @@ fn a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone() {
     let is_released = cluster.comes_within(minutes(1), |cluster| cluster.disk(block).attachment.is_none());
     assert!(is_released, "the read holds up the release");
 }
+
+/// The read's replicas may only be slow, and would then never answer in time.
+#[test]
+fn a_stalled_read_is_not_started_over_while_its_disk_waits_to_be_detached() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [reachable, absent @ ..] = cluster.replicas(block);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &absent);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    let reads = cluster.counters(reachable).reads;
+
+    cluster.close(guest);
+    cluster.run_for(cluster.lease() / 2);
+    assert_eq!(cluster.counters(reachable).reads, reads);
+}
