@@ -48,6 +48,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |
+| [Exclusions](exclusions.md) | How can reads do without an absent replica after a gateway's crash, and copy nothing? |
 | [Hostile gateways](hostile-gateways.md) | What can one hypervisor's credential do to the rest of the cluster? |
 | [Attaching](attaching.md) | How is a disk kept from the hosts that it is not for? |
 | [Ownership](ownership.md) | How does a disk stay with a guest that outlives its gateway? |

@@ -1,21 +1,24 @@
-# After a gateway's crash, reads during a reboot cause a bulk catch-up
+# After a gateway's crash, reads during a reboot caused a bulk catch-up
 
 ## How it showed
 
-The node that returns fetches all that guests only read, and a clone takes space for it.
+The node that returned fetched all that guests had only read, and a clone took space for it.
 
 ## Cause
 
-On an unclean disk, a read that does not hear all three replicas writes the data again under a new stamp, to outrank any orphan write.
+On an unclean disk, a read that did not hear all three replicas wrote the data again under a new stamp, to outrank any orphan write.
 
-## What was tried
+## Fix
 
-Nothing yet. Outranking orphans without copying changes a safety rule, and needs an argument first.
+The gateway makes the two present replicas agree, and logs an [exclusion](../exclusions.md) of the absent one. Reads then need not hear it, and nobody takes its orphans when it is back.
+
+Reads still restamp while a replica is silent but not reported gone, and while the exclusion takes longer than a second, as it does when one of the disk's slots is stalled.
 
 ## Cost
 
-None yet.
+A new event, and a record in the state for each such disk. The first reads after a take-over can wait up to a second. A disk without a guest gets a background attachment when the node is back.
+If the disk has snapshots, a block with a real orphan may need both other replicas until that check has ended. A forced quorum that gives up the event lets the orphan show, which is a known issue.
 
 ## Test
 
-`a_node_that_reboots_while_a_gateway_crashes_does_not_fetch_what_guests_only_read`, which is expected to fail.
+`a_node_that_reboots_while_a_gateway_crashes_does_not_fetch_what_guests_only_read`, and the other stories in `exclusions.rs`.

@@ -1,21 +1,21 @@
-# In a full cluster with a node away, reads can wait for space
+# In a full cluster with a node away, reads could wait for space
 
 ## How it showed
 
-It takes a disk whose gateway has crashed.
+It took a disk whose gateway had crashed.
 
 ## Cause
 
-A read of an unclean disk that hears two replicas writes the data again under a new stamp, and the reserve runs out.
+A read of an unclean disk that heard two replicas wrote the data again under a new stamp, and the reserve ran out.
 
-## What was tried
+## Fix
 
-Nothing yet. The cure for [reads that cause a bulk catch-up](reads-cause-a-bulk-catch-up.md) would cure this too.
+The same as for [reads that caused a bulk catch-up](reads-cause-a-bulk-catch-up.md). Space is now needed only for the blocks on which the two present replicas differ. Those must be written, or a later read could return the other version.
 
 ## Cost
 
-None yet.
+None beyond that fix's.
 
 ## Test
 
-`reads_need_no_space_while_a_node_is_away_and_a_gateway_has_crashed`, which is expected to fail.
+`reads_need_no_space_while_a_node_is_away_and_a_gateway_has_crashed`.

@@ -1,10 +1,10 @@
 //! The state that all parts of the gateway share.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use paddock_membership::{Attachment, Event, View};
-use paddock_types::{Generation, Stamp, Time};
+use paddock_types::{DiskId, Generation, Stamp, Time};
 
 use crate::quorum::rollbacks::Rollbacks;
 use crate::{Output, Tuning};
@@ -26,6 +26,8 @@ pub(crate) struct Context {
     /// abandons it again.
     pub abandoned: BTreeSet<Stamp>,
     pub rollbacks: Rollbacks,
+    /// Until when each disk's reads wait for an exclusion, instead of restamping.
+    expected_exclusions: BTreeMap<DiskId, Time>,
     /// The sequence number of the latest stamp. It is shared by all disks and never reset, so that no order
     /// of attaching and detaching can give two writes the same stamp.
     sequence: u64,
@@ -49,6 +51,7 @@ impl Context {
             out: VecDeque::new(),
             abandoned: BTreeSet::new(),
             rollbacks: Rollbacks::default(),
+            expected_exclusions: BTreeMap::new(),
             sequence: 0,
             serial: 0,
         }
@@ -69,6 +72,19 @@ impl Context {
         if self.abandoned.len() > MAX_ABANDONED {
             self.abandoned.pop_first();
         }
+    }
+
+    /// Notes whether the consistency check that begins now is to end in an exclusion. That usually takes a few
+    /// milliseconds, but a fault in any slot can hold it up, so reads do not wait for long.
+    pub(crate) fn set_expects_exclusion(&mut self, disk: DiskId, is_expected: bool) {
+        self.expected_exclusions.retain(|&other, &mut until| other != disk && self.now < until);
+        if is_expected {
+            self.expected_exclusions.insert(disk, self.now + self.tuning.repropose);
+        }
+    }
+
+    pub(crate) fn expects_exclusion(&self, disk: DiskId) -> bool {
+        self.expected_exclusions.get(&disk).is_some_and(|&until| self.now < until)
     }
 
     pub(crate) fn propose(&mut self, event: Event) {

@@ -73,8 +73,9 @@ impl State {
     /// An orphan write that is damaged has no good copy from which to repair it. Only a consistency check
     /// undoes it. Without one, the damage would be reported for as long as no guest opens the disk.
     /// And the reads of a migration's destination wait for the check while the source has a claim.
+    /// An excluded replica that is back may have an orphan in place of a block's third copy.
     fn needs_to_be_clean(&self, disk: &Disk) -> bool {
-        self.has_damaged_top(disk) || disk.ownership.has_two_claims()
+        self.has_damaged_top(disk) || disk.ownership.has_two_claims() || self.may_end_exclusion(disk)
     }
 
     /// The disks that this node's own gateway should attach in the background now.

@@ -58,9 +58,11 @@ impl State {
     }
 
     /// Whether the node may acknowledge a transfer's write to the layer. It may not if it is left out, or if a
-    /// reconciliation that is under way may leave it out without having seen that write.
+    /// reconciliation that is under way may leave it out without having seen that write. Nor may it if it is
+    /// [excluded](crate::Exclusion): an orphan write could outrank the copied stamp, and would pass for a copy of it.
     pub fn may_acknowledge_transfer(&self, node: NodeId, layer: LayerId, slot: SlotId) -> bool {
         self.left_out(layer, slot) != Some(node)
+            && self.excluded_copy(layer, slot).is_none_or(|copy| copy.node != node)
             && (self.trusts(node, slot) || self.unreconciled_since([layer]).is_none())
     }
 

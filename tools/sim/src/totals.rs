@@ -40,6 +40,7 @@ pub enum Work {
     RequestsThrottled,
     Opens,
     ConsistencyChecks,
+    Exclusions,
     Epochs,
     Rejoins,
     Departures,

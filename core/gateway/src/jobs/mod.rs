@@ -38,9 +38,14 @@ impl BackgroundJobs {
             self.end_consistency_check(tracker, operations);
             return None;
         }
-        let consistency_check = self
-            .consistency_check
-            .get_or_insert_with(|| ConsistencyCheck::new(operations.new_consistency_check(disk.id), disk));
+        if self.consistency_check.as_mut().is_some_and(|check| check.is_superseded(&cx.view, disk)) {
+            self.end_consistency_check(tracker, operations);
+        }
+        let consistency_check = self.consistency_check.get_or_insert_with(|| {
+            let check = ConsistencyCheck::new(operations.new_consistency_check(disk.id), &cx.view, disk);
+            cx.set_expects_exclusion(disk.id, check.skips_replicas());
+            check
+        });
         match consistency_check.advance(cx, tracker) {
             CheckProgress::Pending(_) if consistency_check.is_done() => {
                 let running = operations.restamping(disk.id);
@@ -65,11 +70,10 @@ impl BackgroundJobs {
         }
     }
 
-    /// The event that marks the disk as clean, if its consistency check has finished and the view does not
-    /// show that yet.
+    /// The result of the consistency check, if that has finished and the view does not show it yet.
     pub(crate) fn notice(&self, disk: &Disk) -> Option<Event> {
         let is_due = disk.unclean && self.restamping.as_ref().is_some_and(BTreeSet::is_empty);
-        is_due.then_some(Event::MarkedClean { disk: disk.id, generation: disk.generation })
+        self.consistency_check.as_ref().filter(|_| is_due)?.result()
     }
 
     /// Drops the consistency check. Its findings hold only for one generation, since the next may begin with

@@ -192,10 +192,6 @@ impl QuorumCall {
         self.state(node) == CallState::Answered
     }
 
-    pub(crate) fn all_have_answered(&self) -> bool {
-        self.replicas().is_every_replica(|node| self.has_answered(node))
-    }
-
     /// Whether `node` has yet to be rebuilt (rejoin rule).
     pub(crate) fn is_untrusted(&self, cx: &Context, node: NodeId) -> bool {
         self.slot.is_old_replica(node) && !cx.view.trusts(node, self.slot_id)

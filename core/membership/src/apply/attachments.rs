@@ -3,7 +3,7 @@
 use paddock_types::{DiskId, GatewayId, Generation, Position};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Attachment, Disk, GatewayMember, Refusal, Session};
+use crate::{Attachment, Disk, Exclusion, GatewayMember, Refusal, Session};
 
 impl Change<'_> {
     pub(super) fn attach(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
@@ -48,6 +48,30 @@ impl Change<'_> {
             self.give_up_hints(id);
         }
         self.disk_mut(id).attachment = None;
+        self.review_layers(id);
+        Ok(())
+    }
+
+    pub(super) fn mark_clean(&mut self, id: DiskId, generation: Generation) -> Outcome {
+        self.update_if_attached(id, generation, |disk| disk.unclean = false)?;
+        if self.disk(id)?.history.exclusion.is_some() {
+            self.disk_mut(id).history.exclusion = None;
+            self.review_layers(id);
+        }
+        Ok(())
+    }
+
+    /// A node that has been back meanwhile may have passed an orphan write to a replica that was checked before.
+    ///
+    /// An earlier exclusion is replaced. Each of its nodes is either excluded again, or has been checked.
+    pub(super) fn exclude(&mut self, id: DiskId, exclusion: Exclusion) -> Outcome {
+        let Exclusion { ref nodes, since, generation } = exclusion;
+        self.check_attached(id, generation)?;
+        let disk = self.disk(id)?;
+        let earlier = disk.history.exclusion.as_ref().map(|it| (it.generation, it.since));
+        require(disk.unclean && earlier < Some((generation, since)) && since <= self.state.epoch())?;
+        require(nodes.iter().all(|&node| self.state.has_stayed_absent(node, since)))?;
+        self.disk_mut(id).history.exclusion = Some(exclusion);
         self.review_layers(id);
         Ok(())
     }

@@ -20,7 +20,12 @@ pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let behind = present.filter_map(|(node, _)| store_of(reports, node)).filter(|it| it.slots_behind > 0);
     let hinting = BTreeSet::from_iter(behind.filter_map(|store| store.hinted_by));
     let senders = state.gateways().filter(|&(id, it)| (it.live && owes(id)) || hinting.contains(&id));
-    senders.map(|(id, _)| id).chain(unreported(state, reports)).collect()
+    // It is for a disk's gateway to end an exclusion, so that is held against it too.
+    let checking =
+        state.disks_with_exclusions().filter(|disk| state.may_end_exclusion(disk)).filter_map(|disk| {
+            disk.attachment.map(|it| it.gateway).or_else(|| disk.ownership.owner().map(Claim::host))
+        });
+    senders.map(|(id, _)| id).chain(unreported(state, reports)).chain(checking).collect()
 }
 
 /// The gateways whose hints, delivered or lost, are newer than the report of a present node. That node may be behind

@@ -111,6 +111,7 @@ impl Health {
         health.count_slots(state, &mut findings);
         health.add_reports(state, reports, &mut findings);
         findings.behind += hints::unheard(state, reports).len() + hints::unreported(state, reports).len();
+        findings.behind += state.disks_with_exclusions().filter(|disk| state.may_end_exclusion(disk)).count();
         if hints::are_overruled(state, reports, waited) {
             findings.behind = 0;
         }

@@ -3,10 +3,13 @@
 //! When it completes, this node durably has everything that the source had when the session began. It does
 //! not wait for the two digests to become equal, because under live writes they never would.
 
+use std::iter;
 use std::ops::RangeInclusive;
 
 use paddock_store_api::{BlockStore, Done, Op, OpError};
-use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Time, Version};
+use paddock_types::{
+    BlockRange, Blocks, BlocksBuilder, Content, Digest, Epoch, NodeId, ObjectId, Time, Version,
+};
 use paddock_wire::{Part, Query, Refusal, Reply, ReplyBody, Summary};
 
 use super::compare;
@@ -35,7 +38,7 @@ pub(super) struct Session {
     /// The source has a damaged block with a higher stamp than the local copy's.
     pub saw_damage: bool,
     pub saw_acknowledged_damage: bool,
-    /// The source's drive may have failed to read such a block.
+    /// The source's drive may have failed to read such a block, or its copy may be unusable for now.
     pub saw_unreadable: bool,
     pub copies_damage: CopiedDamage,
     pub is_stamps_only: bool,
@@ -189,10 +192,12 @@ impl Session {
             (Step::CompareVersions { object, theirs, epoch }, _) if epoch != cx.view.epoch() => {
                 self.queries.push(Query::Blocks { object, range: theirs.range(), with_data: false });
             }
-            (Step::CompareVersions { object, theirs, .. }, _) if self.is_stamps_only => {
-                self.store(cx, object, theirs)
-            }
             (Step::CompareVersions { object, theirs, .. }, Done::Blocks(ours)) => {
+                let theirs = self.without_excluded(cx, object, &ours, theirs);
+                if self.is_stamps_only {
+                    self.store(cx, object, theirs);
+                    return Ok(());
+                }
                 let missing = compare::missing(&ours, &theirs, cx.tuning.page_blocks);
                 let fetches = missing.to_fetch.into_iter().rev();
                 self.queries.extend(fetches.map(|range| Query::Blocks { object, range, with_data: true }));
@@ -215,6 +220,27 @@ impl Session {
                 self.queries.extend(pages.map(|range| Query::Blocks { object, range, with_data: true }));
             }
         }
+    }
+
+    /// Leaves out the source's versions that may be orphan writes which reads have already ruled out (unclean-disk
+    /// rule). Another replica has each of them that is not.
+    fn without_excluded(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        object: ObjectId,
+        ours: &Blocks,
+        theirs: Blocks,
+    ) -> Blocks {
+        let excluded = cx.view.excluded_copy(object.layer, object.slot).filter(|it| it.node == self.source);
+        let Some(excluded) = excluded else { return theirs };
+        let mut kept = BlocksBuilder::new(theirs.start);
+        for (ours, theirs) in iter::zip(ours.versions(), theirs.versions()) {
+            let is_ruled_out = excluded.rules_out(theirs.stamp, ours.stamp);
+            // If the other replicas' copies are damaged, this one must not be deleted before it can be used.
+            self.saw_unreadable |= is_ruled_out;
+            kept.push(if is_ruled_out { Version::UNWRITTEN } else { theirs }, None);
+        }
+        Blocks { has_unreadable: theirs.has_unreadable, ..kept.finish() }
     }
 
     /// Takes the source's summary of a range, and queues finer queries for the parts that differ.

@@ -226,6 +226,11 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
     totals.add_work(Work::VoterChanges, usize::from(earlier.voters().ne(later.voters())));
     let clean = earlier.disks().filter(|was| was.unclean && later.disk(was.id).is_some_and(|is| !is.unclean));
     totals.add_work(Work::ConsistencyChecks, clean.count());
+    let is_newly_excluded = |disk: &&Disk| {
+        let before = earlier.disk(disk.id).and_then(|it| it.history.exclusion.as_ref());
+        disk.history.exclusion.as_ref().is_some_and(|it| Some(it) != before)
+    };
+    totals.add_work(Work::Exclusions, later.disks().filter(is_newly_excluded).count());
     if earlier.epoch() == later.epoch() {
         return;
     }

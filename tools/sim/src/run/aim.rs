@@ -15,6 +15,8 @@ pub enum Aim {
     LateRollbacks,
     /// Nodes lose data before the last loss is repaired, in every run.
     SecondLosses,
+    /// A replica stops right after it alone has stored a write, and the write's gateway loses its disk.
+    AbsentOrphans,
     /// Every kind of fault occurs in one run.
     EveryFault,
     /// During the faults, the operator pauses and caps recovery, begins maintenance and forces quorums.

@@ -161,6 +161,7 @@ fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_re
     let [absent, ..] = cluster.replicas(block);
     cluster.stop(absent, Ending::Goodbye);
     cluster.stop(old.gateway, Ending::PowerLoss);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
     let new = cluster.take_over(cluster.gateway(2), block);
 
     // Each read stores a zero, in case the absent node has a write of the dead gateway, until there is no space for

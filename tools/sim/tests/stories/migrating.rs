@@ -46,6 +46,7 @@ fn a_guest_that_has_moved_with_an_unclean_disk_settles_what_it_reads() {
     cluster.stop(crashed.gateway, Ending::PowerLoss);
     cluster.lose(unreached);
     cluster.stop(reached, Ending::Goodbye);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.launch(crashed.gateway);
     let source = cluster.open(crashed.gateway, block);
     let moved = open_at_destination(&mut cluster, block);

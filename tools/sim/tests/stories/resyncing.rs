@@ -16,11 +16,16 @@ fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
     moving.await_backfill(&mut cluster);
     let page = cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &moving.remaining_replicas);
     cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &[moving.incoming_replica]);
+    // The take-over starts a repair, which must not be the resync that asks for the page: it would give up on it.
+    let repair = cluster.intercept(Traffic::Resyncs, &moving.remaining_replicas, &[moving.outgoing_replica]);
     orphan_tuesday(&mut cluster, old, block, &[moving.outgoing_replica]);
+    cluster.command(Command::TakeOver { disk: block.disk });
+    cluster.run_for(minutes(1));
+    cluster.release(repair);
     cluster.wait_until(|cluster| cluster.has_intercepted(page));
     moving.hand_over(&mut cluster, block);
 
-    let new = cluster.take_over(cluster.gateway(2), block);
+    let new = cluster.open(cluster.gateway(2), block);
     cluster.wait_until(|cluster| cluster.is_clean(block));
     assert_eq!(cluster.read(new, block), "monday");
     cluster.release(page);

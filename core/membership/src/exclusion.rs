@@ -1,0 +1,92 @@
+//! Rules out the orphan writes of replicas that are absent, without copying any data (unclean-disk rule).
+//!
+//! Suppose that a gateway has died, and that replica C is away. The next gateway makes A and B agree on the top
+//! layer. Every acknowledged write was on one of them, so it is now on both, and so is everything that a read has
+//! returned. Whatever C has beyond that, of an earlier generation, is an orphan write. An [`Exclusion`] records this.
+//!
+//! Reads then need not hear C, nor restamp what they return. In exchange, neither a read nor a resync takes such a
+//! version from C. That lasts until a consistency check of all replicas has outranked C's orphans.
+//!
+//! An exclusion is logged only while its nodes are still absent. So every process has installed it before it takes
+//! another answer from one of them.
+
+use std::ops::Range;
+
+use paddock_types::{Epoch, Generation, LayerId, NodeId, SlotId, Stamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, MemberState, State};
+
+/// What a consistency check has found that had to do without some nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exclusion {
+    /// The nodes that were absent throughout the check, in order.
+    pub nodes: Vec<NodeId>,
+    /// The epoch in which the check began.
+    pub since: Epoch,
+    /// The generation in which it ran. The other replicas have every version of an earlier one that counts.
+    pub generation: Generation,
+}
+
+impl Exclusion {
+    /// Bounds the state. It is more than a zone of a large cluster.
+    pub const MAX_NODES: usize = 512;
+}
+
+/// What an exclusion means for one slot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExcludedCopy {
+    pub node: NodeId,
+    /// The generations of which the copy may have orphan writes that must not show.
+    pub generations: Range<Generation>,
+}
+
+impl ExcludedCopy {
+    /// Whether the copy's stamp must be ignored, given the stamp that the block has elsewhere.
+    pub fn rules_out(&self, stamp: Stamp, elsewhere: Stamp) -> bool {
+        stamp > elsewhere && self.generations.contains(&stamp.generation)
+    }
+}
+
+impl State {
+    /// The excluded copy of a layer in one slot, if there is one.
+    ///
+    /// A copy that was assigned later began empty, and so has no orphans. After an accepted loss, the excluded copy
+    /// may be the last one of an acknowledged write, and counts again.
+    pub fn excluded_copy(&self, layer: LayerId, slot: SlotId) -> Option<ExcludedCopy> {
+        let disk = self.disk_of(self.layer(layer)?.lineage).filter(|disk| disk.top == layer)?;
+        self.excluded_copy_of(disk, slot)
+    }
+
+    /// The same for the disk's top layer, which is the only one that can have orphan writes.
+    pub fn excluded_copy_of(&self, disk: &Disk, slot: SlotId) -> Option<ExcludedCopy> {
+        let Exclusion { nodes, since, generation } = disk.history.exclusion.as_ref()?;
+        if self.loss_accepted_at(slot) > Some(*since) {
+            return None;
+        }
+        let mut replicas = self.slot(slot)?.replicas.into_iter();
+        let node = replicas.find(|it| it.assignment <= *since && nodes.contains(&it.node))?.node;
+        Some(ExcludedCopy { node, generations: self.oldest_writable_generation(disk)..*generation })
+    }
+
+    /// Whether the node is absent, and has been ever since that epoch if it was then.
+    pub fn has_stayed_absent(&self, node: NodeId, since: Epoch) -> bool {
+        self.member(node).is_some_and(|it| !it.state.is_present() && it.rejoin_epoch <= since)
+    }
+
+    /// Whether the disk has an exclusion whose nodes are all back or replaced, so that a check can end it.
+    pub(crate) fn may_end_exclusion(&self, disk: &Disk) -> bool {
+        let is_awaited = |&node: &NodeId| match self.member(node).map(|member| member.state) {
+            Some(MemberState::Away) => true,
+            Some(MemberState::Out) => self.slot_count(node) > 0,
+            _ => false,
+        };
+        disk.history.exclusion.as_ref().is_some_and(|it| !it.nodes.iter().any(is_awaited))
+    }
+
+    /// The disks of which an excluded copy may have an orphan write in place of an acknowledged one.
+    pub(crate) fn disks_with_exclusions(&self) -> impl Iterator<Item = &Disk> {
+        let disks = self.background_jobs.iter().filter_map(|&disk| self.disk(disk));
+        disks.filter(|disk| disk.history.exclusion.is_some())
+    }
+}

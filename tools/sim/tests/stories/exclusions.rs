@@ -1,0 +1,329 @@
+//! While a replica is absent, the reads of an unclean disk copy nothing, and still never change their mind about an
+//! orphan write on that replica (unclean-disk rule).
+
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Command, Intent};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
+
+use crate::full_cluster::{SMALL_BYTES, fill};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
+
+fn write_blocks(cluster: &mut Cluster, guest: Guest, first: Block, blocks: u64) {
+    let write = cluster.begin_long_write(guest, first, blocks, "tuesday");
+    assert_eq!(cluster.finish(write), Ok(""));
+    cluster.settle();
+}
+
+fn snapshot(cluster: &mut Cluster, block: Block) {
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.settle();
+}
+
+/// As [`monday`], on three stores of 64 blocks.
+fn small_cluster() -> (Cluster, Guest, Block) {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.settle();
+    }
+    (cluster, guest, block)
+}
+
+/// Leaves an orphan write on one replica alone, stops that, and opens the disk elsewhere.
+fn take_over_without(absent: HostId, cluster: &mut Cluster, old: Guest, block: Block) -> Guest {
+    orphan_tuesday(cluster, old, block, &[absent]);
+    cluster.stop(absent, Ending::Goodbye);
+    cluster.take_over(cluster.gateway(2), block)
+}
+
+fn is_excluded(cluster: &Cluster, block: Block) -> bool {
+    cluster.disk(block).history.exclusion.is_some()
+}
+
+/// Starts an excluded replica, and holds up the check that would end its exclusion.
+fn start_unchecked(cluster: &mut Cluster, excluded: HostId, block: Block) -> Interception {
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.start(excluded);
+    cluster.run_for(minutes(2));
+    checks
+}
+
+#[test]
+fn a_node_that_reboots_while_a_gateway_crashes_does_not_fetch_what_guests_only_read() {
+    const BLOCKS: u64 = 64;
+    let (mut cluster, guest, block) = monday(Sim::new());
+    write_blocks(&mut cluster, guest, block, BLOCKS);
+    let [.., rebooting] = cluster.replicas(block);
+    cluster.stop(rebooting, Ending::Goodbye);
+    cluster.stop(guest.gateway, Ending::Kill);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    for number in 0..BLOCKS {
+        assert_eq!(cluster.read(guest, block.plus(number)), "tuesday");
+    }
+    cluster.start(rebooting);
+    cluster.settle();
+
+    let fetched = cluster.counters(rebooting).resync_received_bytes.total();
+    assert!(fetched < BLOCKS * 4096 / 4, "it missed no write, and fetched {fetched}");
+}
+
+#[test]
+fn reads_need_no_space_while_a_node_is_away_and_a_gateway_has_crashed() {
+    const BLOCKS: u64 = 20;
+    let (mut cluster, guest, block) = small_cluster();
+    write_blocks(&mut cluster, guest, block, BLOCKS);
+    snapshot(&mut cluster, block);
+    fill(&mut cluster, guest, block.plus(BLOCKS));
+    cluster.settle();
+    cluster.stop(cluster.replicas(block)[2], Ending::Goodbye);
+    cluster.stop(guest.gateway, Ending::Kill);
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let waits = (0..BLOCKS).any(|number| {
+        let read = cluster.begin_read(guest, block.plus(number));
+        cluster.stalls(read)
+    });
+    assert!(!waits, "a read waits for space");
+}
+
+#[test]
+fn a_clone_takes_no_space_for_what_is_read_while_a_node_is_away_and_a_gateway_has_crashed() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    snapshot(&mut cluster, block);
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    cluster.open(guest.gateway, clone);
+    let [present, _, absent] = cluster.replicas(clone);
+    let objects = cluster.objects_on(present);
+    cluster.stop(absent, Ending::Kill);
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.id(absent)));
+
+    let guest = cluster.take_over(cluster.gateway(2), clone);
+    assert_eq!(cluster.read(guest, clone), "monday");
+    assert_eq!(cluster.objects_on(present), objects);
+}
+
+#[test]
+fn a_read_that_an_exclusion_overtakes_copies_nothing() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, _, absent] = cluster.replicas(block);
+    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    let new = take_over_without(absent, &mut cluster, old, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(checks));
+    let proposals = cluster.intercept(Traffic::Events, &[new.gateway], &cluster.everyone());
+    cluster.release(checks);
+    cluster.run_for(MOMENT);
+    let slow_read = cluster.intercept(Traffic::Io, &[new.gateway], &[first]);
+    let read = cluster.begin_read(new, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(slow_read));
+    let writes = cluster.intercept_all(Traffic::Writes);
+
+    cluster.release(proposals);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    cluster.run_for(MOMENT);
+    cluster.release(slow_read);
+    cluster.wait_until(|cluster| cluster.has_ended(read) || cluster.has_intercepted(writes));
+    assert!(!cluster.has_intercepted(writes), "the read has restamped");
+}
+
+#[test]
+fn neither_a_read_nor_a_resync_takes_an_orphan_write_from_an_excluded_replica() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, second, lucky] = cluster.replicas(block);
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    assert_eq!(cluster.read(new, block), "monday");
+
+    start_unchecked(&mut cluster, lucky, block);
+    assert_eq!(cluster.copy_on(lucky, block), Some("tuesday"));
+    assert_eq!(cluster.read(new, block), "monday");
+    assert_eq!(cluster.read_from(&[first, second], new, block), "monday");
+    assert_eq!(cluster.read_from(&[first, lucky], new, block), "monday");
+}
+
+#[test]
+fn an_excluded_orphan_write_is_outranked_although_no_guest_has_the_disk_when_its_replica_returns() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, _, lucky] = cluster.replicas(block);
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    assert_eq!(cluster.read(new, block), "monday");
+    cluster.close(new);
+
+    let checks = start_unchecked(&mut cluster, lucky, block);
+    assert!(cluster.health(first).slots.degraded > 0, "monday has only two copies");
+    cluster.release(checks);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    cluster.wait_for_copy(lucky, block, "monday");
+}
+
+#[test]
+fn a_write_that_an_excluded_replica_acknowledged_is_on_both_others() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, behind, absent] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&[first, absent], old, block, "tuesday");
+    cluster.stop(old.gateway, Ending::Kill);
+    cluster.stop(absent, Ending::Goodbye);
+
+    cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    assert_eq!(cluster.copy_on(behind, block), Some("tuesday"));
+}
+
+#[test]
+fn a_write_under_way_does_not_hide_from_the_check_that_a_replica_is_behind() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, behind, absent] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&[first, absent], old, block, "tuesday");
+    cluster.stop(old.gateway, Ending::Kill);
+    cluster.stop(absent, Ending::Goodbye);
+    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.intercept(Traffic::Writes, &[new.gateway], &[behind]);
+    cluster.begin_write(new, block, "wednesday");
+    cluster.wait_for_copy(first, block, "wednesday");
+
+    cluster.release(checks);
+    let is_excluded = cluster.comes_within(minutes(1), |cluster| is_excluded(cluster, block));
+    assert!(!is_excluded, "a read of the other two replicas would return monday");
+}
+
+#[test]
+fn a_replica_that_has_been_back_since_the_check_is_not_excluded() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let [.., lucky] = cluster.replicas(block);
+    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(checks));
+    let proposals = cluster.intercept(Traffic::Events, &[new.gateway], &cluster.everyone());
+    cluster.release(checks);
+    cluster.run_for(MOMENT);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.start(lucky);
+    cluster.stop(lucky, Ending::Goodbye);
+
+    cluster.release(proposals);
+    assert!(!cluster.comes_within(minutes(1), |cluster| is_excluded(cluster, block)));
+}
+
+#[test]
+fn an_exclusion_does_not_cover_the_orphan_writes_of_a_later_gateway() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, second, lucky] = cluster.replicas(block);
+    let new = take_over_without(lucky, &mut cluster, old, block.plus(1));
+    start_unchecked(&mut cluster, lucky, block);
+    cluster.intercept_all(Traffic::Resyncs);
+    orphan_tuesday(&mut cluster, new, block, &[lucky]);
+
+    let newest = cluster.take_over(first, block);
+    assert_eq!(cluster.read_from(&[first, second], newest, block), "monday");
+    assert_eq!(cluster.read_from(&[first, lucky], newest, block), "monday");
+}
+
+#[test]
+fn an_excluded_orphan_write_does_not_hide_a_sealed_block_that_another_replica_has_missed() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, behind, lucky] = cluster.replicas(block);
+    let lagging = cluster.intercept(Traffic::Resyncs, &[behind], &[first, lucky]);
+    cluster.intercept(Traffic::Writes, &cluster.nodes(), &[behind]);
+    cluster.write_to(&[first, lucky], old, block, "sunday");
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    start_unchecked(&mut cluster, lucky, block);
+    assert_eq!(cluster.copy_on(behind, block), Some("monday"));
+
+    let late = cluster.intercept(Traffic::Io, &[new.gateway], &[first]);
+    let read = cluster.begin_read(new, block);
+    assert!(cluster.stalls(read));
+    cluster.release(late);
+    cluster.release(lagging);
+    assert_eq!(cluster.finish(read), Ok("sunday"));
+}
+
+#[test]
+fn an_excluded_orphan_write_does_not_pass_for_a_flattening_s_copy() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    snapshot(&mut cluster, block);
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let old = cluster.open(guest.gateway, clone);
+    let [_, behind, lucky] = cluster.replicas(clone);
+    take_over_without(lucky, &mut cluster, old, clone);
+    start_unchecked(&mut cluster, lucky, clone);
+
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept(Traffic::Writes, &cluster.nodes(), &[behind]);
+    cluster.command(Command::Flatten { disk: clone.disk });
+    let is_flat = |cluster: &Cluster| cluster.state().base(cluster.disk(clone).top).is_none();
+    assert!(!cluster.comes_within(minutes(1), is_flat), "monday has one copy");
+}
+
+#[test]
+fn a_replica_that_is_rebuilt_or_backfilled_takes_no_orphan_write_from_an_excluded_one() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let [wiped, drained, lucky] = cluster.replicas(block);
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    assert_eq!(cluster.read(new, block), "monday");
+    start_unchecked(&mut cluster, lucky, block);
+
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), cluster.slot_id(block)));
+    set_intent(&mut cluster, drained, Intent::Drain);
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&drained));
+    for replica in cluster.replicas(block).into_iter().filter(|&replica| replica != lucky) {
+        assert_eq!(cluster.copy_on(replica, block), Some("monday"));
+    }
+}
+
+#[test]
+fn an_excluded_replica_s_copy_is_kept_when_the_loss_of_both_others_is_accepted() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let [first, second, last] = cluster.replicas(block);
+    let new = take_over_without(last, &mut cluster, old, block.plus(1));
+    let checks = start_unchecked(&mut cluster, last, block);
+    cluster.close(new);
+    for node in [first, second] {
+        cluster.wipe(node);
+    }
+    for node in [first, second] {
+        cluster.start(node);
+    }
+
+    cluster.accept_loss();
+    cluster.release(checks);
+    cluster.wait_for_copy(first, block, "monday");
+}
+
+#[test]
+fn an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_exclusion() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let replicas @ [.., lucky] = cluster.replicas(block);
+    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    cluster.run_for(minutes(1));
+    let is_follower = |node: &HostId| !replicas.contains(node) && Some(*node) != cluster.leader();
+    let stale = cluster.voters().into_iter().find(is_follower).unwrap();
+    let events = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]);
+    cluster.release(checks);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read(new, block), "monday");
+
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.lose(events);
+    for node in cluster.nodes_but(&[stale]) {
+        cluster.lose_log(node);
+    }
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(stale);
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    cluster.run_for(minutes(1));
+    let newest = cluster.open(new.gateway, block);
+    expect_failure("promise 6", || assert_eq!(cluster.read(newest, block), "monday"));
+}
