@@ -35,3 +35,8 @@ None.
 ## Test
 
 `connections_of_one_client_overwrite_each_other_s_data_and_stay_open`, which is expected to fail.
+
+## Also seen
+
+The same rule hangs up on a new connection over TCP whose predecessor's writes are still arriving, since the close waits behind them. Under a load average of 120 that met 7 of 4,135 reconnections before
+[relayed clients were told apart](replaced-guest-writes-over-tcp-or-a-proxy.md), and 5 of 3,922 after. The audit's `nbd_over_tcp` does not reconnect there, and failed once in four runs for it.
