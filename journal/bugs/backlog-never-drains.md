@@ -22,4 +22,4 @@ A disk that turns greedy is throttled only down to a quarter above its earlier r
 
 ## Attack
 
-Only read. Arrears have no bound, so a disk that keeps a backlog and gets less than five quarters of its former rate never counts as busy. That costs its neighbours some latency, and stops nobody.
+Only read. Arrears had [no bound](arrears-have-no-bound.md).

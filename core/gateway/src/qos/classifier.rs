@@ -22,6 +22,9 @@ use super::Fairness;
 const RATE_PERIODS: u64 = 16;
 /// Arrears grow this much faster than the usual rate, so that a backlog shrinks although that is an estimate.
 const ARREARS_PERCENT: u64 = 125;
+/// Arrears are at most this many seconds of work at the usual rate. A disk with a longer backlog is then throttled
+/// down to the rate at which arrears grow, and so still works it off.
+const MAX_ARREARS_SECONDS: u64 = 10;
 
 #[derive(Debug)]
 pub(super) struct LoadClassifier {
@@ -93,7 +96,8 @@ impl LoadClassifier {
             self.arrears = 0;
         } else {
             let usual_work = self.usual_rate.saturating_mul(micros) / 1_000_000;
-            self.arrears = (self.arrears + usual_work * ARREARS_PERCENT / 100).saturating_sub(work);
+            let arrears = (self.arrears + usual_work * ARREARS_PERCENT / 100).saturating_sub(work);
+            self.arrears = arrears.min(self.usual_rate * MAX_ARREARS_SECONDS);
         }
         self.quiet_allowance = if backlogged_for <= eighth {
             fairness.quiet_allowance
@@ -156,5 +160,24 @@ mod tests {
         assert!(!is_busy_after(1, 3000, true, 400));
         assert!(!is_busy_after(2000, 1, true, 1000), "it is throttled before it has caught up");
         assert!(is_busy_after(2000, 1, true, 1000), "it wants more than the stall explains");
+    }
+
+    #[test]
+    fn a_disk_that_was_slow_for_an_hour_is_soon_busy_and_is_still_not_held_below_its_usual_rate() {
+        let (fairness, mut now) = (Fairness::default(), Time::ZERO);
+        let mut classifier = LoadClassifier::new(now, &fairness);
+        let mut is_busy_after = |seconds: u32, is_backlogged, work| {
+            for _ in 0..seconds * 1000 {
+                now += Duration::from_millis(1);
+                classifier.count(now, is_backlogged);
+                classifier.worked(now, work, &fairness);
+            }
+            classifier.is_busy()
+        };
+        assert!(!is_busy_after(10, false, 400));
+        assert!(!is_busy_after(3600, true, 100));
+
+        assert!(is_busy_after(10, true, 1000), "its neighbours go unprotected for as long as it was slow");
+        assert!(!is_busy_after(1, true, 400), "it is throttled so far that its backlog never shrinks");
     }
 }
