@@ -3,6 +3,7 @@
 mod cluster;
 
 use cluster::*;
+use paddock_known_issue::expect_failure;
 use paddock_membership::*;
 use paddock_types::*;
 
@@ -263,4 +264,41 @@ fn a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away() {
         }
         cluster.settle();
     }
+}
+
+/// One slot in sixteen is in use, and a quarter of those are stalled.
+fn with_stalled_slots() -> Cluster {
+    let mut cluster = Cluster::new(6, 3);
+    cluster.command(Command::CreateDisk { name: "large".into(), size: Disk::MAX_BYTES }).unwrap();
+    cluster.stop("n1");
+    cluster.stop("n3");
+    assert!(has_stalled_slot(&cluster, "large"));
+    cluster
+}
+
+fn has_stalled_slot(cluster: &Cluster, disk: &str) -> bool {
+    cluster.disk(disk).slots().into_iter().any(|slot| cluster.state.is_stalled(slot))
+}
+
+#[test]
+fn a_new_disk_shares_no_stalled_slot_with_other_disks() {
+    let mut cluster = with_stalled_slots();
+    for name in (0..50).map(|number| format!("new-{number}")) {
+        cluster.command(Command::CreateDisk { name: name.clone(), size: 64 * GIB }).unwrap();
+        assert!(!has_stalled_slot(&cluster, &name), "{name} is stalled from the start");
+    }
+}
+
+#[test]
+fn a_disk_that_is_very_large_or_grows_gets_no_stalled_slot() {
+    let mut cluster = with_stalled_slots();
+    cluster.command(Command::CreateDisk { name: "huge".into(), size: Disk::MAX_BYTES }).unwrap();
+    cluster.command(Command::CreateDisk { name: "grown".into(), size: GIB }).unwrap();
+    cluster.command(Command::GrowDisk { disk: cluster.disk("grown").id, size: 4096 * GIB }).unwrap();
+
+    expect_failure("stalled although", || {
+        for name in ["huge", "grown"] {
+            assert!(!has_stalled_slot(&cluster, name), "{name} is stalled although it was never written");
+        }
+    });
 }
