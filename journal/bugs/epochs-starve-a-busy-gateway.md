@@ -14,7 +14,7 @@ A gateway reports the longest round trip that an epoch has wasted lately. The le
 
 ## Cost
 
-One slow gateway, or one that lies, slows every move and rebuild to one batch in two leases at worst. A gateway whose round trips take longer than that can still starve. Heartbeats have a new field. The obsolete copies of requests are still sent, within each replica's window.
+One slow gateway, or one that lies, slows every move and rebuild to one batch in two leases at worst. Longer round trips [have since been allowed for](epochs-starve-a-slow-resync.md). Heartbeats have a new field. The obsolete copies of requests are still sent, within each replica's window.
 
 ## Test
 

@@ -24,6 +24,8 @@ pub struct Overtaken {
     /// The most that `longest` may become in `epoch`.
     limit: Duration,
     epoch: Epoch,
+    /// The last round trip that counted, and when it ended.
+    last: (Duration, Time),
 }
 
 impl Overtaken {
@@ -34,8 +36,14 @@ impl Overtaken {
             (self.epoch, self.limit) = (epoch, 2 * longest + GROWTH);
         }
         if round_trip >= longest / 2 {
+            // Two long round trips, one after the other, are no single pause.
+            if longest > Duration::ZERO && self.last.1 + round_trip / 2 <= now {
+                self.limit = self.limit.max(self.last.0);
+            }
+            self.last = (round_trip, now);
             self.longest = longest.max(round_trip.min(self.limit));
-            self.until = now + (self.longest * MEMORY_FACTOR).max(MIN_MEMORY);
+            // The figure must last until the next answer, or it would never grow to a very long round trip.
+            self.until = now + (self.longest.max(round_trip) * MEMORY_FACTOR).max(MIN_MEMORY);
         }
     }
 

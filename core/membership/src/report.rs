@@ -48,12 +48,6 @@ pub struct Report {
 }
 
 impl Report {
-    /// The longest round trip that an epoch has wasted lately, of a guest's request or of a resync's.
-    pub fn overtaken_round_trip(&self) -> Duration {
-        let of_resyncs = self.store.map_or(Duration::ZERO, |store| store.overtaken_round_trip);
-        self.gateway.overtaken_round_trip.max(of_resyncs)
-    }
-
     /// The part of this report that may be believed from a standalone gateway, which is not trusted. Such a
     /// gateway has no store, resyncs nothing, and knows only of the disks that it may read.
     #[must_use]

@@ -107,8 +107,9 @@ impl Session {
         if same_source && same_slot { Ok(()) } else { Err(Failure::Obsolete) }
     }
 
-    pub(super) fn has_query_ready(&self, cx: &Context<impl BlockStore>) -> bool {
-        !self.queries.is_empty() && self.in_flight < cx.tuning.max_steps_per_session
+    /// The query to send next, unless the session has enough in flight.
+    pub(super) fn ready_query(&self, cx: &Context<impl BlockStore>) -> Option<Query> {
+        self.queries.last().copied().filter(|_| self.in_flight < cx.tuning.max_steps_per_session)
     }
 
     pub(super) fn next_query(&mut self) -> Query {

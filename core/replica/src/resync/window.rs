@@ -4,6 +4,9 @@
 //! between epochs, every answer is, and the repeats keep the queue full. So the window is halved when an epoch
 //! overtakes a slow answer, and grows again with useful ones. If even a single query takes too long, the leader is
 //! asked for longer gaps, as it is by a gateway.
+//!
+//! Queries for data have a second window, which begins at one. Otherwise the first flight over a very slow link could
+//! take many minutes, and an epoch would waste all of it.
 
 use std::time::Duration;
 
@@ -25,11 +28,30 @@ pub(super) struct Window {
     /// The slow but useful answers since the limit last changed.
     useful_answers: usize,
     overtaken: Overtaken,
+    /// How many queries for data may be in flight besides the first, for each source and priority.
+    further_pages: usize,
 }
 
 impl Window {
     pub(super) fn has_room(&self, in_flight: usize) -> bool {
         self.limit.is_none_or(|limit| in_flight < limit)
+    }
+
+    pub(super) fn has_room_for_page(&self, pages_in_flight: usize) -> bool {
+        pages_in_flight <= self.further_pages
+    }
+
+    /// Takes the answer to a query for data. That window doubles with each round trip, until a queue builds up.
+    pub(super) fn page_answered(&mut self, cx: &Context<impl BlockStore>, (sent_at, sent_in): (Time, Epoch)) {
+        let took = cx.now - sent_at;
+        if self.further_pages == 0 && sent_in != cx.view.epoch() && took >= cx.tuning.resend_interval {
+            self.overtaken.observe(cx.now, cx.view.epoch(), took);
+        }
+        self.further_pages = if took < cx.tuning.resend_interval {
+            (self.further_pages + 1).min(cx.tuning.max_sessions * cx.tuning.max_steps_per_session)
+        } else {
+            self.further_pages.saturating_sub(1)
+        };
     }
 
     /// Takes the answer to a query that was sent at this time and in this epoch, and is one of `in_flight`.

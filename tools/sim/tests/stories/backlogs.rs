@@ -6,7 +6,7 @@ use paddock_gateway::Tuning;
 use paddock_membership::Command;
 use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
 
-use crate::monday;
+use crate::{minutes, monday};
 
 #[test]
 fn reads_in_the_queue_of_a_slow_replica_are_not_sent_again() {
@@ -92,24 +92,37 @@ fn one_dropped_request_while_a_replica_is_away_does_not_open_the_window_of_a_dis
 
 #[test]
 fn a_guest_on_a_slow_link_makes_progress_while_a_rebalance_makes_epochs() {
-    const ROUND_TRIP: Duration = Duration::from_millis(600);
+    write_beside_a_rebalance(1 << 40, |_| Duration::from_millis(600));
+}
+
+#[test]
+fn a_guest_makes_progress_beside_a_rebalance_although_its_round_trips_take_longer_than_two_leases() {
+    write_beside_a_rebalance(6 << 40, |lease| lease * 3);
+}
+
+fn write_beside_a_rebalance(bytes_to_move: u64, round_trip_by_lease: impl Fn(Duration) -> Duration) {
     let sim = Sim::new().nodes(4).tune(|it| it.consensus.balancer.max_moves = 1);
     let (mut cluster, guest, block) = monday(sim);
-    cluster.create_disk_of("large", 1 << 40);
+    cluster.create_disk_of("large", bytes_to_move);
     cluster.command(Command::SetWeight { node: cluster.id(cluster.nodes()[0]), weight: 1000 });
     cluster.wait_until(|cluster| cluster.state().moves().next().is_some());
 
-    // Requests and answers are held back in turn, so no answer comes sooner than `ROUND_TRIP`.
+    // Requests and answers are held back in turn, so no answer comes sooner than the round trip.
     let mut requests = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
     let (write, first_epoch) = (cluster.begin_write(guest, block, "tuesday"), cluster.state().epoch());
     for _ in 0..20 {
         let answers = cluster.intercept(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
         cluster.release(requests);
         requests = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
-        cluster.run_for(ROUND_TRIP);
+        cluster.run_for(round_trip_by_lease(cluster.lease()));
         cluster.release(answers);
         cluster.run_for(Duration::from_millis(10));
+        if cluster.has_ended(write) && cluster.state().epoch().0 > first_epoch.0 + 3 {
+            break;
+        }
     }
     assert!(cluster.state().epoch().0 > first_epoch.0 + 3, "the rebalance goes on too");
     assert!(cluster.has_ended(write), "the epochs have starved the write");
+    let is_moving = |cluster: &Cluster| cluster.state().moves().next().is_some();
+    assert!(cluster.comes_within(minutes(1), is_moving), "the rebalance ended too early to be in the way");
 }

@@ -246,7 +246,7 @@ fn a_catch_up_over_a_slow_link_stores_nearly_all_that_the_link_carries() {
 }
 
 /// As [`miss_writes_behind_a_slow_link`], and the replica then starts while slots move one at a time.
-pub(crate) fn catch_up_beside_a_rebalance(bytes_per_second: u64) -> (Cluster, HostId, Duration) {
+fn catch_up_beside_a_rebalance(bytes_per_second: u64) -> (Cluster, HostId, Duration) {
     let sim = Sim::new().nodes(7).tune(|it| it.consensus.balancer.max_moves = 1);
     let mut cluster = sim.auditing_one_write_in(1000).start();
     let (slow, at_full_rate) = miss_writes_behind_a_slow_link(&mut cluster, bytes_per_second);
@@ -276,4 +276,17 @@ fn a_catch_up_over_a_slow_link_ends_while_a_rebalance_makes_epochs() {
             "the rebalance ended too early to be in the way"
         );
     }
+}
+
+#[test]
+fn a_resync_gets_on_beside_a_rebalance_although_one_page_takes_longer_than_two_leases() {
+    let (mut cluster, slow, _) = catch_up_beside_a_rebalance(8 << 10);
+    // The link carries 18 pages in this time.
+    cluster.run_for(minutes(5));
+
+    let first = Block { disk: cluster.state().disk_named("web-1").unwrap().id, number: 0 };
+    let pages =
+        (0..16).flat_map(|object| (0..8).map(move |page| object * u64::from(OBJECT_BLOCKS) + page * 32));
+    let stored = pages.filter(|&number| cluster.copy_on(slow, first.plus(number)) == Some("monday")).count();
+    assert!(stored >= 6, "only {stored} pages are stored");
 }

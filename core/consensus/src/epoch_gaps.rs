@@ -1,0 +1,111 @@
+//! How long the leader holds back an epoch that can wait, so that slow requests complete between two epochs.
+//!
+//! Each epoch restarts all requests. So gateways and resyncs report the longest round trip that one has wasted lately,
+//! and the leader leaves a longer gap than that.
+//!
+//! A resync's report is believed. A gateway may lie, so it gets a *long* gap, one of over two leases, only after it has
+//! done without for as long. It can then at most halve the pace of recovery again, and never stop that.
+
+use std::mem;
+use std::time::Duration;
+
+use paddock_membership::{Event, Report, Reports, State};
+use paddock_types::Time;
+
+const ROUND_TRIPS_PER_GAP: u32 = 2;
+/// The longest ordinary gap before moves and rebuilds.
+const ORDINARY_GAP_LEASES: u32 = 2;
+/// The longest gap before the changes to a disk, for which an operator's command waits.
+const MAX_DISK_GAP: Duration = Duration::from_secs(2);
+/// An older report may be of a process that has ended.
+const MAX_REPORT_AGE: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(crate) struct EpochGaps {
+    for_resyncs: Duration,
+    for_gateways: Duration,
+    /// Since when gateways have asked for a long gap, and not had one.
+    denied_since: Option<Time>,
+    last_batch_at: Time,
+}
+
+impl EpochGaps {
+    pub(crate) fn observe(&mut self, reports: &Reports) {
+        let gap = |round_trip: fn(&Report) -> Duration| {
+            let recent = reports.values().filter(|received| received.age < MAX_REPORT_AGE);
+            let longest = recent.map(|received| round_trip(&received.report)).max();
+            longest.unwrap_or_default().saturating_mul(ROUND_TRIPS_PER_GAP)
+        };
+        self.for_resyncs = gap(|report| report.store.map_or(Duration::ZERO, |it| it.overtaken_round_trip));
+        self.for_gateways = gap(|report| report.gateway.overtaken_round_trip);
+    }
+
+    /// The gap to leave before a paced event.
+    pub(crate) fn before(&self, event: &Event, state: &State) -> Duration {
+        let wanted = self.for_resyncs.max(self.for_gateways);
+        let ordinary = wanted.min(longest_ordinary(state));
+        match event {
+            Event::Arrive(_) | Event::Leave { .. } | Event::CaughtUp { .. } | Event::Quiesced { .. } => {
+                Duration::ZERO
+            }
+            _ if state.makes_epoch_for_a_disk(event) => wanted.min(MAX_DISK_GAP),
+            // Guests wait for these.
+            Event::Rebuilt { slots, .. } | Event::RebuiltStamps { slots, .. }
+                if wanted > ordinary && slots.iter().any(|&slot| state.is_stalled(slot)) =>
+            {
+                ordinary
+            }
+            _ => ordinary.max(self.for_resyncs).max(self.long_gap(state).unwrap_or_default()),
+        }
+    }
+
+    /// Notes a batch of paced events.
+    pub(crate) fn batch_taken(&mut self, now: Time, state: &State) {
+        // This goes by what has happened, because a gateway can change its request at any moment.
+        let has_had_long_gap = now > mem::replace(&mut self.last_batch_at, now) + 2 * longest_ordinary(state);
+        if self.for_gateways <= longest_ordinary(state) {
+            self.denied_since = None;
+        } else if has_had_long_gap || self.denied_since.is_none() {
+            self.denied_since = Some(now);
+        }
+    }
+
+    /// The long gap that gateways have earned. No gateway may hold anything up beyond the grace period.
+    fn long_gap(&self, state: &State) -> Option<Duration> {
+        let gap = self.for_gateways.min(state.settings().grace);
+        self.denied_since.is_some_and(|since| since + gap <= self.last_batch_at).then_some(gap)
+    }
+}
+
+fn longest_ordinary(state: &State) -> Duration {
+    state.settings().lease * ORDINARY_GAP_LEASES
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_membership::{Rebalance, Settings};
+
+    use super::*;
+
+    #[test]
+    fn a_gateway_that_lies_about_its_round_trips_cannot_stop_recovery() {
+        let state = State::genesis(Settings::default());
+        let (moves, ordinary) = (Event::Rebalance(Rebalance::default()), longest_ordinary(&state));
+        for (asked, asks_for_more_at_last) in
+            [(ordinary * 5, false), (ordinary * 5, true), (Duration::MAX, false)]
+        {
+            let (mut gaps, mut now, mut longest) = (EpochGaps::default(), Time::ZERO, Duration::ZERO);
+            for _ in 0..1000 {
+                gaps.for_gateways = asked;
+                let gap = gaps.before(&moves, &state);
+                (now, longest) = (now + gap, longest.max(gap));
+                if asks_for_more_at_last {
+                    gaps.for_gateways = Duration::MAX;
+                }
+                gaps.batch_taken(now, &state);
+            }
+            assert_eq!(longest, asked.min(state.settings().grace));
+            assert!(now <= Time::ZERO + ordinary * 2000, "the batches took until {now:?}");
+        }
+    }
+}
