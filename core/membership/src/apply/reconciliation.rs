@@ -13,7 +13,9 @@ impl Change<'_> {
         let history = &self.state.disk(id).expect("the event was checked to name a disk").history;
         let is_unreconciled = |&layer: &LayerId| self.state.unreconciled_since([layer]).is_some();
         let unreconciled = history.sealed.iter().copied().find(is_unreconciled);
-        let uninspected = history.sealed.iter().copied().find(|layer| history.left_out.contains_key(layer));
+        // The inspection of a layer under a reopened one may end only with its coalesce, which may need another's.
+        let uninspected = history.sealed.iter().copied().filter(|layer| history.left_out.contains_key(layer));
+        let uninspected = uninspected.min_by_key(|&layer| self.state.lies_under_reopened(layer));
         let reconciliation =
             self.continued(history.reconciliation, unreconciled.map(|it| (TransferSource::Replicas(it), it)));
         let inspection =

@@ -328,6 +328,23 @@ fn the_only_snapshot_s_space_is_freed_while_a_replica_is_left_out() {
 }
 
 #[test]
+fn a_coalesce_s_destination_is_inspected_before_the_source_that_lies_under_it() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block, "tuesday");
+    cluster.settle();
+    cluster.stop(cluster.replicas(block)[0], Ending::Goodbye);
+    cluster.intercept(Traffic::Writes, &cluster.nodes(), &cluster.nodes());
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.wait_until(|cluster| !cluster.disk(block).history.left_out.is_empty());
+
+    let reopened = take_snapshot(&mut cluster, block, "second");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(reopened));
+
+    assert_eq!(cluster.disk(block).history.inspection.map(|it| it.into), Some(reopened));
+}
+
+#[test]
 fn a_disk_that_is_rolled_back_does_not_change_when_the_snapshot_is_removed_and_the_replica_returns() {
     let mut cluster = Sim::new().start();
     let block = cluster.create_disk("web-1");
