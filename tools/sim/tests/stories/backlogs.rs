@@ -97,7 +97,8 @@ fn a_guest_on_a_slow_link_makes_progress_while_a_rebalance_makes_epochs() {
 
 #[test]
 fn a_guest_makes_progress_beside_a_rebalance_although_its_round_trips_take_longer_than_two_leases() {
-    write_beside_a_rebalance(6 << 40, |lease| lease * 3);
+    // Only every other batch of moves makes an epoch, so this must be over twice the ordinary gap.
+    write_beside_a_rebalance(6 << 40, |lease| lease * 6);
 }
 
 fn write_beside_a_rebalance(bytes_to_move: u64, round_trip_by_lease: impl Fn(Duration) -> Duration) {
