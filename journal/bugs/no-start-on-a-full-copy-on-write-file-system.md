@@ -10,7 +10,7 @@ A start must write, and counted on overwriting space that stays allocated.
 
 ## Fix
 
-A node keeps a ballast as large as its overflow area, and shortens it by 4 MiB whenever a start finds no space. In a running node, the store and the event log each give up at most half of what they find,
+A node keeps a ballast as large as its overflow area, and shortens it by 1 MiB whenever a start finds no space. It is allocated in those steps too: as one extent, btrfs freed none of it until all was gone. In a running node, the store and the event log each give up at most half of what they find,
 and only when a write of theirs has failed. Giving it up as soon as the file system is full only fed the program that was filling it.
 A plain file would not have done on btrfs, because the snapshot that causes the trouble would keep its blocks.
 There it is in a subvolume, which snapshots leave out. On ZFS it is written with incompressible data; that has not been tried on ZFS itself.

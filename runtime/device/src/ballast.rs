@@ -23,8 +23,10 @@ const BTRFS_MAGIC: u32 = 0x9123_683e;
 const ZFS_MAGIC: u32 = 0x2fc1_2fc1;
 /// The inode number of the root of every btrfs subvolume.
 const SUBVOLUME_INODE: u64 = 256;
-/// How much is given up at a time.
-const STEP_BYTES: u64 = 4 << 20;
+/// The ballast is allocated and given up in steps of this size. btrfs frees an allocation only as a whole.
+const STEP_BYTES: u64 = 1 << 20;
+/// Allocating this many steps holds up the event loop for a few milliseconds.
+const MAX_STEPS_AT_ONCE: usize = 32;
 /// The least time between two releases by a running node, so that the write that waits can use the first.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 /// How much is written at a time where space cannot be allocated. It holds up the event loop.
@@ -48,6 +50,7 @@ impl Ballast {
     /// Brings the ballast closer to this length, unless it would take more than a quarter of `free_bytes`.
     pub(crate) fn grow(&mut self, wanted_bytes: u64, free_bytes: u64) -> io::Result<()> {
         let length = fs::symlink_metadata(self.file_path()).map_or(0, |found| found.len());
+        let wanted_bytes = wanted_bytes / STEP_BYTES * STEP_BYTES;
         if length >= wanted_bytes || wanted_bytes - length > free_bytes / 4 {
             return Ok(());
         }
@@ -63,7 +66,10 @@ impl Ballast {
         let allocated = if is(file_system, ZFS_MAGIC) {
             Err(Errno::OPNOTSUPP)
         } else {
-            rustix::fs::fallocate(&file, FallocateFlags::empty(), length, wanted_bytes - length)
+            let steps = length / STEP_BYTES..wanted_bytes / STEP_BYTES;
+            let allocate =
+                |step| rustix::fs::fallocate(&file, FallocateFlags::empty(), step * STEP_BYTES, STEP_BYTES);
+            steps.take(MAX_STEPS_AT_ONCE).try_for_each(allocate)
         };
         match allocated {
             Err(Errno::OPNOTSUPP) => file.write_all_at(&incompressible(length), length),
@@ -74,28 +80,29 @@ impl Ballast {
     /// Gives up a step for a running node's write that has found no space, unless it has just done so.
     pub fn release_for_write(&mut self) {
         if self.released_at.is_none_or(|at| at.elapsed() >= RELEASE_INTERVAL) {
-            _ = self.release(|peak_bytes| peak_bytes / 2);
+            _ = self.release(|peak_bytes| peak_bytes / 2 / STEP_BYTES * STEP_BYTES);
             self.released_at = Some(Instant::now());
         }
     }
 
     /// Gives up a step, for a node that cannot start otherwise. Says whether there was one to give.
     pub(crate) fn release_for_start(&mut self) -> bool {
-        self.release(|_| 0).unwrap_or(false)
+        // A copy-on-write file system reuses the blocks only after its next transaction. A start does not wait for
+        // that as a running node does, and would give up the whole ballast.
+        matches!(self.release(|_| 0), Ok(Some(file)) if rustix::fs::syncfs(&file).is_ok())
     }
 
-    fn release(&mut self, kept_bytes: impl Fn(u64) -> u64) -> io::Result<bool> {
+    /// Returns the ballast's file, if it was shortened.
+    fn release(&mut self, kept_bytes: impl Fn(u64) -> u64) -> io::Result<Option<File>> {
         let file = self.open(OFlags::empty())?;
         let length = file.metadata()?.len();
         self.peak_bytes = self.peak_bytes.max(length);
-        let shorter = length.saturating_sub(STEP_BYTES).max(kept_bytes(self.peak_bytes));
-        if shorter >= length {
-            return Ok(false);
+        let shorter = length.saturating_sub(1) / STEP_BYTES * STEP_BYTES;
+        if length == 0 || shorter < kept_bytes(self.peak_bytes) {
+            return Ok(None);
         }
         file.set_len(shorter)?;
-        // A copy-on-write file system reuses the blocks only after its next transaction.
-        rustix::fs::syncfs(&file)?;
-        Ok(true)
+        Ok(Some(file))
     }
 
     /// On btrfs the ballast is in a subvolume of its own, which snapshots leave out. A snapshot would otherwise keep

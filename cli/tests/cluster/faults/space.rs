@@ -536,14 +536,15 @@ fn a_disk_is_removed_on_a_full_file_system_that_cannot_overwrite_in_place_as_roo
     let folders = move_onto(&mount, &rig);
     rig.run("disk create doomed 1G");
     rig.settle();
-    until("each node has its ballast", || folders.iter().all(|it| it.join("store.ballast/ballast").exists()));
+    let has_ballast =
+        |folder: &PathBuf| folder.join("store.ballast/ballast").metadata().is_ok_and(|it| it.len() > 0);
+    until("each node has its ballast", || folders.iter().all(has_ballast));
 
-    // The nodes write nothing meanwhile, or they might hand their ballast to the filler.
-    rig.kill(&rig.nodes()).unwrap();
-    snapshot_and_fill(&mount);
-    rig.start(&rig.nodes()).unwrap();
+    // The long part of the filling comes first. After the snapshot the nodes might hand their ballast to it.
     fill_to_the_last_block(&mount.0.path().join("filler"));
+    snapshot_and_fill(&mount);
     rig.run("disk remove doomed --yes");
+    assert!(folders.iter().all(has_ballast), "a running node has left no ballast for its next start");
 }
 
 #[test]
