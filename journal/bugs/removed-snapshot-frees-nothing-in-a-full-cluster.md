@@ -22,6 +22,7 @@ guest's write itself was rejected: that write may reach no quorum, and the coale
 ## Cost
 
 A new request between nodes, and for each step of a coalesce one more round trip and one more commit. A resync from a replica that has not pruned may fetch pruned blocks again, until the coalesce ends.
+A coalesce that cannot get any space keeps making passes, which read as much as a running one does.
 
 ## Test
 
