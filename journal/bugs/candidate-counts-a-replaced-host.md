@@ -20,4 +20,5 @@ A few bytes in Raft's messages, until the log has those entries.
 
 ## Test
 
-`a_voter_that_has_heard_of_a_forced_replacement_helps_no_candidate_that_counts_on_the_first_host`
+`a_voter_that_has_heard_of_a_forced_replacement_helps_no_candidate_that_counts_on_the_first_host` and
+`a_paused_leader_cannot_commit_on_an_acknowledgement_of_a_host_that_has_been_replaced`.

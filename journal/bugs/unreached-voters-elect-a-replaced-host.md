@@ -16,6 +16,9 @@ No fix is possible while `force-quorum` can replace a lost majority. Call the tw
    There they must go on, as any majority of sound voters must.
 2. The others cannot tell this run from one in which the three were destroyed. There the operator's command must work, or the cluster would be lost for good.
 
+The one way out was built and undone: a voter obeys the command only if the whole logs meet every majority. The others then never go on, and neither does a cluster that has really lost its majority,
+so `a_lost_majority_is_replaced_by_empty_nodes_when_the_operator_forces_a_quorum` and two more tests failed.
+
 So both sides go on. Only the operator can know that the three stay off, and the command now says what happens if they do not.
 
 It takes a majority of voters that are silent or replaced, which is exactly when the command says that it is not safe. Otherwise every majority has a voter that has answered the newcomer.

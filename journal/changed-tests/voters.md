@@ -71,4 +71,4 @@ A second reviewer read the changes that came with this review. Two expected fail
 | consensus `forks.rs`, two tests, and every simulated founding | A first file alone founds nothing now. | The founder is given its note too. The same fork follows, and the same side must stop. |
 | unit `notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes` | It is fixed. | The same assertion. Each start is given the host's state folder, as a node is. |
 | consensus `who_waits` | It was ignored, and asserted nothing. | The five tests in `waits.rs` assert every row of the accepted table, for three to seven nodes. |
-| mutants `seed_peers_ignored` and `store_ahead_of_the_log_is_trusted` | A second mechanism now covers the story of each. | The first has a story of a wiped first node. The second breaks both mechanisms. |
+| mutants `seed_peers_ignored`, `new_host_does_not_revoke_the_old`, `survey_needs_no_second_round` and `store_ahead_of_the_log_is_trusted` | A second mechanism now covers the story of each. | The first two have other stories. The last two break both mechanisms. |

@@ -113,6 +113,36 @@ fn a_voter_that_has_heard_of_a_forced_replacement_helps_no_candidate_that_counts
     }
 }
 
+/// Voter 2 answers the newcomer's survey, and is cut off before the quorum is forced.
+#[test]
+fn a_paused_leader_cannot_commit_on_an_acknowledgement_of_a_host_that_has_been_replaced() {
+    let mut cluster = Cluster::of(5, 5);
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.leader(), 0);
+    cluster.cut_off(&[0, 4]);
+    cluster.tell(0, |process, now| process.control.propose(now, creation("half-done")));
+    cluster.run_for(millis(10));
+    cluster.pause([0]);
+    cluster.power_off([1, 3, 4]);
+    cluster.hosts[4].file.clear();
+    cluster.hosts[4].serial = 2;
+    cluster.cuts.clear();
+    cluster.cut_off(&[0]);
+    cluster.start([1, 3, 4]);
+    cluster.run_for(seconds(3));
+    let seen = cluster.quorum_status(1).running.clone();
+    cluster.cut_off(&[2]);
+    cluster.tell(1, |process, now| process.control.force_quorum(now, seen, None));
+    cluster.create_disk(1, "committed");
+
+    cluster.cuts.clear();
+    cluster.cut_off(&[0, 2]);
+    cluster.resume([0]);
+    cluster.run_for(seconds(3));
+    cluster.cuts.clear();
+    cluster.settle(seconds(5));
+}
+
 #[test]
 fn a_host_does_not_vote_beside_a_replacement_that_was_forced() {
     force_a_replacement_and_start_the_first_host(|_| ());
