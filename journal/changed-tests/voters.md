@@ -55,11 +55,24 @@ By somebody who wrote none of these changes. Each was compared with its earlier 
 | The audit's two replaced voters and its clone | As strict. Read, not run. |
 | The two ported reproductions | As strict: only the way to enrol, and an `accept-loss` where drives are unverified, differ. Their verdicts are untouched, and both behave. |
 | `only_entries_that_follow_the_rejoin_in_the_installed_term_are_recent` | Deleted without being listed. It tested the check for recent heartbeats, which went when drives began to prove themselves complete. |
-| The tests that replaced those of attestation, and the bookkeeping of `bad_drives.rs` | Not compared. |
-| The two ignored consensus tests | They hide no known bug. One only measures waits. The other, of 2,000 nodes, was ignored for its size before this rule. |
+| The two ignored consensus tests | They hide no known bug. One only measured waits, and now asserts them. The other, of 2,000 nodes, was ignored for its size before this rule. |
 | `a_corrupt_or_torn_file_counts_as_an_old_drive` | As strict, and not flaky: these tests use no clock and only seeded randomness. It had failed because of the new rule for nodes that never catch up. |
 
 A second reviewer read the changes that came with this review. Two expected failures became plain tests with the same assertions, and the stories' helper for lost entries stages the same for three nodes.
+
+### The tests of attestation
+
+A third reviewer, who wrote none of them, compared each of the six with its replacement, line by line.
+
+| Replacement | Verdict |
+| --- | --- |
+| `one_old_drive_and_any_number_of_lost_ones_undo_nothing` | Stricter for safety: the same check after every step, under more faults. **Weaker for progress:** the old test always had to settle, and this one excused any wait beside an old drive. It now excuses one bad drive only with three voters, which is the accepted cost. |
+| `either_of_two_zones_that_were_killed_resumes_by_its_notes` | Identical but for its name. |
+| `an_old_drive_votes_once_it_has_caught_up_to_its_note` | As strict. The old test demanded a wait that safety does not need, since the running voter has the entry. The wait where it does not is demanded by `an_old_drive_never_helps_a_stale_voter_to_undo_what_was_committed`. |
+| `an_old_drive_waits_for_what_a_deaf_voter_missed` | Identical but for its name. |
+| `a_drive_from_an_earlier_stop_waits_for_what_its_next_run_committed` | As strict. One added line loses the frames that are on their way to the old drive, from which it could rightly catch up. |
+| `a_cold_start_without_one_zone_needs_no_operator_from_six_nodes_up` | **Weaker:** another scene, with no entry that one zone misses, and one way to go down. The old scene is back unchanged for six and nine nodes, as `either_of_two_zones_resumes_even_after_a_long_reboot_from_six_nodes_up`. The wait of three nodes is accepted, and asserted in `waits.rs`. |
+| The bookkeeping of `bad_drives.rs` | Sound. A new host's drive is empty, and so is a lost one until it has rejoined. That decides only whether the run's end may wait or force. No check for a fork depends on it. |
 
 ## Changed with the voters' boots, and the founder's note
 
