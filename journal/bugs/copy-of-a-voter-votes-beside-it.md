@@ -22,7 +22,7 @@ A copy that includes the memory has the same boot, and [has no cure](voter-rever
 
 ## Cost
 
-A node that joins or starts without a note orders one more event, and a node that is no voter two. A voter then votes one commit later. Raft's messages are about ten bytes longer,
+A node that joins or starts without a note orders one more event, and a node that is no voter two. A voter then votes one commit later, and a wiped one counts as wiped until then, even if it has rejoined. Raft's messages are about ten bytes longer,
 the event log has format 3, and the note has one more word. After a crash that follows a copy's start, the original waits as it would after a loss of power.
 
 ## Test

@@ -85,3 +85,4 @@ A third reviewer, who wrote none of them, compared each of the six with its repl
 | unit `notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes` | It is fixed. | The same assertion. Each start is given the host's state folder, as a node is. |
 | consensus `who_waits` | It was ignored, and asserted nothing. | The five tests in `waits.rs` assert every row of the accepted table, for three to seven nodes. |
 | mutants `seed_peers_ignored`, `new_host_does_not_revoke_the_old`, `survey_needs_no_second_round` and `store_ahead_of_the_log_is_trusted` | A second mechanism now covers the story of each. | The first two have other stories. The last two break both mechanisms. |
+| consensus `bad_drives.rs` | One seed in 4,200 failed the new demand that one bad drive stops only three voters. Three wiped voters had rejoined, but had no claim yet, since that now takes one more entry. The bookkeeping took them for good. | A lost drive is good once it has rejoined and its node has a note. Old drives, and every check for a fork, are as before. |
