@@ -28,7 +28,8 @@ Three corners needed rules of their own:
 - **A transfer copies old stamps into the top layer.** C would acknowledge one and keep its orphan, which would leave the block with one copy. So C refuses such writes, and prunes nothing on their account.
 - **After an accepted loss C may have the last copy.** The exclusion then ends for that slot.
 
-The argument assumes that the log keeps what it has committed. A forced quorum that gives the exclusion up lets the orphan show, just as it can give up a snapshot and the writes after it. No acknowledged write is lost that way.
+The argument assumes that the log keeps what it has committed. So a replica answers a read that may rely on an exclusion only once its store has recorded that entry.
+If [a forced quorum gives it up](bugs/forced-quorum-gives-up-an-exclusion.md), both stores that answered are untrusted, and the slot waits for the operator.
 
 ## What was not chosen
 

@@ -17,7 +17,7 @@ Reads still restamp while a replica is silent but not reported gone, and while t
 ## Cost
 
 A new event, and a record in the state for each such disk. The first reads after a take-over can wait up to a second. A disk without a guest gets a background attachment when the node is back.
-If the disk has snapshots, a block with a real orphan may need both other replicas until that check has ended. A forced quorum that gives up the event lets the orphan show, which is a known issue.
+If the disk has snapshots, a block with a real orphan may need both other replicas until that check has ended. A forced quorum that gives up the event [needs `accept-loss`](forced-quorum-gives-up-an-exclusion.md).
 
 ## Test
 

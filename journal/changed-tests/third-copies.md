@@ -5,3 +5,4 @@
 | `a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had` | The replicas now compare a disk once its gateway is gone. The incoming replica so fetched the orphan write before the handover, and the first read rightly returned it. | The pages to the incoming replica are held up too, and the take-over and its repair come before the page. The assertions are the same, and the mutant `resync_page_skips_epoch_check` is still caught. |
 | `a_guest_that_has_moved_with_an_unclean_disk_settles_what_it_reads` | The source now excludes the absent replica, so the destination's read rightly no longer waits. | Consistency checks are held up, so there is no exclusion. The assertions are the same, and `destination_ignores_orphans` is still caught. |
 | `a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_reserve` | After an exclusion the reads store no stamps, so none used up the reserve. | The same change. `stamps_get_no_reserve` is still caught. |
+| `an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_exclusion` | It was an expected failure that asked for the older data. [The fix](../bugs/forced-quorum-gives-up-an-exclusion.md) makes the loss loud instead, so the read gets no answer. | It asserts that the read waits and that status says `DATA_LOST`. The mutant `exclusion_is_not_recorded` is caught. |

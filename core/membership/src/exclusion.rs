@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use paddock_types::{Epoch, Generation, LayerId, NodeId, SlotId, Stamp};
+use paddock_types::{Epoch, Generation, LayerId, NodeId, Position, SlotId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Disk, MemberState, State};
@@ -26,6 +26,8 @@ pub struct Exclusion {
     pub since: Epoch,
     /// The generation in which it ran. The other replicas have every version of an earlier one that counts.
     pub generation: Generation,
+    /// The position of its entry, which a replica records before it answers a read that may rely on it.
+    pub logged_at: Position,
 }
 
 impl Exclusion {
@@ -60,7 +62,7 @@ impl State {
 
     /// The same for the disk's top layer, which is the only one that can have orphan writes.
     pub fn excluded_copy_of(&self, disk: &Disk, slot: SlotId) -> Option<ExcludedCopy> {
-        let Exclusion { nodes, since, generation } = disk.history.exclusion.as_ref()?;
+        let Exclusion { nodes, since, generation, .. } = disk.history.exclusion.as_ref()?;
         if self.loss_accepted_at(slot) > Some(*since) {
             return None;
         }

@@ -17,6 +17,7 @@ mod fencing;
 mod job;
 mod reclaim;
 mod rejoin;
+mod reliance;
 mod replica;
 mod resync;
 mod scrub;

@@ -65,7 +65,7 @@ impl Change<'_> {
     ///
     /// An earlier exclusion is replaced. Each of its nodes is either excluded again, or has been checked.
     pub(super) fn exclude(&mut self, id: DiskId, exclusion: Exclusion) -> Outcome {
-        let Exclusion { ref nodes, since, generation } = exclusion;
+        let Exclusion { ref nodes, since, generation, .. } = exclusion;
         self.check_attached(id, generation)?;
         let disk = self.disk(id)?;
         let earlier = disk.history.exclusion.as_ref().map(|it| (it.generation, it.since));

@@ -1,9 +1,8 @@
 //! While a replica is absent, the reads of an unclean disk copy nothing, and still never change their mind about an
 //! orphan write on that replica (unclean-disk rule).
 
-use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Intent};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
+use paddock_membership::{Code, Command, Intent};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Traffic};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
@@ -297,33 +296,91 @@ fn an_excluded_replica_s_copy_is_kept_when_the_loss_of_both_others_is_accepted()
     cluster.wait_for_copy(first, block, "monday");
 }
 
+/// A disk whose replica `lucky` is away with an orphan write, and whose exclusion of that replica waits for `checks`.
+struct BeforeExclusion {
+    cluster: Cluster,
+    guest: Guest,
+    block: Block,
+    checks: Interception,
+    /// A voter that hears of no more entries, because of `events`.
+    stale: HostId,
+    events: Interception,
+}
+
+impl BeforeExclusion {
+    fn new() -> Self {
+        let (mut cluster, old, block) = monday(seven_nodes());
+        let replicas @ [.., lucky] = cluster.replicas(block);
+        let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+        let guest = take_over_without(lucky, &mut cluster, old, block);
+        cluster.run_for(minutes(1));
+        let is_follower = |node: &HostId| !replicas.contains(node) && Some(*node) != cluster.leader();
+        let stale = cluster.voters().into_iter().find(is_follower).unwrap();
+        let events = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]);
+        Self { cluster, guest, block, checks, stale, events }
+    }
+
+    fn exclude(&mut self) {
+        self.cluster.release(self.checks);
+        self.cluster.wait_until(|cluster| is_excluded(cluster, self.block));
+        self.cluster.run_for(MOMENT);
+    }
+
+    /// Forces a quorum whose log ends before the exclusion, and begins a read of the block.
+    fn give_up_exclusion_and_read(self) -> (Cluster, Pending) {
+        let Self { mut cluster, guest, block, stale, events, .. } = self;
+        cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+        cluster.lose(events);
+        for node in cluster.nodes_but(&[stale]) {
+            cluster.lose_log(node);
+        }
+        for host in cluster.everyone() {
+            cluster.launch(host);
+        }
+        cluster.run_for(minutes(1));
+        cluster.force_quorum_back_to(stale);
+        cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+        cluster.run_for(minutes(1));
+        let newest = cluster.open(guest.gateway, block);
+        let read = cluster.begin_read(newest, block);
+        (cluster, read)
+    }
+}
+
 #[test]
 fn an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_exclusion() {
-    let (mut cluster, old, block) = monday(seven_nodes());
-    let replicas @ [.., lucky] = cluster.replicas(block);
-    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
-    let new = take_over_without(lucky, &mut cluster, old, block);
-    cluster.run_for(minutes(1));
-    let is_follower = |node: &HostId| !replicas.contains(node) && Some(*node) != cluster.leader();
-    let stale = cluster.voters().into_iter().find(is_follower).unwrap();
-    let events = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]);
-    cluster.release(checks);
-    cluster.wait_until(|cluster| is_excluded(cluster, block));
-    cluster.run_for(MOMENT);
-    assert_eq!(cluster.read(new, block), "monday");
+    let mut story = BeforeExclusion::new();
+    story.exclude();
+    assert_eq!(story.cluster.read(story.guest, story.block), "monday");
 
-    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
-    cluster.lose(events);
-    for node in cluster.nodes_but(&[stale]) {
-        cluster.lose_log(node);
-    }
-    for host in cluster.everyone() {
-        cluster.launch(host);
-    }
-    cluster.run_for(minutes(1));
-    cluster.force_quorum_back_to(stale);
-    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
-    cluster.run_for(minutes(1));
-    let newest = cluster.open(new.gateway, block);
-    expect_failure("promise 6", || assert_eq!(cluster.read(newest, block), "monday"));
+    let stale = story.stale;
+    let (mut cluster, read) = story.give_up_exclusion_and_read();
+    assert!(cluster.stalls(read), "nothing is left that rules tuesday out");
+    assert!(cluster.health(stale).exceptions.iter().any(|it| it.code == Code::DataLost));
+}
+
+#[test]
+fn a_forced_quorum_may_give_up_an_exclusion_on_which_no_read_has_relied() {
+    let mut story = BeforeExclusion::new();
+    story.exclude();
+
+    let (mut cluster, read) = story.give_up_exclusion_and_read();
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_replica_that_has_not_heard_of_an_exclusion_answers_no_read_that_relies_on_it() {
+    let mut story = BeforeExclusion::new();
+    let BeforeExclusion { ref mut cluster, guest, block, .. } = story;
+    let [first, second, _] = cluster.replicas(block);
+    let unaware = if cluster.leader() == Some(first) { second } else { first };
+    let events = cluster.intercept(Traffic::Events, &cluster.everyone(), &[unaware]);
+    story.exclude();
+
+    let cluster = &mut story.cluster;
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(MOMENT);
+    assert!(!cluster.has_ended(read), "one of the two stores has not recorded the exclusion");
+    cluster.release(events);
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }

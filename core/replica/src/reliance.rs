@@ -1,0 +1,59 @@
+//! Keeps a forced quorum from giving up an exclusion unnoticed (unclean-disk rule).
+//!
+//! A read that relies on an exclusion leaves no trace on the replicas. If the log then lost that entry, the orphan
+//! write which it ruled out would show. So a replica answers such a read only once its store has recorded the entry.
+//! A store that has recorded an entry which the log has not had is untrusted (voter-recovery rule).
+
+use paddock_membership::{Disk, State};
+use paddock_types::{Position, SlotId};
+
+use crate::fencing::Blocked;
+
+/// How far the store has recorded the log, and how far reads need it to.
+#[derive(Debug, Default)]
+pub(crate) struct Reliance {
+    recorded: Position,
+    wanted: Position,
+}
+
+impl Reliance {
+    /// Whether a read of the disk's top layer may be served, whose sender has applied the log up to `sender`.
+    pub(crate) fn check(
+        &mut self,
+        state: &State,
+        disk: &Disk,
+        slot: SlotId,
+        sender: Position,
+    ) -> Result<(), Blocked> {
+        if !disk.unclean {
+            return Ok(());
+        }
+        let excluded = state.excluded_copy_of(disk, slot);
+        // An exclusion begins without a new epoch, so the sender may know of one that this node does not.
+        let is_excluded_already = excluded.as_ref().is_some_and(|it| it.generations.end == disk.generation);
+        let is_absent = |node| !state.is_present(node);
+        if sender > state.position()
+            && !is_excluded_already
+            && state.slot(slot).is_some_and(|slot| slot.old_replicas().into_iter().any(is_absent))
+        {
+            return Err(Blocked::Behind);
+        }
+        match excluded.and(disk.history.exclusion.as_ref()) {
+            Some(exclusion) if exclusion.logged_at > self.recorded => {
+                self.wanted = self.wanted.max(exclusion.logged_at);
+                Err(Blocked::AwaitsRecord)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether a read waits for a record.
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.wanted > self.recorded
+    }
+
+    /// The store has durably recorded the log up to this position.
+    pub(crate) fn recorded(&mut self, position: Position) {
+        self.recorded = self.recorded.max(position);
+    }
+}
