@@ -22,11 +22,13 @@ From then on, a version on C is *ruled out* if it is in the top layer, of a gene
 6. **No orphan shows.** Reads and resyncs are the only ways out of C. The exclusion ends with a check of all replicas, whose restamps outrank C's orphans on a quorum. That check too waits for writes under way.
 7. **Another crash needs another exclusion.** Reads do without C only in generation *g* itself. A later exclusion replaces the earlier, because its check has either heard C or excluded it again.
 
-Three corners needed rules of their own:
+These corners needed rules of their own:
 
 - **C's orphan hides what C has in a sealed layer,** and only top layers were compared. If the other answer is from beneath the top layer too, the read needs both A and B.
+  If their copies are damaged, it [reads the sealed layers alone](bugs/excluded-orphan-hides-a-good-copy.md).
 - **A transfer copies old stamps into the top layer.** C would acknowledge one and keep its orphan, which would leave the block with one copy. So C refuses such writes, and prunes nothing on their account.
-- **After an accepted loss C may have the last copy.** The exclusion then ends for that slot.
+  It may have acknowledged some before it left, so [a coalesce begins anew](bugs/coalesce-under-an-exclusion-loses-a-write.md).
+- **After an accepted loss C may have the last copy.** The exclusion then ends for that slot, unless [only a verifier was given up](bugs/giving-up-a-verifier-ends-an-exclusion.md).
 
 The argument assumes that the log keeps what it has committed. So a replica answers a read that may rely on an exclusion only once its store has recorded that entry.
 If [a forced quorum gives it up](bugs/forced-quorum-gives-up-an-exclusion.md), both stores that answered are untrusted, and the slot waits for the operator.

@@ -54,7 +54,8 @@ impl State {
     /// The excluded copy of a layer in one slot, if there is one.
     ///
     /// A copy that was assigned later began empty, and so has no orphans. After an accepted loss, the excluded copy
-    /// may be the last one of an acknowledged write, and counts again.
+    /// may be the last one of an acknowledged write, and counts again. Not so if the operator has only given up a
+    /// verifier, and vouched for the other drives: the disk's clients then go on, and must not see an orphan.
     pub fn excluded_copy(&self, layer: LayerId, slot: SlotId) -> Option<ExcludedCopy> {
         let disk = self.disk_of(self.layer(layer)?.lineage).filter(|disk| disk.top == layer)?;
         self.excluded_copy_of(disk, slot)
@@ -63,7 +64,7 @@ impl State {
     /// The same for the disk's top layer, which is the only one that can have orphan writes.
     pub fn excluded_copy_of(&self, disk: &Disk, slot: SlotId) -> Option<ExcludedCopy> {
         let Exclusion { nodes, since, generation, .. } = disk.history.exclusion.as_ref()?;
-        if self.loss_accepted_at(slot) > Some(*since) {
+        if self.data_given_up_at(slot) > Some(*since) {
             return None;
         }
         let mut replicas = self.slot(slot)?.replicas.into_iter();

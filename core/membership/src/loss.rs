@@ -10,10 +10,19 @@
 use std::collections::BTreeSet;
 use std::iter;
 
-use paddock_types::{DiskId, LayerId, Lineage, NodeId, SlotId};
+use paddock_types::{DiskId, Epoch, LayerId, Lineage, NodeId, SlotId};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{Command, Disk, Intent, Refusal, ReplicaSet, Snapshot, SnapshotId, State};
+
+/// When a loss was last accepted in a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AcceptedLoss {
+    pub(crate) at: Epoch,
+    /// The same, of the losses in which its data counted as lost.
+    pub(crate) data_given_up_at: Option<Epoch>,
+}
 
 /// All that accepting a loss would do. It is shown to the operator, and carried out only if it still holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -113,7 +122,11 @@ impl State {
 
     /// The slots in which an operator has accepted a loss since the `earlier` state.
     pub fn losses_accepted_since(&self, earlier: &State) -> Vec<SlotId> {
-        self.accepted_losses.iter().filter(|&(_, &at)| at > earlier.epoch()).map(|(&slot, _)| slot).collect()
+        self.accepted_losses
+            .iter()
+            .filter(|&(_, loss)| loss.at > earlier.epoch())
+            .map(|(&slot, _)| slot)
+            .collect()
     }
 
     pub(crate) fn has_trusted_copy(&self, node: NodeId, slot: SlotId) -> bool {

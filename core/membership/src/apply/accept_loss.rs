@@ -4,6 +4,7 @@
 use paddock_types::{NodeId, SlotId};
 
 use super::{Change, Outcome};
+use crate::loss::AcceptedLoss;
 use crate::tables::Role;
 use crate::{AssignedReplica, Intent, LossPlan, PlannedMove, Refusal, ReplicaSet};
 
@@ -49,7 +50,8 @@ impl Change<'_> {
         self.state.update_verifiers(slot, |_, by, role| {
             if role == Role::None || Some(by) == out { Role::None } else { Role::Verifier }
         });
-        self.state.accepted_losses.insert(slot, self.epoch);
+        let loss = AcceptedLoss { at: self.epoch, data_given_up_at: self.state.data_given_up_at(slot) };
+        self.state.accepted_losses.insert(slot, loss);
         self.causes.count("slot", "taken without a verifier");
     }
 
@@ -70,7 +72,9 @@ impl Change<'_> {
             }
             self.state.loss_accepted.insert(slot);
         }
-        self.state.accepted_losses.insert(slot, self.epoch);
+        self.state
+            .accepted_losses
+            .insert(slot, AcceptedLoss { at: self.epoch, data_given_up_at: Some(self.epoch) });
         self.causes.count("slot", "accepted as lost");
     }
 

@@ -64,6 +64,8 @@ impl Change<'_> {
     /// A node that has been back meanwhile may have passed an orphan write to a replica that was checked before.
     ///
     /// An earlier exclusion is replaced. Each of its nodes is either excluded again, or has been checked.
+    ///
+    /// A coalesce into the top layer begins anew, since it may have taken an orphan write for a block's second copy.
     pub(super) fn exclude(&mut self, id: DiskId, exclusion: Exclusion) -> Outcome {
         let Exclusion { ref nodes, since, generation, .. } = exclusion;
         self.check_attached(id, generation)?;
@@ -71,7 +73,13 @@ impl Change<'_> {
         let earlier = disk.history.exclusion.as_ref().map(|it| (it.generation, it.since));
         require(disk.unclean && earlier < Some((generation, since)) && since <= self.state.epoch())?;
         require(nodes.iter().all(|&node| self.state.has_stayed_absent(node, since)))?;
-        self.disk_mut(id).history.exclusion = Some(exclusion);
+        require(disk.history.coalesced_at <= since)?;
+        let (is_coalescing, now) = (disk.history.coalesced_into(disk.top).is_some(), self.generation());
+        let history = &mut self.disk_mut(id).history;
+        history.exclusion = Some(exclusion);
+        if let Some(coalesce) = history.transfer.as_mut().filter(|_| is_coalescing) {
+            coalesce.since = now;
+        }
         self.review_layers(id);
         Ok(())
     }

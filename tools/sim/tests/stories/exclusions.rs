@@ -3,6 +3,7 @@
 
 use paddock_membership::{Code, Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Traffic};
+use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
@@ -257,6 +258,131 @@ fn an_excluded_orphan_write_does_not_pass_for_a_flattening_s_copy() {
     cluster.command(Command::Flatten { disk: clone.disk });
     let is_flat = |cluster: &Cluster| cluster.state().base(cluster.disk(clone).top).is_none();
     assert!(!cluster.comes_within(minutes(1), is_flat), "monday has one copy");
+}
+
+/// A coalesce into the top layer has copied "sunday" to `first`, and has taken the orphan write on `lucky` for its
+/// second copy. The third replica has "sunday" only in the source. The coalesce ends once `rest` is released.
+struct HalfCoalesced {
+    cluster: Cluster,
+    guest: Guest,
+    block: Block,
+    checks: Interception,
+    rest: Interception,
+    lagging: [Interception; 2],
+}
+
+impl HalfCoalesced {
+    fn new() -> Self {
+        let mut cluster = seven_nodes().start();
+        let block = cluster.create_disk_of("web-1", 16 * OBJECT_BYTES);
+        let old = cluster.open(cluster.gateway(1), block);
+        cluster.write(old, block, "monday");
+        let [first, behind, lucky] = cluster.replicas(block);
+        let is_apart =
+            |&other: &Block| cluster.replicas(other).iter().all(|it| ![behind, lucky].contains(it));
+        let mut objects = (1..).map(|object| block.plus(object * u64::from(OBJECT_BLOCKS)));
+        let other = objects.find(is_apart).unwrap();
+        snapshot(&mut cluster, block);
+        cluster.write(old, block, "sunday");
+        cluster.write(old, other, "sunday");
+        cluster.settle();
+
+        let nodes = cluster.nodes();
+        let lagging = [
+            cluster.intercept(Traffic::Writes, &nodes, &[behind]),
+            cluster.intercept(Traffic::Resyncs, &[behind], &[first, lucky]),
+        ];
+        let copies = cluster.intercept(Traffic::Writes, &nodes, &[first, lucky]);
+        let rest = cluster.intercept(Traffic::Writes, &nodes, &cluster.nodes_but(&[first, behind, lucky]));
+        cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+        cluster.wait_until(|cluster| cluster.has_intercepted(copies));
+        cluster.run_for(MOMENT);
+        orphan_tuesday(&mut cluster, old, block, &[lucky]);
+        cluster.release(copies);
+        cluster.run_for(MOMENT);
+        cluster.stop(lucky, Ending::Goodbye);
+        let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+        let guest = cluster.take_over(cluster.gateway(2), block);
+        cluster.wait_until(|cluster| cluster.has_intercepted(checks));
+        Self { cluster, guest, block, checks, rest, lagging }
+    }
+
+    /// Reads while the only replica that the coalesce has reached is late.
+    fn read(mut self) -> &'static str {
+        let cluster = &mut self.cluster;
+        let [first, _, lucky] = cluster.replicas(self.block);
+        start_unchecked(cluster, lucky, self.block);
+        let late = cluster.intercept(Traffic::Io, &[self.guest.gateway], &[first]);
+        let read = cluster.begin_read(self.guest, self.block);
+        cluster.run_for(cluster.lease());
+        for interception in self.lagging.into_iter().chain([late]) {
+            cluster.release(interception);
+        }
+        cluster.finish(read).unwrap()
+    }
+}
+
+#[test]
+fn an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce_that_ends_after_its_exclusion() {
+    let mut story = HalfCoalesced::new();
+    let HalfCoalesced { ref mut cluster, block, checks, rest, .. } = story;
+    cluster.release(checks);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    cluster.release(rest);
+    cluster.run_for(cluster.lease());
+
+    assert_eq!(story.read(), "sunday");
+}
+
+#[test]
+fn an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce_that_ends_between_the_check_and_its_exclusion() {
+    let mut story = HalfCoalesced::new();
+    let HalfCoalesced { ref mut cluster, guest, block, checks, rest, .. } = story;
+    let proposals = cluster.intercept(Traffic::Events, &[guest.gateway], &cluster.everyone());
+    cluster.release(checks);
+    cluster.run_for(MOMENT);
+    cluster.release(rest);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.release(proposals);
+
+    assert_eq!(story.read(), "sunday");
+}
+
+#[test]
+fn a_damaged_sealed_block_is_not_undone_because_an_excluded_orphan_write_hides_its_second_copy() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, behind, lucky] = cluster.replicas(block);
+    cluster.intercept(Traffic::Resyncs, &[behind], &[first, lucky]);
+    cluster.intercept(Traffic::Writes, &cluster.nodes(), &[behind]);
+    cluster.write_to(&[first, lucky], old, block, "sunday");
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    start_unchecked(&mut cluster, lucky, block);
+    cluster.intercept_all(Traffic::ResyncData);
+    cluster.stop(first, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(first, block);
+    cluster.start(first);
+    cluster.run_for(minutes(1));
+
+    assert_eq!(cluster.read(new, block), "sunday");
+}
+
+#[test]
+fn an_exclusion_outlasts_the_operator_s_giving_up_a_verifier() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let [_, replaced, lucky] = cluster.replicas(block);
+    orphan_tuesday(&mut cluster, old, block, &[lucky]);
+    cluster.stop(lucky, Ending::PowerLoss);
+    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.id(lucky)));
+    let new = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(new, block), "monday");
+
+    cluster.wipe(replaced);
+    cluster.start(lucky);
+    cluster.start(replaced);
+    cluster.accept_loss();
+    assert_eq!(cluster.read(new, block), "monday");
 }
 
 #[test]
