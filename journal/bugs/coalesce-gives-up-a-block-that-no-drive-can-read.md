@@ -32,3 +32,5 @@ A second attack staged the wait of newer snapshots, which [is open](waiting-coal
 a backfill that has already decided to copy a corrupt block does not wait for another block that first fails to be read in its second pass.
 That deletes no copy that the slot relies on. The first pass has heard all three replicas, and has copied each older block that any of them could read, or waited for it. So such a block was written during the move,
 and the incoming replica missed it. The joint quorum then put it on both replicas that stay, and they keep its bytes. The same holds for a write between the backfill's end and the handover.
+
+A third attack checked that argument. It fails only if the outgoing replica is untrusted, and so is not heard at all. [That lost a block](move-deletes-a-copy-behind-an-unreadable-stamp.md), and is fixed.

@@ -29,3 +29,11 @@ The other replicas' copies are checked a moment before they are fetched, so a bl
 ## Test
 
 `a_table_page_that_one_start_cannot_read_is_kept_for_later` and the two tests after it, the last five in `core/store/tests/store/tables.rs`, and the stories in `unreadable_stamps.rs`.
+
+## Attack
+
+- **A move** [deleted the last good copy](move-deletes-a-copy-behind-an-unreadable-stamp.md), and a few restarts were enough to begin one. That is fixed.
+- **Restarts, a snapshot and its removal** then kept it: `a_last_good_copy_whose_stamp_cannot_be_read_outlasts_restarts_and_the_removal_of_a_snapshot`.
+- **Two replicas with such a page** [still need an operator](two-unreadable-table-pages-need-an-operator.md).
+- **Checkpoints, pruning and the reuse of the page's place** were only read. A page that comes back is checked against its record's digest.
+- **A full file system** was tried. The node refused resync queries before it came to give the page up, as any node does whose commit waits for space, so that showed nothing.

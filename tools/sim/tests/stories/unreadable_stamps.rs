@@ -1,12 +1,14 @@
 //! A page of stamps that a drive cannot read keeps its blocks until other replicas can replace them (promise 7).
 
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
-use crate::{minutes, monday};
+use crate::{minutes, monday, set_intent};
 
 /// Two blocks are written, and every replica has their stamps on its drive and not in memory.
 fn two_blocks_on_the_drives() -> (Cluster, Guest, Block, [HostId; 3]) {
-    let (mut cluster, guest, block) = monday(Sim::new());
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(4));
     cluster.write(guest, block.plus(1), "neighbour");
     cluster.settle();
     let replicas = cluster.replicas(block);
@@ -83,4 +85,64 @@ fn stamps_that_no_drive_could_read_for_a_minute_are_not_lost() {
     cluster.wait_until(|cluster| replicas.iter().all(|&node| is_trusted(cluster, node, block)));
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_move_deletes_no_last_good_copy_whose_stamp_cannot_be_read() {
+    let (mut cluster, guest, block, last) = with_an_unreadable_last_good_copy();
+    set_intent(&mut cluster, last, Intent::Drain);
+    cluster.run_for(minutes(1));
+
+    cluster.restore_reads(last);
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&last));
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_move_that_waits_for_an_unreadable_stamp_ends_once_the_drive_is_replaced() {
+    let (mut cluster, _, block, last) = with_an_unreadable_last_good_copy();
+    set_intent(&mut cluster, last, Intent::Drain);
+    cluster.run_for(minutes(1));
+
+    cluster.wipe(last);
+    cluster.start(last);
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&last));
+}
+
+#[test]
+fn a_last_good_copy_whose_stamp_cannot_be_read_outlasts_restarts_and_the_removal_of_a_snapshot() {
+    let (mut cluster, guest, block, last) = with_an_unreadable_last_good_copy();
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.write(guest, block.plus(1), "tuesday");
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    for ending in [Ending::Kill, Ending::Goodbye, Ending::PowerLoss] {
+        cluster.stop(last, ending);
+        cluster.start(last);
+        cluster.run_for(minutes(1));
+    }
+
+    cluster.restore_reads(last);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.needs_background_job());
+    cluster.wait_until(|cluster| is_trusted(cluster, last, block));
+    assert_eq!(cluster.read(guest, block), "monday");
+    assert_eq!(cluster.read(guest, block.plus(1)), "tuesday");
+}
+
+#[test]
+fn two_replicas_whose_stamps_can_be_read_again_need_no_operator() {
+    let (mut cluster, guest, block, [_, failing @ ..]) = two_blocks_on_the_drives();
+    find_unreadable(&mut cluster, &failing, block);
+    for node in failing {
+        cluster.restore_reads(node);
+    }
+    let read = cluster.begin_read(guest, block);
+    let is_answered = cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read));
+
+    if !is_answered {
+        cluster.accept_loss();
+    }
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    expect_failure("waits for an operator", || assert!(is_answered, "the slot waits for an operator"));
 }
