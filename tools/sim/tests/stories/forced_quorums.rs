@@ -1,7 +1,8 @@
 //! A forced quorum that gives entries up, beside stores that were written under those (voter-recovery rule).
 
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent};
-use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
+use paddock_sim::story::{Backup, Block, Cluster, Ending, HostId, Sim, Traffic};
 
 use crate::{minutes, monday};
 
@@ -190,4 +191,76 @@ fn a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted() {
 
     let is_trusted = |node| cluster.state().trusts(cluster.id(node), cluster.slot_id(block));
     assert!(!is_trusted(first) && !is_trusted(second), "a store passes for current");
+}
+
+/// A replica is stopped cleanly, rejoins and shares a write, and gets the drive of that stop back. The operator forces
+/// a log that lacks the rejoin. Returns whether a read waits for the write's other replica, which has lost its log.
+fn awaits_partner_after(put_back: fn(&mut Cluster, HostId, Backup)) -> bool {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [stale, old, partner] = cluster.replicas(block);
+    cluster.stop(old, Ending::Goodbye);
+    let backup = cluster.back_up(old);
+    cluster.stop(stale, Ending::Kill);
+    cluster.start(old);
+    cluster.write(guest, block, "tuesday");
+    cluster.stop_all(&cluster.everyone(), Ending::Kill);
+    cluster.lose_log(partner);
+    put_back(&mut cluster, old, backup);
+
+    cluster.intercept(Traffic::Resyncs, &[partner], &cluster.everyone());
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(stale);
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.stalls(read)
+}
+
+#[test]
+fn a_note_exposes_an_old_drive_although_a_forced_quorum_has_given_up_the_note_s_rejoin() {
+    assert!(awaits_partner_after(Cluster::exchange_drive));
+}
+
+/// The host has lost its note too, so the drive looks as if its clean stop had been the last.
+#[test]
+fn a_drive_from_an_earlier_clean_stop_is_not_believed_although_a_forced_quorum_has_given_up_the_next_rejoin()
+{
+    expect_failure("came back with an old drive, and was trusted", || {
+        assert!(awaits_partner_after(Cluster::restore))
+    });
+}
+
+/// The epochs of the forced log have yet to reach that of the note which the process found at its start.
+#[test]
+fn a_note_of_a_rejoin_that_was_given_up_counts_against_its_node_only_once() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [stale, node, partner] = cluster.replicas(block);
+    cluster.stop(stale, Ending::Kill);
+    let backup = cluster.back_up(node);
+    for _ in 0..20 {
+        cluster.stop(node, Ending::Kill);
+        cluster.start(node);
+    }
+    cluster.stop_all(&cluster.everyone(), Ending::Kill);
+    cluster.lose_log(partner);
+    cluster.exchange_drive(node, backup);
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(stale);
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    cluster.accept_loss();
+    cluster.settle();
+
+    cluster.intercept_all(Traffic::Resyncs);
+    let cut = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
+    let earlier = cluster.member(node).rejoin_epoch;
+    cluster.wait_until(|cluster| !cluster.member(node).state.is_present());
+    cluster.lose(cut);
+    cluster.wait_until(|cluster| cluster.member(node).rejoin_epoch > earlier);
+    assert!(cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
 }
