@@ -48,3 +48,9 @@ None.
 
 *sim* `replicas_that_have_not_heard_of_the_newest_epoch_acknowledge_no_write`, which is expected to fail.
 `a_write_that_needs_a_rejoin_does_not_wait_for_silent_nodes_to_be_reported_gone` passes, and fails with the cure.
+
+## Attack
+
+The outside script for this bug now reports that nothing was served, but the bug is still there. The script counts a write only once it has read it back, and it cuts the replicas off just after the disk is attached.
+A node's first read of such a disk now [waits for the voters](reverted-host-serves-older-data.md), so that read is never answered. With one read and a pause before the cut, two replicas stored 407 writes and served
+as many reads under the old epoch, for 4.8 s.

@@ -24,3 +24,7 @@ The state has one more index.
 ## Test
 
 *sim* `a_destination_that_is_broken_into_cannot_write_behind_an_absent_source_that_is_not_barred`, `a_destination_that_is_broken_into_cannot_attach_the_disk_of_an_absent_source`
+
+## Attack
+
+By reading only: a destination attaches only at a switch-over, or while the source has no claim. Nothing was found.

@@ -35,3 +35,11 @@ and it could be an older copy. So does one whose replacement shared writes with 
 ## Test
 
 `two_drives_that_are_put_back_intact_need_no_operator` and the four stories after it, in `old_drives/restored_drives.rs`.
+
+## Attack
+
+The argument was read against moves, left-out layers, pruning, verifiers and forced quorums. These were staged, in the last five stories of `old_drives/restored_drives.rs`, and held:
+a copy from an earlier clean stop; a snapshot, a coalesce and writes while the first drive was out; an excluded orphan write on the drive that returns; an accepted loss in between; and drives that had lost power.
+Those last still need `accept-loss`, and then lose nothing. So does the drive of a node that was killed, although the note that its replacement finds could vouch for it. That was not built.
+
+The fix had made a closed drive outrank any note. After a forced quorum that [hid an old drive](old-drive-matches-a-forced-log.md), which is mended.

@@ -25,3 +25,7 @@ late one could hit a guest on another host, which the operator never meant.
 ## Test
 
 `a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted`, `a_readmission_calls_off_a_forced_eviction_that_is_still_on_its_way`
+
+## Attack
+
+By reading only: no event of the gateway voids a forced eviction. Nothing was found. The seeds give only plain evictions.

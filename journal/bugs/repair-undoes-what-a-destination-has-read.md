@@ -22,3 +22,8 @@ On an unclean disk, the destination's reads wait for the whole consistency check
 ## Test
 
 *sim* `a_destination_does_not_return_an_orphan_that_a_read_at_the_source_is_undoing`, `a_disk_is_not_clean_while_a_read_is_undoing_an_orphan_that_has_spread`
+
+## Attack
+
+The wait for partial writes had no test, and now has `a_disk_is_not_clean_while_a_partial_write_is_undoing_an_orphan_that_has_spread`. Two kinds of restamp are not waited for, and were read:
+the check's own ends before the check does or is replaced, and a gateway whose restamp has run out of space proposes only a new attachment. An exclusion waits like a clean result.

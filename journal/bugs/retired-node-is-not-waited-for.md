@@ -21,3 +21,7 @@ One more entry for each removal. A take-over just after a removal can wait for a
 
 `a_fence_waits_for_a_node_that_has_just_retired_although_there_is_no_report_of_it`, `a_fence_waits_for_a_node_that_has_retired_until_its_lease_must_have_ended`,
 and *sim* `the_end_of_a_removed_node_s_lease_is_logged`.
+
+## Attack
+
+By reading only: every way to become `Out` other than retiring keeps the absence that the node already has. Nothing was found.

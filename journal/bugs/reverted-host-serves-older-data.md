@@ -19,8 +19,8 @@ It is fixed wherever the voters have heard from the node since the write.
   A voter that has heard a later exchange, or another beginning of the same one, keeps saying so.
 - A replica also stops if the log has a watermark of its own that it has not reached, and a gateway ignores a process whose watermark falls.
 
-One case is narrowed and not closed, and was not staged. If the snapshot falls between a heartbeat and its answer, and the voters hear the write but no further exchange, only the watermark and the count of heartbeats show the revert.
-The node can make up for both if its next heartbeats are lost.
+One case is narrowed and not closed. If the snapshot falls between a heartbeat and its answer, and the voters hear the write but no further exchange, only the watermark and the count of heartbeats show the revert.
+The node can make up for both if its next heartbeats are lost. To close that, each voter would have to keep every heartbeat that it has heard until the node had confirmed it. That was not built.
 The node also votes until it finds out, which is [another bug](voter-reverted-with-its-memory.md).
 
 ## Why the rest has no fix
@@ -45,6 +45,7 @@ A node that cannot reach a majority of the voters serves none of those, although
 ## Test
 
 The stories in `old_drives/reverted_hosts.rs`. `right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write` is the first run above, and is expected to fail.
+So is `a_reverted_node_finds_out_although_none_of_the_heartbeats_that_it_has_forgotten_was_answered`, for the case that is not closed.
 
 ## Attack
 
@@ -54,3 +55,6 @@ The stories in `old_drives/reverted_hosts.rs`. `right_although_a_host_is_reverte
 - **A flood of new links.** A node then sends under five times its usual heartbeats, and never goes 200 ms without an answer: `a_flood_of_requests_for_a_heartbeat_adds_few_and_delays_none_for_long`.
   For 600 nodes that works out at under 4,000 heartbeats a second for each voter, which was not measured.
 - **Promise 4** did not mention the wait of a link's first request. It now does.
+- **What a read depends on** was read against exclusions, left-out layers, pruning and flattening. An exclusion is written over the reader's own link, and any other reader compares the whole disk.
+  The end of an inspection is not compared for a sealed layer. It matters only if a gateway has also lied about that layer, and was not staged.
+- **A dead leader and a dead replica** do not hold up the round trip: `the_first_read_after_a_snapshot_does_not_wait_for_a_dead_leader_or_replica_to_be_reported_gone`.

@@ -19,3 +19,7 @@ Two entries every two leases for each such disk.
 ## Test
 
 *sim* `a_snapshot_is_taken_although_its_disk_s_gateway_stays_reported_gone`
+
+## Attack
+
+By reading only: an answer to another gateway's probe also renews the node's wait, and an unanswered one lets it end. Nothing was found.

@@ -23,3 +23,7 @@ A client that shuts its direction of the socket and goes on waiting for a stalle
 
 *sim* `a_stalled_read_does_not_keep_its_disk_attached_once_the_guest_has_gone`, `a_stalled_read_at_the_source_does_not_hold_up_the_switch_over`,
 `a_stalled_read_is_not_started_over_while_its_disk_waits_to_be_detached`, and *cluster* `a_guest_that_ends_with_a_read_stalled_releases_its_disk`
+
+## Attack
+
+The withdrawal was read for anything that can still land afterwards. Only an optional repair can, and that changes no answer. The read that is not withdrawn [now has its own test](stalled-repair-holds-up-a-release.md).

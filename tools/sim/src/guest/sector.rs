@@ -33,6 +33,10 @@ impl Sectors {
         Self { starts: vec![0] }
     }
 
+    pub(crate) fn half_blocks() -> Self {
+        Self { starts: vec![0, BLOCK_BYTES / 2] }
+    }
+
     pub(crate) fn draw(rng: &mut Rng) -> Self {
         let starts = match rng.below(4) {
             0 => vec![0],

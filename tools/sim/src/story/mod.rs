@@ -34,7 +34,7 @@ use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, Object
 pub use self::faults::{Backup, Interception};
 pub use self::guests::{Guest, Pending};
 pub use self::hostile::Forgery;
-use crate::guest::Value;
+use crate::guest::{Sectors, Value};
 pub use crate::host::{HostId, Thread};
 use crate::host::{Input, ToControl, ToNodeControl};
 use crate::rng::Rng;
@@ -96,6 +96,12 @@ impl Sim {
     pub fn grace(mut self, grace: Duration) -> Self {
         self.0.settings.grace = grace;
         self
+    }
+
+    /// Guests read and write halves of blocks. A [`Block`] then stands for a half, so only the first also names its block.
+    #[must_use]
+    pub fn half_blocks(self) -> Self {
+        Self(Setup { sectors: Sectors::half_blocks(), ..self.0 })
     }
 
     /// Stores that reach their checkpoints, and evict their tables, within a few writes.

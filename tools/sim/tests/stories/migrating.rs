@@ -265,6 +265,38 @@ fn a_disk_is_not_clean_while_a_read_is_undoing_an_orphan_that_has_spread() {
     read_beside_a_repair_that_undoes_a_spread_orphan(true);
 }
 
+/// The write keeps the rest of its block as it has read that, and so undoes an orphan as a repair does.
+#[test]
+fn a_disk_is_not_clean_while_a_partial_write_is_undoing_an_orphan_that_has_spread() {
+    let (mut cluster, crashed, half) = monday(Sim::new().half_blocks());
+    let replicas @ [reached, second, third] = cluster.replicas(half);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let check = cluster.intercept_all(Traffic::ConsistencyChecks);
+    let unreached = cluster.intercept(Traffic::Writes, &[crashed.gateway], &[second, third]);
+    cluster.begin_write(crashed, half, "tuesday");
+    cluster.wait_for_copy(reached, half, "tuesday");
+    cluster.stop(crashed.gateway, Ending::PowerLoss);
+    cluster.lose(unreached);
+    cluster.launch(crashed.gateway);
+    let guest = cluster.open(crashed.gateway, half);
+
+    let held = cluster.intercept(Traffic::Writes, &[guest.gateway], &replicas);
+    let unheard = cluster.intercept(Traffic::Io, &[guest.gateway], &[reached]);
+    let write = cluster.begin_write(guest, half.plus(1), "neighbour");
+    cluster.wait_until(|cluster| cluster.has_intercepted(held));
+    cluster.lose(unheard);
+    cluster.release(resyncs);
+    cluster.wait_for_copy(second, half, "tuesday");
+    cluster.wait_for_copy(third, half, "tuesday");
+    cluster.release(check);
+    assert!(!cluster.comes_within(cluster.lease(), |cluster| cluster.is_clean(half)));
+
+    cluster.release(held);
+    assert!(cluster.finish(write).is_ok());
+    cluster.wait_until(|cluster| cluster.is_clean(half));
+    assert_eq!(cluster.read(guest, half), "monday");
+}
+
 #[test]
 fn a_stalled_read_at_the_source_does_not_hold_up_the_switch_over() {
     let (mut cluster, source, block) = monday(Sim::new());

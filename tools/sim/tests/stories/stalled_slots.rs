@@ -1,11 +1,12 @@
 //! A request that must wait for one slot holds up no request for another (promise 4).
 
 use paddock_gateway::{Need, WaitReason};
+use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
 
-use crate::{MOMENT, minutes, monday, seven_nodes};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 const OBJECTS: u64 = 16;
 
@@ -142,4 +143,27 @@ fn a_stalled_read_is_not_started_over_while_its_disk_waits_to_be_detached() {
     cluster.close(guest);
     cluster.run_for(cluster.lease() / 2);
     assert_eq!(cluster.counters(reachable).reads, reads);
+}
+
+/// The repair may land at any time, as a guest's write may.
+#[test]
+fn a_read_that_stalls_in_its_repair_does_not_keep_its_disk_attached_once_the_guest_has_gone() {
+    let (mut cluster, dead, block) = monday(seven_nodes());
+    let [reached, others @ ..] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    orphan_tuesday(&mut cluster, dead, block, &[reached]);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let repair = cluster.intercept(Traffic::Writes, &[guest.gateway], &others);
+    cluster.begin_read(guest, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(repair));
+    let cut = cluster.intercept(Traffic::Io, &[guest.gateway], &others);
+
+    cluster.close(guest);
+    let is_detached = |cluster: &Cluster| cluster.disk(block).attachment.is_none();
+    let is_released = cluster.comes_within(minutes(1), is_detached);
+    cluster.lose(repair);
+    cluster.lose(cut);
+    cluster.wait_until(is_detached);
+    expect_failure("holds up the release", || assert!(is_released, "the repair holds up the release"));
 }

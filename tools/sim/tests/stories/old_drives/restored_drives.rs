@@ -1,6 +1,6 @@
 //! Drives that are put back after they were replaced.
 
-use paddock_membership::{Intent, MemberState};
+use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, HostId, Sim, Traffic};
 
 use crate::{minutes, monday, orphan_tuesday, set_intent, seven_nodes};
@@ -171,4 +171,122 @@ fn two_replacement_drives_acknowledge_no_write_before_the_first_ones_are_put_bac
     }
     assert!(cluster.finish(write).is_ok());
     assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+/// Its note went with the power, so it could as well be an older copy.
+#[test]
+fn drives_that_are_put_back_after_a_loss_of_power_wait_for_an_operator_and_lose_nothing() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, replaced @ ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&replaced, guest, block, "tuesday");
+    cluster.stop_all(&replaced, Ending::PowerLoss);
+    let drives = replaced.map(|node| (node, cluster.back_up(node)));
+    for node in replaced {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    for (node, drive) in drives {
+        put_back(&mut cluster, node, drive);
+    }
+    cluster.lose(resyncs);
+    assert_stays_lost(&mut cluster, block);
+
+    cluster.accept_loss();
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_copy_from_an_earlier_clean_stop_does_not_pass_for_the_drive_that_was_replaced() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, replaced @ ..] = cluster.replicas(block);
+    cluster.stop(replaced[0], Ending::Goodbye);
+    let older = cluster.back_up(replaced[0]);
+    cluster.start(replaced[0]);
+    cluster.settle();
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&replaced, guest, block, "tuesday");
+    cluster.stop_all(&replaced, Ending::Goodbye);
+    cluster.wait_until(|cluster| replaced.iter().all(|&node| !cluster.member(node).state.is_present()));
+    let latest = cluster.back_up(replaced[0]);
+    for node in replaced {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    put_back(&mut cluster, replaced[0], older);
+    cluster.lose(resyncs);
+    assert_stays_lost(&mut cluster, block);
+
+    put_back(&mut cluster, replaced[0], latest);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+/// The first drive still has a layer that was coalesced away, and lacks the one that took its place.
+#[test]
+fn drives_that_are_put_back_keep_what_was_sealed_and_coalesced_while_the_first_was_out() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [third, first, second] = cluster.replicas(block);
+    cluster.write_to(&[first, second], guest, block.plus(1), "neighbour");
+    let rebuild = cluster.intercept(Traffic::Resyncs, &[first], &cluster.everyone());
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    let first_drive = replace_drive(&mut cluster, first);
+    cluster.stop(first, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.disk(block).history.sealed.is_empty());
+    cluster.start(first);
+    let catch_up = cluster.intercept(Traffic::Resyncs, &[third], &cluster.everyone());
+    cluster.write_to(&[first, second], guest, block.plus(2), "wednesday");
+
+    let second_drive = replace_drive(&mut cluster, second);
+    put_back(&mut cluster, first, first_drive);
+    put_back(&mut cluster, second, second_drive);
+    cluster.lose(rebuild);
+    cluster.lose(catch_up);
+    let words = [0, 1, 2].map(|number| cluster.read_from(&[first, third], guest, block.plus(number)));
+    assert_eq!(words, ["tuesday", "neighbour", "wednesday"]);
+    cluster.settle();
+}
+
+#[test]
+fn a_drive_that_is_put_back_brings_back_no_orphan_write_that_an_exclusion_has_ruled_out() {
+    let (mut cluster, dead, block) = monday(seven_nodes());
+    let [third, excluded, second] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    orphan_tuesday(&mut cluster, dead, block, &[excluded]);
+    cluster.stop(excluded, Ending::Goodbye);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.disk(block).history.exclusion.is_some());
+    assert_eq!(cluster.read(guest, block), "monday");
+
+    let second_drive = replace_drive(&mut cluster, second);
+    let first_drive = cluster.back_up(excluded);
+    cluster.wipe(excluded);
+    cluster.start(excluded);
+    put_back(&mut cluster, excluded, first_drive);
+    put_back(&mut cluster, second, second_drive);
+    cluster.lose(resyncs);
+    assert_eq!(cluster.read_from(&[excluded, third], guest, block), "monday");
+    cluster.settle();
+    assert_eq!(cluster.read_from(&[excluded, second], guest, block), "monday");
+}
+
+/// After an accepted loss, two replacements may be alone with a write.
+#[test]
+fn drives_that_are_put_back_after_an_accepted_loss_do_not_end_the_next_one() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    let [_, replaced @ ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let drives = replaced.map(|node| (node, replace_drive(&mut cluster, node)));
+    cluster.accept_loss();
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.write_to(&replaced, guest, block, "tuesday");
+
+    for (node, drive) in drives {
+        put_back(&mut cluster, node, drive);
+    }
+    cluster.lose(resyncs);
+    assert_stays_lost(&mut cluster, block);
 }

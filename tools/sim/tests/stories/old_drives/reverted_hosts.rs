@@ -1,6 +1,7 @@
 //! Hosts that are reverted together with their memory, so that a running process forgets what it has done.
 
 use paddock_known_issue::expect_failure;
+use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Thread, Traffic};
 
 use super::is_trusted;
@@ -159,4 +160,46 @@ fn right_although_a_reverted_host_is_asked_over_a_link_that_was_idle() {
         revert_a_replica_after(use_both_gateways, |cluster, _| cluster.run_for(cluster.lease() / 8));
     cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
     awaits(&mut cluster, block, |cluster| cluster.resume(partner));
+}
+
+/// No answer reaches the node from before the snapshot until after the revert, so it stays in one exchange.
+#[test]
+fn a_reverted_node_finds_out_although_none_of_the_heartbeats_that_it_has_forgotten_was_answered() {
+    let [(mut cluster, guest, block, answers), (earlier, ..)] = [(); 2].map(|()| {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        cluster.run_for(cluster.lease() * 2);
+        let node = cluster.replicas(block)[0];
+        let answers = cluster.intercept(Traffic::Heartbeats, &cluster.everyone(), &[node]);
+        cluster.run_for(cluster.lease() / 8);
+        (cluster, guest, block, answers)
+    });
+    let [reverted, partner, _] = cluster.replicas(block);
+    cluster.write_to(&[reverted, partner], guest, block, "tuesday");
+    cluster.run_for(cluster.lease() / 8);
+    cluster.revert(reverted, earlier);
+
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
+    for _ in 0..3 {
+        cluster.write(guest, block.plus(1), "later");
+    }
+    cluster.run_for(cluster.lease() / 4);
+    cluster.lose(heartbeats);
+    cluster.lose(answers);
+    let has_stopped = cluster.comes_within(cluster.lease(), |cluster| cluster.control(reverted).is_none());
+    expect_failure("has missed its revert", || assert!(has_stopped, "the node has missed its revert"));
+}
+
+/// Promise 4: the round trip needs a majority of the voters, and no leader.
+#[test]
+fn the_first_read_after_a_snapshot_does_not_wait_for_a_dead_leader_or_replica_to_be_reported_gone() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.write(guest, block, "tuesday");
+    let (leader, replicas) = (cluster.leader().unwrap(), cluster.replicas(block));
+    let other = if replicas.contains(&leader) { cluster.nodes_but(&replicas)[0] } else { replicas[0] };
+    cluster.stop_all(&[leader, other], Ending::PowerLoss);
+
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.comes_within(MOMENT, |cluster| cluster.has_ended(read)));
 }
