@@ -15,8 +15,9 @@ A reconciliation compares whatever each replica has. It only needs each winner t
 
 ## Cost
 
-With one replica away, the other two must both store every block. If one of them is too full for that, the reconciliation waits for space or for the third.
+With one replica away, the other two must both store every block. If one of them is too full for that, the reconciliation waits for space or for the third. That is a known issue.
+With a block on one drive that counts, the loss of that drive would lose an acknowledged write, or show what the absent replica hides.
 
 ## Test
 
-*sim* `another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up`
+*sim* `another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up`. For the rest, `a_snapshot_is_reconciled_although_one_replica_is_away_and_another_is_too_full_to_catch_up` is expected to fail.

@@ -19,15 +19,18 @@ outranked whatever only it has. [The design](../../docs/design.md#the-reconcilia
 
 ## Cost
 
-From the replica's return until its inspection ends, the layer has two copies that count, although status says three. If both are lost in that time, it takes `accept-loss` to get at the third.
+From the replica's return until its inspection ends, the layer has two copies that count, [and status says so](left-out-replica-counts-as-a-copy.md). If both are lost in that time, it takes `accept-loss` to get at the third.
 The inspection reads the layer's new blocks once more. While a replica is left out of a coalesce's destination, the coalesce needs both others. A disk that was rolled back to such a layer
 gets the space of its last removed snapshot back only after the inspection.
 
 The state has new fields, with one entry for each slot of each such layer. The event that ends a transfer and the listing request have changed, and reads have a new target, all between nodes only.
 
-What remains takes damage on both other replicas. The third's copy of that write is then accepted unchecked, since there is nothing to compare it with. And if the layer is being coalesced into one that was reopened, and the third
-has a block that the others no longer have there, the inspection cannot end, and reads of the damaged block wait until it is overwritten.
-
 ## Test
 
 *sim* `a_snapshot_is_usable_on_every_host_while_a_replica_is_away`, and the stories in `left_out.rs`, each rule with a mutant; *cluster* `a_snapshot_is_exported_while_a_replica_is_away`
+
+## Attack
+
+Five stories broke it, and each is fixed: [two old drives](inspection-outranks-an-acknowledged-write.md), [giving up a verifier](accepted-loss-shows-a-hidden-block.md),
+[status](left-out-replica-counts-as-a-copy.md), [damage under a reopened layer](coalesce-and-inspection-wait-for-each-other.md), and [damage on both other replicas](left-out-copy-is-accepted-unchecked.md).
+By reading only, with no finding: one old or wiped drive, a drive that is put back, an untrusted outsider that is a verifier, moves, rollbacks, clones, exclusions, and different replicas left out of neighbouring layers.

@@ -5,7 +5,10 @@
 //! if it had missed all the layer's writes: it shows none of its blocks to a read, a listing or a resync, and
 //! acknowledges no write to it. Every other rule already allows for a replica that has missed writes.
 //!
-//! It keeps its copy all the same, and catches up as usual. An *inspection* takes it back.
+//! The other two are then the only ones that count, and no write is checked against the third. So the end also logs
+//! their watermarks: a trusted drive has the whole layer, even if it is unverified.
+//!
+//! The third keeps its copy all the same, and catches up as usual. An *inspection* takes it back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -36,6 +39,8 @@ pub struct Outsider {
     pub node: NodeId,
     pub rejoin_epoch: Option<Epoch>,
     pub is_present: bool,
+    /// For a reconciliation, the last rejoin of the other replicas. One that rejoins may have lost what it showed.
+    pub last_other_rejoin: Option<Epoch>,
 }
 
 impl State {
@@ -57,6 +62,14 @@ impl State {
         disks.any(|disk| self.left_out_of_disk(disk, slot).any(|it| it == node))
     }
 
+    /// Each slot in which a replica is left out, with that replica, once for each layer.
+    pub(crate) fn left_out_copies(&self) -> impl Iterator<Item = (SlotId, NodeId)> {
+        let disks = self.background_jobs.iter().filter_map(|&disk| self.disk(disk));
+        disks.flat_map(|disk| &disk.history.left_out).flat_map(move |(&layer, left_out)| {
+            left_out.replicas.keys().filter_map(move |&slot| Some((slot, self.left_out(layer, slot)?)))
+        })
+    }
+
     /// Whether the node may acknowledge a transfer's write to the layer. It may not if it is left out, or if a
     /// reconciliation that is under way may leave it out without having seen that write. Nor may it if it is
     /// [excluded](crate::Exclusion): an orphan write could outrank the copied stamp, and would pass for a copy of it.
@@ -73,11 +86,18 @@ impl State {
             TransferSource::LeftOut(layer) => self.left_out(layer, slot) == Some(node),
             TransferSource::Layer(_) | TransferSource::Base(_) => false,
         };
-        self.slots.nodes(slot).into_iter().flatten().filter(is_outsider).map(move |node| Outsider {
+        let replicas = move || self.slots.nodes(slot).into_iter().flatten();
+        let rejoin_epoch = |node| self.member(node).map(|member| member.rejoin_epoch);
+        let is_reconciliation = matches!(transfer.from, TransferSource::Replicas(_));
+        replicas().filter(is_outsider).map(move |node| Outsider {
             slot,
             node,
-            rejoin_epoch: self.member(node).map(|member| member.rejoin_epoch),
+            rejoin_epoch: rejoin_epoch(node),
             is_present: self.is_present(node),
+            last_other_rejoin: replicas()
+                .filter(|&other| is_reconciliation && other != node)
+                .filter_map(rejoin_epoch)
+                .max(),
         })
     }
 

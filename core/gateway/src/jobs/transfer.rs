@@ -123,7 +123,7 @@ impl Copier {
                     self.begin_slot(&cx.view, lineage, slot);
                 }
             } else if let TransferSource::Replicas(_) = self.transfer.from {
-                // What was found without a replica holds only while that stays out.
+                // What was found without a replica holds only while that stays out, and the others stay.
                 let is_back = |it: &&Outsider| !cx.view.is_still_outsider(self.transfer, it.slot, Some(**it));
                 let slot = self.outsiders.values().find(is_back)?.slot;
                 self.begin_slot(&cx.view, cx.view.layer(self.transfer.into)?.lineage, slot);
@@ -232,8 +232,15 @@ impl Copier {
     pub(crate) fn announce(&mut self, cx: &mut Context, disk: DiskId) {
         if self.is_pass_over() && !self.has_skipped && cx.now >= self.resume_at {
             let is_reconciliation = matches!(self.transfer.from, TransferSource::Replicas(_));
-            let left_out = self.outsiders.values().copied().filter(|_| is_reconciliation).collect();
-            cx.propose(Event::Transferred { disk, transfer: self.transfer, left_out });
+            let left_out = Vec::from_iter(self.outsiders.values().copied().filter(|_| is_reconciliation));
+            let others = |outsider: &Outsider| {
+                let replicas = cx.view.slot(outsider.slot).into_iter().flat_map(|slot| slot.all_replicas());
+                Vec::from_iter(replicas.filter(|&node| node != outsider.node))
+            };
+            let others = BTreeSet::from_iter(left_out.iter().flat_map(others));
+            let watermarks =
+                others.into_iter().filter_map(|it| Some((it, cx.rollbacks.watermark(it)?))).collect();
+            cx.propose(Event::Transferred { disk, transfer: self.transfer, left_out, watermarks });
             self.resume_at = cx.now + cx.tuning.repropose;
         }
     }

@@ -6,6 +6,8 @@
 //! ```
 //!
 //! Nearly always either ends with the comparison. All phases belong to one epoch.
+//!
+//! A coalesce compares too, if it finds damage in a source whose inspection may be waiting for that very coalesce.
 
 use paddock_membership::{MemberState, Outsider, Transfer, TransferSource};
 use paddock_types::{Blocks, LayerId, SlotId};
@@ -55,6 +57,10 @@ impl Operation {
         if !comparison.advance(cx, tracker) {
             return Ok(None);
         }
+        if let TransferSource::Layer(_) = transfer.from {
+            let salvaged = comparison.salvage(&self.damaged.take().expect("a salvage begins with damage"));
+            return self.write_outcome(cx, Some(salvaged));
+        }
         if !copy {
             return Ok(Some(PieceResult::Blocks(comparison.blocks_to_compare(cx))));
         }
@@ -71,6 +77,21 @@ impl Operation {
         self.read(cx, Target::Sealed(layer), layer, None).map(|()| None)
     }
 
+    /// Asks the replica that is left out of a coalesce's source for good copies of the `damaged` blocks, if the
+    /// coalesce cannot wait for the source's inspection. Returns whether it has.
+    pub(super) fn begin_salvage(&mut self, cx: &Context, source: LayerId, damaged: &Blocks) -> bool {
+        let Ok(call) = self.new_call(cx, source) else { return false };
+        let outsider = cx.view.left_out(source, call.slot_id());
+        if !self.piece.purpose.coalesces() || outsider.is_none() || !cx.view.lies_under_reopened(source) {
+            return false;
+        }
+        let (participants, Piece { index, range, .. }) =
+            (Participants { is_inspection: true, outsider }, &self.piece);
+        self.phase = Phase::Comparing(Comparison::new(call, participants, source, *index, *range, true));
+        self.damaged = Some(Box::new(damaged.clone()));
+        true
+    }
+
     /// Goes on from an inspection's read of what the layer shows.
     pub(super) fn outrank(
         &mut self,
@@ -82,10 +103,14 @@ impl Operation {
     }
 
     /// Whether a read that finds no good copy in the layer's chain must wait for a replica that is left out. The
-    /// inspection's own read cannot.
+    /// inspection's own read cannot. A coalesce minds only its source, since another layer's inspection may be waiting
+    /// for the next coalesce.
     pub(super) fn awaits_inspection(&self, cx: &Context, layer: LayerId, slot: SlotId) -> bool {
-        let disk = cx.view.layer(layer).and_then(|layer| cx.view.disk_of(layer.lineage));
         let may_return = |node| cx.view.member(node).is_some_and(|member| member.state != MemberState::Out);
+        if self.piece.purpose.coalesces() {
+            return cx.view.left_out(layer, slot).is_some_and(may_return);
+        }
+        let disk = cx.view.layer(layer).and_then(|layer| cx.view.disk_of(layer.lineage));
         self.suspects.is_none()
             && disk.is_some_and(|disk| cx.view.left_out_of_disk(disk, slot).any(may_return))
     }

@@ -29,8 +29,10 @@ impl Change<'_> {
         for &slot in &plan.lost_slots {
             self.rebuild_from_what_is_left(slot);
         }
-        self.take_back_left_out(&plan.unverified_slots.iter().chain(&plan.lost_slots).copied().collect());
         self.cut_off_clients(&plan);
+        self.review_transfers_after_loss(
+            &plan.unverified_slots.iter().chain(&plan.lost_slots).copied().collect(),
+        );
         Ok(())
     }
 

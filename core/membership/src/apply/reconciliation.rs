@@ -24,7 +24,8 @@ impl Change<'_> {
         (history.reconciliation, history.inspection) = (reconciliation, inspection);
     }
 
-    /// Ends a reconciliation, unless an outsider has returned meanwhile. The others may have resynced from it then.
+    /// Ends a reconciliation, unless a replica has rejoined meanwhile in a slot with an outsider. The others may have
+    /// resynced from the outsider then, or have lost what they showed.
     pub(super) fn reconciled(&mut self, id: DiskId, transfer: Transfer, outsiders: &[Outsider]) -> Outcome {
         require(outsiders.iter().all(|&it| self.state.is_still_outsider(transfer, it.slot, Some(it))))?;
         let assigned = |&Outsider { slot, node, .. }: &Outsider| {
@@ -44,8 +45,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Follows the reopening of a layer, whose writes every replica must take. No snapshot shows it, and the next
-    /// that does has it reconciled anew.
+    /// Takes back the replicas that are left out of the layer, and has it reconciled anew once it is sealed.
     pub(super) fn forget_reconciliation(&mut self, id: DiskId, layer: LayerId) {
         if let Some(LeftOut { generations, writers, .. }) = self.disk_mut(id).history.left_out.remove(&layer)
         {
@@ -55,17 +55,30 @@ impl Change<'_> {
         }
     }
 
-    /// Follows an accepted loss, after which a replica that was left out may have the last copy. No reconciliation
-    /// may leave one out on the strength of what it found earlier, either.
-    pub(super) fn take_back_left_out(&mut self, slots: &BTreeSet<SlotId>) {
+    /// Follows an accepted loss in these slots.
+    ///
+    /// What a transfer has copied or compared there may be gone, so it begins anew. A replica that is left out is
+    /// taken back if it may have the last copy, which it has not while another replica is trusted.
+    pub(super) fn review_transfers_after_loss(&mut self, slots: &BTreeSet<SlotId>) {
         let disks = self.state.background_jobs.iter().filter_map(|&disk| self.state.disk(disk));
         let disks = disks.filter(|disk| disk.slots().iter().any(|slot| slots.contains(slot)));
         for id in Vec::from_iter(disks.map(|disk| disk.id)) {
-            let (since, history) = (self.generation(), &mut self.disk_mut(id).history);
-            for left_out in history.left_out.values_mut() {
-                left_out.replicas.retain(|slot, _| !slots.contains(slot));
+            let state = &self.state;
+            let may_have_last_copy = |layer, slot| {
+                let mut replicas = state.slots.nodes(slot).into_iter().flatten();
+                state.left_out(layer, slot).is_some_and(|left_out| {
+                    replicas.all(|node| node == left_out || !state.has_trusted_copy(node, slot))
+                })
+            };
+            let left_out = state.disk(id).into_iter().flat_map(|disk| &disk.history.left_out);
+            let needed = left_out.filter(|&(&layer, left_out)| {
+                left_out.replicas.keys().any(|&slot| slots.contains(&slot) && may_have_last_copy(layer, slot))
+            });
+            for layer in Vec::from_iter(needed.map(|(&layer, _)| layer)) {
+                self.forget_reconciliation(id, layer);
             }
-            history.reconciliation = history.reconciliation.map(|transfer| Transfer { since, ..transfer });
+            self.restart_transfers(id);
+            self.review_layers(id);
         }
     }
 }

@@ -98,7 +98,7 @@ pub(super) fn find(
     found.in_blocks();
     found.in_guests(reports, health);
     found.in_ownership();
-    found.in_members();
+    found.in_members(findings);
     found.in_space(reports, space, findings);
     found.in_formats(reports);
     found.list.sort_by_key(|exception| exception.code);
@@ -233,7 +233,7 @@ impl ExceptionList<'_> {
         self.names(Code::HostsBarred, "barred from disks that were taken from them", names);
     }
 
-    fn in_members(&mut self) {
+    fn in_members(&mut self, findings: &Findings) {
         let state = self.state;
         let away = state.members().filter(|(_, member)| member.state == MemberState::Away);
         let left = away.map(|(_, member)| state.grace_left(member)).min().unwrap_or_default();
@@ -255,7 +255,10 @@ impl ExceptionList<'_> {
         self.nodes(Code::Rebuilding, "rebuilding lost data", |node, member| {
             member.state.is_present() && state.distrusted_slots(node).next().is_some()
         });
-        self.nodes(Code::CatchingUp, "catching up", |_, member| member.state == MemberState::CatchingUp);
+        self.nodes(Code::CatchingUp, "catching up", |node, member| {
+            member.state == MemberState::CatchingUp
+                || (member.state == MemberState::Up && findings.left_out.contains(&node))
+        });
         self.nodes(Code::Drained, "drained", |node, member| {
             member.intent == Intent::Drain && state.slot_count(node) == 0
         });

@@ -69,7 +69,7 @@ pub struct NodeCounts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotCounts {
     pub in_use: usize,
-    /// With a replica that is absent, catching up, not trusted, or known to lack a write.
+    /// With a replica that is absent, catching up, not trusted, left out of a layer, or known to lack a write.
     pub degraded: usize,
     /// Not yet at their target, whether or not a move is open.
     pub moving: usize,
@@ -91,6 +91,8 @@ struct Findings {
     /// The nodes that are out, and those that have lost data, among the replicas of the lost slots.
     out_of_lost_slots: BTreeSet<NodeId>,
     untrusted_in_lost_slots: BTreeSet<NodeId>,
+    /// The nodes that are left out of a layer (reconciliation rule).
+    left_out: BTreeSet<NodeId>,
     /// Whether a replica of any stalled slot is absent.
     stalls_for_absent_node: bool,
 }
@@ -159,10 +161,14 @@ impl Health {
     fn count_slots(&mut self, state: &State, findings: &mut Findings) {
         let not_up = state.members().filter(|(_, member)| member.state != MemberState::Up);
         let not_up: BTreeSet<_> = not_up.map(|(node, _)| node).collect();
+        let left_out = BTreeSet::from_iter(state.left_out_copies());
+        findings.left_out = left_out.iter().map(|&(_, node)| node).collect();
         let mut stalled = Vec::new();
         for (slot, replicas) in state.slots() {
             self.slots.in_use += 1;
-            let is_whole = |node| state.trusts(node, slot) && state.is_verified(node, slot);
+            let is_whole = |node| {
+                state.trusts(node, slot) && state.is_verified(node, slot) && !left_out.contains(&(slot, node))
+            };
             if replicas.iter().any(|&node| not_up.contains(&node) || !is_whole(node)) {
                 self.slots.degraded += 1;
                 if state.is_stalled(slot) {

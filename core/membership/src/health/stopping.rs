@@ -2,6 +2,7 @@
 //!
 //! Every write needs both other replicas while the wave is down. The state knows which nodes are absent or catching
 //! up, and [`State::check_wave`] refuses for those. Only the reports show a node that is up and yet cannot take writes.
+//! A replica that is left out of a layer takes writes, but the layer would be left with one copy that counts.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -32,6 +33,12 @@ pub fn reason_not_to_stop(
         if store.utilization.limits().iter().any(|&(_, percent)| percent >= FULL_PERCENT) {
             return Some(format!("{name}, in another zone, is full"));
         }
+    }
+    let is_elsewhere =
+        |&node: &NodeId| state.is_present(node) && !zones.contains(&state.expect_member(node).zone);
+    if let Some(node) = state.left_out_copies().map(|(_, node)| node).find(is_elsewhere) {
+        let name = state.name_of(node);
+        return Some(format!("{name}, in another zone, has copies of snapshots that are yet to be compared"));
     }
     if hints::are_overruled(state, reports, waited) {
         return None;

@@ -2,10 +2,11 @@
 //! without an error (no-silent-loss rule).
 
 use paddock_gateway::IoError;
-use paddock_membership::{Code, Command, MemberState};
+use paddock_membership::{Code, Command, Event, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Traffic};
 
-use crate::{minutes, monday, seven_nodes};
+use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
+use crate::{MOMENT, minutes, monday, seven_nodes};
 
 fn replace_drives(cluster: &mut Cluster, nodes: &[HostId]) {
     for &node in nodes {
@@ -186,4 +187,31 @@ fn a_rebuild_that_has_only_its_stamps_goes_on_when_a_dead_verifier_is_given_up()
     }
     cluster.wait_until(|cluster| !cluster.replicas(block).contains(&dead));
     assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
+}
+
+#[test]
+fn a_coalesce_does_not_delete_the_last_copy_of_a_block_that_it_had_copied_before_a_loss() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block, "tuesday");
+    take_snapshot(&mut cluster, block, "second");
+    finish_transfers(&mut cluster);
+    cluster.close(guest);
+    cluster.settle();
+    // The story speaks for the coalesce, which has copied the block to the other two replicas only.
+    let [survivor, others @ ..] = cluster.replicas(block);
+    let transfers = hold_transfers(&mut cluster);
+    remove_snapshot(&mut cluster, block, "first");
+    let transfer = cluster.disk(block).history.transfer.unwrap();
+
+    replace_drives(&mut cluster, &others);
+    cluster.accept_loss();
+    let (left_out, watermarks) = Default::default();
+    cluster
+        .propose_as_node(survivor, Event::Transferred { disk: block.disk, transfer, left_out, watermarks });
+    cluster.run_for(MOMENT);
+    cluster.lose(transfers);
+
+    finish_transfers(&mut cluster);
+    assert_eq!(cluster.copy_on(survivor, block), Some("tuesday"));
 }

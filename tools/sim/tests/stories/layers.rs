@@ -46,8 +46,10 @@ fn a_gateway_cannot_write_into_the_layer_that_a_coalesce_writes() {
 fn a_gateway_cannot_end_a_coalesce_before_its_blocks_are_copied() {
     let Coalesce { mut cluster, guest, block, clone, transfer, copying } = Coalesce::begin();
 
-    cluster
-        .propose_as(guest.gateway, Event::Transferred { disk: block.disk, transfer, left_out: Vec::new() });
+    cluster.propose_as(
+        guest.gateway,
+        Event::Transferred { disk: block.disk, transfer, left_out: Vec::new(), watermarks: Vec::new() },
+    );
     cluster.run_for(MOMENT);
     cluster.lose(copying);
     finish_transfers(&mut cluster);

@@ -2,7 +2,11 @@
 //!
 //! Most stories begin with a [`Scene`], in which that replica has a block that the gateway gave to no other.
 
-use paddock_membership::{Command, Event, Intent, MemberState};
+use std::time::Duration;
+
+use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Code, Command, Event, Intent, MemberState, Reports, reason_not_to_stop};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, HostId, Sim, Traffic};
 use paddock_types::{Content, LayerId, Version};
 use paddock_wire::{FencingToken, WriteKind};
@@ -206,7 +210,10 @@ fn a_replica_that_returns_before_the_reconciliation_has_ended_is_not_left_out() 
     cluster.start(hider);
     restart(&mut cluster, first);
     cluster.stop(hider, Ending::Goodbye);
-    cluster.propose_as_node(second, Event::Transferred { disk: block.disk, transfer, left_out });
+    cluster.propose_as_node(
+        second,
+        Event::Transferred { disk: block.disk, transfer, left_out, watermarks: Vec::new() },
+    );
     assert!(!cluster.comes_within(cluster.lease(), |cluster| cluster.state().is_reconciled(layer)));
 
     cluster.release(transfers);
@@ -287,6 +294,173 @@ fn a_replica_that_is_left_out_has_the_last_copy_after_an_accepted_loss() {
     for node in others {
         cluster.wait_for_copy(node, block, "monday");
     }
+}
+
+/// Both other drives go back in a blackout, either before the reconciliation ends or after.
+#[test]
+fn a_write_that_only_the_left_out_replica_still_has_is_not_outranked() {
+    for goes_back_before_the_end in [false, true] {
+        let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
+        let (mut cluster, guest, block) = monday(sim);
+        let [first, second, away] = cluster.replicas(block);
+        cluster.run_for(cluster.lease() * 2);
+        let backups = [first, second].map(|node| (node, cluster.back_up(node)));
+        cluster.write(guest, block, "tuesday");
+        cluster.wait_for_copy(away, block, "tuesday");
+        cluster.stop(away, Ending::Goodbye);
+        let transfers = hold_transfers(&mut cluster);
+        let layer = take_snapshot(&mut cluster, block, "daily");
+        let transfer = cluster.disk(block).history.reconciliation.unwrap();
+        let left_out = Vec::from_iter(cluster.state().outsiders(transfer, cluster.slot_id(block)));
+        if !goes_back_before_the_end {
+            cluster.release(transfers);
+            cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+        }
+
+        // The voters forget the watermarks that they have only heard.
+        cluster.stop_all(&cluster.nodes_but(&[away]), Ending::PowerLoss);
+        for (node, backup) in backups {
+            cluster.restore(node, cluster.back_up(node).with_store_of(backup));
+        }
+        for node in cluster.nodes_but(&[away]) {
+            cluster.launch(node);
+        }
+        cluster.wait_until(|cluster| cluster.takes_requests(first) && cluster.takes_requests(second));
+        if goes_back_before_the_end {
+            let (disk, watermarks) = (block.disk, Vec::new());
+            let bystander = cluster.nodes_but(&cluster.replicas(block))[0];
+            cluster.propose_as_node(bystander, Event::Transferred { disk, transfer, left_out, watermarks });
+            cluster.run_for(MOMENT);
+            cluster.release(transfers);
+        }
+        cluster.start(away);
+        if cluster.state().is_lost(cluster.slot_id(block)) {
+            cluster.accept_loss();
+        }
+
+        finish_transfers(&mut cluster);
+        for node in cluster.replicas(block) {
+            cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+            assert_eq!(cluster.copy_on(node, block), Some("tuesday"));
+        }
+    }
+}
+
+#[test]
+fn a_hidden_block_does_not_show_when_the_operator_gives_up_a_verifier() {
+    for trick in TRICKS {
+        let mut scene = Scene::new(trick);
+        let (cluster, [unverified, dead]) = (&mut scene.cluster, scene.others);
+        cluster.stop_all(&[unverified, dead], Ending::PowerLoss);
+        cluster.start(unverified);
+        cluster.start(scene.hider);
+        cluster.wait_until(|cluster| cluster.member(dead).state == MemberState::Away);
+
+        cluster.accept_loss_of(&[dead]);
+
+        cluster.wait_until(|cluster| !cluster.replicas(scene.block).contains(&dead));
+        scene.reads_monday_for_ever();
+    }
+}
+
+#[test]
+fn a_snapshot_has_one_content_after_an_accepted_loss_has_taken_a_replica_back() {
+    let mut scene = Scene::new(Trick::SameStamp);
+    let (cluster, [old, wiped]) = (&mut scene.cluster, scene.others);
+    let backup = cluster.back_up(old);
+    cluster.run_for(MOMENT);
+    restart(cluster, old);
+    cluster.restore(old, backup);
+    cluster.wipe(wiped);
+    for node in cluster.replicas(scene.block) {
+        cluster.start(node);
+    }
+
+    cluster.accept_loss();
+
+    finish_transfers(cluster);
+    cluster.run_for(minutes(1));
+    let copies = cluster.replicas(scene.block).map(|node| cluster.layer_at(node, scene.layer, scene.block).1);
+    assert_eq!(copies, [copies[0]; 3]);
+}
+
+#[test]
+fn a_replica_that_is_left_out_does_not_count_as_a_third_copy_until_its_inspection_has_ended() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    let [away, other, _] = cluster.replicas(block);
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    let inspection = hold_transfers(&mut cluster);
+    cluster.start(away);
+    cluster.run_for(cluster.lease() * 2);
+    let may_stop = |cluster: &Cluster, node| {
+        reason_not_to_stop(cluster.state(), &Reports::new(), &[cluster.id(node)], Duration::ZERO)
+            .is_none_or(|reason| !reason.contains("compared"))
+    };
+
+    let health = cluster.health_after_waiting(other, minutes(60));
+    assert!(!health.is_settled(Duration::MAX), "settled with two copies");
+    assert_eq!(Vec::from_iter(health.exceptions.iter().map(|it| it.code)), [Code::CatchingUp]);
+    assert!(!may_stop(&cluster, other) && may_stop(&cluster, away));
+
+    cluster.release(inspection);
+    finish_transfers(&mut cluster);
+    cluster.run_for(cluster.lease() * 2);
+    assert!(cluster.health(other).is_settled(Duration::MAX) && may_stop(&cluster, other));
+}
+
+/// The source's inspection can end only with the coalesce, which must therefore not wait for it.
+#[test]
+fn a_coalesce_into_a_reopened_layer_takes_the_only_good_copy_from_a_replica_that_is_left_out() {
+    for has_good_copy in [true, false] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let ([away, ..], damaged) = (cluster.replicas(block), block.plus(200));
+        take_snapshot(&mut cluster, block, "daily");
+        cluster.write(guest, damaged, "tuesday");
+        cluster.settle();
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        assert!(cluster.forge(guest.gateway, away, cluster.forgery(block, "forged")).is_done());
+        for node in cluster.replicas(block) {
+            let mut forgery = cluster.forgery(damaged, "wednesday");
+            if node != away || !has_good_copy {
+                forgery.version.content = Content::Damaged;
+            }
+            assert!(cluster.forge(guest.gateway, node, forgery).is_done());
+        }
+        cluster.stop(away, Ending::Goodbye);
+        cluster.lose(resyncs);
+        remove_snapshot(&mut cluster, block, "daily");
+        cluster.wait_until(|cluster| !cluster.disk(block).history.left_out.is_empty());
+
+        cluster.start(away);
+
+        finish_transfers(&mut cluster);
+        for node in cluster.replicas(block) {
+            cluster
+                .wait_until(|cluster| cluster.copy_on(node, damaged) == has_good_copy.then_some("wednesday"));
+            assert_eq!(cluster.copy_on(node, block), Some("monday"));
+        }
+    }
+}
+
+#[test]
+fn a_left_out_replica_s_other_data_does_not_replace_a_block_that_is_damaged_on_both_others() {
+    let mut scene = Scene::new(Trick::SameStamp);
+    let inspection = hold_transfers(&mut scene.cluster);
+    scene.cluster.start(scene.hider);
+    let resyncs = scene.cluster.intercept_all(Traffic::Resyncs);
+    for node in scene.others {
+        scene.cluster.corrupt_block(node, scene.block);
+    }
+    scene.cluster.release(resyncs);
+    scene.cluster.release(inspection);
+    finish_transfers(&mut scene.cluster);
+
+    let read = scene.cluster.begin_read(scene.reader, scene.clone);
+    expect_failure("appeared after a read had found", || {
+        assert_eq!(scene.cluster.finish(read), Err(IoError::Damaged));
+    });
 }
 
 #[test]
@@ -394,6 +568,27 @@ fn another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up(
         let read = cluster.begin_read(reader, clone);
         assert!(!cluster.stalls(read), "the read waits for space");
     }
+}
+
+#[test]
+fn a_snapshot_is_reconciled_although_one_replica_is_away_and_another_is_too_full_to_catch_up() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, _, full] = cluster.replicas(block);
+    cluster.stop(full, Ending::Goodbye);
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.launch_with_capacity(full, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.takes_requests(full));
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+
+    let is_reconciled = |cluster: &Cluster| cluster.state().is_reconciled(layer);
+    let has_ended = cluster.comes_within(cluster.lease() * 10, is_reconciled);
+    expect_failure("other hosts wait", || assert!(has_ended, "other hosts wait for the snapshot"));
+
+    cluster.start(away);
+    cluster.wait_until(is_reconciled);
 }
 
 /// A gateway gives each replica one of several stamps and words before each snapshot, while nodes reboot, lose their

@@ -1,0 +1,23 @@
+# Giving up a verifier changed a snapshot
+
+## How it showed
+
+In a story. A gateway hid a block on a replica that was then left out. The other two lost power, and one never returned. `accept-loss` said that nothing was known to be lost and cut nobody off,
+and a running clone then read the hidden block.
+
+## Cause
+
+Every accepted loss took the replica back without an inspection, in case it had the last copy.
+
+## Fix
+
+A trusted replica [now has the whole layer](inspection-outranks-an-acknowledged-write.md), even if it is unverified. So the replica is taken back only if no other is trusted. The snapshot then counts as having lost data,
+and is reconciled anew, so that it has one content from then on.
+
+## Cost
+
+After such a loss, other hosts wait for that reconciliation. It can adopt hidden blocks in any slot of the layer.
+
+## Test
+
+*sim* `a_hidden_block_does_not_show_when_the_operator_gives_up_a_verifier`, with a mutant. `a_snapshot_has_one_content_after_an_accepted_loss_has_taken_a_replica_back` passed before the fix too.
