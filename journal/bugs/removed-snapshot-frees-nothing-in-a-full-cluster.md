@@ -28,3 +28,9 @@ A coalesce that cannot get any space keeps making passes, which read as much as 
 
 `removing_a_snapshot_frees_its_space_in_a_full_cluster` and the other stories in `full_coalesces.rs`, of which `a_full_cluster_takes_any_number_of_overwrites_ahead_of_a_coalesce` is expected to fail.
 The store's randomised tests have further seeds, which prune.
+
+## Attack
+
+The stories in `pruning.rs` interrupt a coalesce at six points, with and without a reopening: by a blackout, by an old or empty drive on each replica, and by a replica that misses the copies and is drained.
+They also flatten a clone of the pruned source, and have a gateway ask for pruning. None lost anything. By reading only: a coalesce that is replaced by another or by a flattening, rollbacks, incremental exports,
+backfills, and replicas that are left out or excluded. One older bug turned up beside it: [an accepted loss did not restart a coalesce](coalesce-outlasts-an-accepted-loss.md).

@@ -17,7 +17,7 @@ use super::piece::{Piece, PieceResult, Purpose};
 use super::{Operation, Phase};
 use crate::IoError;
 use crate::context::Context;
-use crate::quorum::comparison::{Comparison, outrank};
+use crate::quorum::comparison::{Comparison, Suspects, outrank};
 use crate::quorum::participants::Participants;
 use crate::quorum::tracker::ReplicaTracker;
 use crate::quorum::write::WriteCause;
@@ -96,7 +96,7 @@ impl Operation {
     pub(super) fn outrank(
         &mut self,
         cx: &Context,
-        suspects: &Blocks,
+        suspects: &Suspects,
         shown: &Blocks,
     ) -> Result<Option<PieceResult>, IoError> {
         self.write_outcome(cx, outrank(suspects, shown))

@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Code, Command, Event, Intent, MemberState, Reports, reason_not_to_stop};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, HostId, Sim, Traffic};
@@ -446,6 +445,16 @@ fn a_coalesce_into_a_reopened_layer_takes_the_only_good_copy_from_a_replica_that
 
 #[test]
 fn a_left_out_replica_s_other_data_does_not_replace_a_block_that_is_damaged_on_both_others() {
+    stays_damaged(false);
+}
+
+#[test]
+fn a_left_out_replica_s_other_data_does_not_replace_a_block_of_which_only_stamps_are_left() {
+    expect_failure("the snapshot has changed", || stays_damaged(true));
+}
+
+/// Damages the block on both other replicas before the inspection, and perhaps replaces their drives in turn.
+fn stays_damaged(are_replaced: bool) {
     let mut scene = Scene::new(Trick::SameStamp);
     let inspection = hold_transfers(&mut scene.cluster);
     scene.cluster.start(scene.hider);
@@ -454,13 +463,19 @@ fn a_left_out_replica_s_other_data_does_not_replace_a_block_that_is_damaged_on_b
         scene.cluster.corrupt_block(node, scene.block);
     }
     scene.cluster.release(resyncs);
+    for node in scene.others.into_iter().filter(|_| are_replaced) {
+        scene.cluster.run_for(scene.cluster.lease());
+        scene.cluster.wipe(node);
+        scene.cluster.start(node);
+        scene.cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+    }
     scene.cluster.release(inspection);
     finish_transfers(&mut scene.cluster);
 
-    let read = scene.cluster.begin_read(scene.reader, scene.clone);
-    expect_failure("appeared after a read had found", || {
-        assert_eq!(scene.cluster.finish(read), Err(IoError::Damaged));
-    });
+    scene.cluster.run_for(minutes(1));
+    for node in scene.others {
+        assert_eq!(scene.cluster.copy_on(node, scene.block), None, "the snapshot has changed");
+    }
 }
 
 #[test]

@@ -1,0 +1,45 @@
+//! Checks another replica's blocks against this store's checksums.
+
+use paddock_store_api::Done;
+use paddock_types::{Blocks, BlocksBuilder, ObjectId, Version};
+
+use super::{Attempt, Store};
+use crate::table_cache::PageState;
+
+impl Store {
+    /// See [`Op::Refute`](paddock_store_api::Op::Refute).
+    pub(super) fn refute(
+        &mut self,
+        token: u64,
+        objects: impl Iterator<Item = ObjectId>,
+        blocks: &Blocks,
+    ) -> Attempt {
+        let (range, mut records, mut is_loading) = (blocks.range(), Vec::new(), false);
+        for object in objects {
+            match self.fetch(object, range) {
+                (record, PageState::Cached) => records.extend(record.map(|record| (object, record))),
+                (_, PageState::Corrupt) => return self.record_loss(object, Some(token)),
+                (_, PageState::Unreadable) => return self.fail_unreadable(object, Some(token)),
+                (_, PageState::NotLoaded) => is_loading = true,
+            }
+        }
+        if is_loading {
+            return Attempt::Later;
+        }
+        let mut verdicts = vec![Version::UNWRITTEN; range.count().into()];
+        for (object, record) in records {
+            let compared = blocks.iter().zip(self.contents.entries(record, range));
+            for (((block, version, data), entry), verdict) in compared.zip(&mut verdicts) {
+                let matches = |data| entry.matches(self.contents.block_key, object, block, data);
+                if entry.has_bytes() && entry.version.stamp == version.stamp && !data.is_some_and(matches) {
+                    *verdict = version;
+                }
+            }
+        }
+        let mut refuted = BlocksBuilder::new(range.start);
+        for verdict in verdicts {
+            refuted.push(verdict, None);
+        }
+        self.answer_when_durable(token, Done::Blocks(refuted.finish()))
+    }
+}

@@ -1,0 +1,131 @@
+//! A coalesce deletes its source step by step, and loses nothing by that (pruning rule).
+
+use paddock_membership::{Command, Intent};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Traffic};
+use paddock_types::{BlockRange, Blocks, OBJECT_BLOCKS, ObjectIndex, Version};
+use paddock_wire::{FencingToken, RequestBody};
+
+use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
+use crate::{MOMENT, monday, set_intent, seven_nodes};
+
+/// Each is one step of the coalesce.
+const BLOCKS: u64 = 12;
+
+fn blocks(first: Block) -> impl Iterator<Item = Block> {
+    (0..BLOCKS).map(move |step| first.plus(step * u64::from(OBJECT_BLOCKS) / BLOCKS))
+}
+
+/// "first" says "monday", and the disk "tuesday". Unless the layer is to be reopened, so does "second".
+fn with_a_snapshot_to_remove(is_reopened: bool) -> (Cluster, Guest, Block) {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    for (word, name) in [("monday", Some("first")), ("tuesday", (!is_reopened).then_some("second"))] {
+        for block in blocks(block) {
+            cluster.write(guest, block, word);
+        }
+        if let Some(name) = name {
+            take_snapshot(&mut cluster, block, name);
+        }
+    }
+    cluster.settle();
+    (cluster, guest, block)
+}
+
+/// Lets the coalesce's requests through, a few times over, and then holds them up while the fault happens.
+fn interrupt_a_coalesce(fault: impl Fn(&mut Cluster, Block, HostId, &mut dyn FnMut(&mut Cluster))) {
+    for (is_reopened, flights) in [(false, 4), (false, 5), (false, 6), (false, 8), (true, 9), (true, 12)] {
+        for victim in 0..3 {
+            let (mut cluster, guest, block) = with_a_snapshot_to_remove(is_reopened);
+            let (victim, mut held) = (cluster.replicas(block)[victim], hold_transfers(&mut cluster));
+            remove_snapshot(&mut cluster, block, "first");
+            fault(&mut cluster, block, victim, &mut |cluster| {
+                for _ in 0..2 * flights {
+                    cluster.wait_until(|cluster| cluster.has_intercepted(held));
+                    cluster.release(held);
+                    held = hold_transfers(cluster);
+                }
+                assert!(cluster.disk(block).history.is_coalescing());
+            });
+            cluster.lose(held);
+
+            for block in blocks(block) {
+                assert_eq!(cluster.read(guest, block), "tuesday");
+            }
+            finish_transfers(&mut cluster);
+            cluster.settle();
+        }
+    }
+}
+
+#[test]
+fn a_blackout_between_the_steps_of_a_coalesce_loses_nothing() {
+    interrupt_a_coalesce(|cluster, block, _, coalesce| {
+        coalesce(cluster);
+        let replicas = cluster.replicas(block);
+        cluster.stop_all(&replicas, Ending::PowerLoss);
+        for node in replicas {
+            cluster.launch(node);
+        }
+    });
+}
+
+#[test]
+fn a_drive_from_before_a_coalesce_or_an_empty_one_loses_nothing_that_was_pruned() {
+    for is_wiped in [false, true] {
+        interrupt_a_coalesce(|cluster, _, victim, coalesce| {
+            let backup = cluster.back_up(victim);
+            coalesce(cluster);
+            if is_wiped {
+                cluster.wipe(victim)
+            } else {
+                cluster.restore(victim, backup)
+            }
+            cluster.launch(victim);
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_misses_a_coalesce_s_steps_or_moves_meanwhile_loses_nothing() {
+    interrupt_a_coalesce(|cluster, _, victim, coalesce| {
+        let writes = cluster.intercept(Traffic::Writes, &cluster.nodes(), &[victim]);
+        coalesce(cluster);
+        set_intent(cluster, victim, Intent::Drain);
+        cluster.run_for(cluster.lease());
+        cluster.lose(writes);
+    });
+}
+
+#[test]
+fn a_clone_that_is_flattened_in_the_middle_of_its_base_s_coalesce_has_what_was_pruned() {
+    let (mut cluster, _, block) = with_a_snapshot_to_remove(false);
+    let clone = cluster.clone_disk(block, "second", "web-2");
+    let ends = cluster.intercept_all(Traffic::Notices);
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.run_for(MOMENT);
+    cluster.release(ends);
+
+    finish_transfers(&mut cluster);
+    let reader = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(cluster.read(reader, clone), "tuesday");
+}
+
+#[test]
+fn a_gateway_can_neither_prune_nor_test_guesses_against_checksums() {
+    let (mut cluster, guest, block) = with_a_snapshot_to_remove(false);
+    hold_transfers(&mut cluster);
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.run_for(MOMENT);
+    let ([node, ..], transfer) = (cluster.replicas(block), cluster.disk(block).history.transfer.unwrap());
+    let token = FencingToken { disk: block.disk, generation: transfer.generation() };
+    let (index, range, slot) = (ObjectIndex(0), BlockRange::new(0, 1), cluster.slot_id(block));
+    let blocks = Blocks::uniform(range, Version::UNWRITTEN, Default::default());
+
+    for request in [
+        RequestBody::Prune { token, index, range, into: transfer.into },
+        RequestBody::Refute { layer: transfer.into, slot, index, blocks },
+    ] {
+        assert!(cluster.ask_as(guest.gateway, node, request.clone()).is_refusal());
+        assert!(!cluster.ask_as(node, node, request).is_refusal());
+    }
+}
