@@ -32,3 +32,7 @@ Epochs for which somebody waits are not held back for that long: rejoins, depart
 
 `a_catch_up_over_a_slow_link_ends_while_a_rebalance_makes_epochs`, `a_resync_gets_on_beside_a_rebalance_although_one_page_takes_longer_than_two_leases`,
 `a_guest_makes_progress_beside_a_rebalance_although_its_round_trips_take_longer_than_two_leases`, `a_gateway_that_lies_about_its_round_trips_cannot_stop_recovery`
+
+## Attack
+
+The long gaps were attacked by reading. Rejoins, departures, commands about nodes and the rebuilds of stalled slots do not wait for them. But a gateway could [save one up](gateway-saves-up-a-long-gap.md), which is fixed.

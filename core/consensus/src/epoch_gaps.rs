@@ -48,7 +48,7 @@ impl EpochGaps {
             Event::Arrive(_) | Event::Leave { .. } | Event::CaughtUp { .. } | Event::Quiesced { .. } => {
                 Duration::ZERO
             }
-            _ if state.makes_epoch_for_a_disk(event) => wanted.min(MAX_DISK_GAP),
+            _ if !is_recovery(event) => wanted.min(MAX_DISK_GAP),
             // Guests wait for these.
             Event::Rebuilt { slots, .. } | Event::RebuiltStamps { slots, .. }
                 if wanted > ordinary && slots.iter().any(|&slot| state.is_stalled(slot)) =>
@@ -59,8 +59,17 @@ impl EpochGaps {
         }
     }
 
-    /// Notes a batch of paced events.
-    pub(crate) fn batch_taken(&mut self, now: Time, state: &State) {
+    /// Notes a batch of paced events. Only recovery earns a long gap, or a gateway could save one up for the next
+    /// failure.
+    pub(crate) fn batch_taken<'a>(
+        &mut self,
+        now: Time,
+        state: &State,
+        mut events: impl Iterator<Item = &'a Event>,
+    ) {
+        if !events.any(is_recovery) {
+            return;
+        }
         // This goes by what has happened, because a gateway can change its request at any moment.
         let has_had_long_gap = now > mem::replace(&mut self.last_batch_at, now) + 2 * longest_ordinary(state);
         if self.for_gateways <= longest_ordinary(state) {
@@ -77,6 +86,18 @@ impl EpochGaps {
     }
 }
 
+/// Whether the event is a step of a move or a rebuild.
+fn is_recovery(event: &Event) -> bool {
+    matches!(
+        event,
+        Event::Rebuilt { .. }
+            | Event::RebuiltStamps { .. }
+            | Event::Backfilled { .. }
+            | Event::Rebalance(_)
+            | Event::Retire { .. }
+    )
+}
+
 fn longest_ordinary(state: &State) -> Duration {
     state.settings().lease * ORDINARY_GAP_LEASES
 }
@@ -84,8 +105,21 @@ fn longest_ordinary(state: &State) -> Duration {
 #[cfg(test)]
 mod tests {
     use paddock_membership::{Rebalance, Settings};
+    use paddock_types::{DiskId, Generation};
 
     use super::*;
+
+    #[test]
+    fn a_gateway_cannot_save_up_a_long_gap_while_nothing_is_being_recovered() {
+        let state = State::genesis(Settings::default());
+        let other = Event::Quiesced { disk: DiskId(1), generation: Generation(1) };
+        let mut gaps = EpochGaps { for_gateways: Duration::MAX, ..EpochGaps::default() };
+        for second in 0..2 * state.settings().grace.as_secs() {
+            gaps.batch_taken(Time::ZERO + Duration::from_secs(second), &state, [&other].into_iter());
+        }
+
+        assert_eq!(gaps.before(&Event::Rebalance(Rebalance::default()), &state), longest_ordinary(&state));
+    }
 
     #[test]
     fn a_gateway_that_lies_about_its_round_trips_cannot_stop_recovery() {
@@ -102,7 +136,7 @@ mod tests {
                 if asks_for_more_at_last {
                     gaps.for_gateways = Duration::MAX;
                 }
-                gaps.batch_taken(now, &state);
+                gaps.batch_taken(now, &state, [&moves].into_iter());
             }
             assert_eq!(longest, asked.min(state.settings().grace));
             assert!(now <= Time::ZERO + ordinary * 2000, "the batches took until {now:?}");
