@@ -20,3 +20,7 @@ Beside a quiet neighbour, the backlog of a stall of over eight seconds drains mo
 ## Test
 
 `a_disk_that_was_slow_for_an_hour_is_soon_busy_and_is_still_not_held_below_its_usual_rate`
+
+## Attack
+
+By reading only, with no finding.

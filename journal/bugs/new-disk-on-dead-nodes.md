@@ -29,3 +29,5 @@ Such a slot moves once those nodes are back. The state has a new field. Creating
 Only read, for too few zones and for the cost of a thousand new disks in one entry, with no finding.
 
 A disk that grows keeps its id, and one with thousands of slots finds no id that avoids many stalled ones. Curing that takes a table of slots for each disk, in place of the hash, which was not built.
+
+The choice of an id was read, with no finding: it depends on the state alone, its work is bounded, and the ids that it skips are never used later.

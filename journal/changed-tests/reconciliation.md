@@ -10,3 +10,13 @@ These tests kept a snapshot unreconciled by stopping a replica. A reconciliation
 | *sim* `a_coalesce_of_an_unreconciled_layer_leaves_the_older_layer_to_be_reconciled` | Its mechanism is gone: no unreconciled layer is coalesced. | `a_coalesce_waits_until_its_source_is_reconciled`, with a mutant, and `a_coalesce_or_a_flattening_does_not_copy_a_hidden_block`. |
 | *cluster* `the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_told_not_to` | The export no longer waits for a stopped node. | The node is paused instead, within a long lease, with the same assertions. |
 | The stories' `clone_disk` | It did not know what a clone of a clone inherits, and so called a right answer wrong. | It allows the last acknowledged write of the nearest ancestor that has one, and nothing else. |
+
+## Review
+
+Each change above was read against the old test. All are as strict.
+
+- The restaged stories keep every assertion. Held-up I/O would by itself keep a flattening from starting, so that story rightly gained an assertion that the flattening is not ready.
+- `a_coalesce_waits_until_its_source_is_reconciled` looks only at the state, which is also what refuses the coalesce's end.
+- `a_gateway_cannot_end_a_coalesce_before_its_blocks_are_copied` could have become empty, since an unreconciled source now refuses that event too. It still fails with its mutant.
+- Not listed above: the slow guest's round trip went from three leases to six. That is harder, and the story fails with the mutant `gateway_gets_no_long_gap`.
+- Not listed above: `removing_a_snapshot_frees_its_space_in_a_full_cluster` moved, with the same writes and assertion. The store's tests gained seeds that prune, and their other seeds draw as before.

@@ -479,6 +479,41 @@ fn stays_damaged(are_replaced: bool) {
 }
 
 #[test]
+fn a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let replicas @ [hider, ..] = cluster.replicas(block);
+    assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());
+    cluster.stop(hider, Ending::Goodbye);
+    let transfers = hold_transfers(&mut cluster);
+    take_snapshot(&mut cluster, block, "daily");
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    cluster.allow_forgeries(clone);
+    let reader = cluster.open(cluster.gateway(2), clone);
+    cluster.run_for(cluster.lease());
+    let is_follower = |node: &HostId| !replicas.contains(node) && Some(*node) != cluster.leader();
+    let stale = cluster.voters().into_iter().find(is_follower).unwrap();
+    let events = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]);
+    cluster.release(transfers);
+    assert_eq!(cluster.read(reader, clone), "monday");
+
+    let running = Vec::from_iter(cluster.everyone().into_iter().filter(|&host| host != hider));
+    cluster.stop_all(&running, Ending::PowerLoss);
+    cluster.lose(events);
+    for node in cluster.nodes_but(&[stale]) {
+        cluster.lose_log(node);
+    }
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(stale);
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    finish_transfers(&mut cluster);
+    let reader = cluster.open(reader.gateway, clone);
+    expect_failure("promise 6", || assert_eq!(cluster.read(reader, clone), "monday"));
+}
+
+#[test]
 fn a_read_waits_for_the_only_good_copy_although_its_replica_is_left_out() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [away, others @ ..] = cluster.replicas(block);
