@@ -56,5 +56,6 @@ So is `a_reverted_node_finds_out_although_none_of_the_heartbeats_that_it_has_for
   For 600 nodes that works out at under 4,000 heartbeats a second for each voter, which was not measured.
 - **Promise 4** did not mention the wait of a link's first request. It now does.
 - **What a read depends on** was read against exclusions, left-out layers, pruning and flattening. An exclusion is written over the reader's own link, and any other reader compares the whole disk.
-  The end of an inspection is not compared for a sealed layer. It matters only if a gateway has also lied about that layer, and was not staged.
+  The end of an inspection was missing, so a reverted node could have forgotten the write that outranks a forged block. A read now waits after that too:
+  `the_first_read_after_an_inspection_waits_for_a_round_trip_to_the_voters`. The wrong answer itself was not staged.
 - **A dead leader and a dead replica** do not hold up the round trip: `the_first_read_after_a_snapshot_does_not_wait_for_a_dead_leader_or_replica_to_be_reported_gone`.

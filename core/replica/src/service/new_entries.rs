@@ -117,10 +117,15 @@ impl<'a> Views<'a> {
         self.layer_of(target).is_none_or(|layer| self.agree_on_layer(peer, layer)) && self.agree_on_copy(slot)
     }
 
-    /// A sealed layer's chain changes when a node has written to it. A top layer's writer knows of its own writes
-    /// within a generation. Anyone else is owed a write to a top layer only after some change of the disk.
+    /// A sealed layer's chain, or how many replicas are left out of it, changes when a node has written to it. A top
+    /// layer's writer knows of its own writes within a generation. Anyone else is owed a write to a top layer only
+    /// after some change of the disk.
     fn agree_on_layer(&self, peer: Peer, layer: LayerId) -> bool {
-        let chain = |view: &'a View| view.chain(layer).map(move |id| (id, view.layer(id)));
+        let left_out = |view: &'a View, id| {
+            Some(view.disk_of(view.layer(id)?.lineage)?.history.left_out.get(&id)?.replicas.len())
+        };
+        let chain =
+            |view: &'a View| view.chain(layer).map(move |id| (id, view.layer(id), left_out(view, id)));
         let disk_with_it_on_top = |view: &'a View| {
             view.layer(layer).and_then(|it| view.disk_of(it.lineage)).filter(|disk| disk.top == layer)
         };

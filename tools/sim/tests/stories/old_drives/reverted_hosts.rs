@@ -203,3 +203,25 @@ fn the_first_read_after_a_snapshot_does_not_wait_for_a_dead_leader_or_replica_to
     let read = cluster.begin_read(guest, block);
     assert!(cluster.comes_within(MOMENT, |cluster| cluster.has_ended(read)));
 }
+
+/// An inspection may have written to the node, to outrank a block of the replica that it takes back.
+#[test]
+fn the_first_read_after_an_inspection_waits_for_a_round_trip_to_the_voters() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [node, _, inspected] = cluster.replicas(block);
+    let has_left_out = |cluster: &Cluster| !cluster.disk(block).history.left_out.is_empty();
+    cluster.stop(inspected, Ending::Goodbye);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(has_left_out);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.launch(inspected);
+    cluster.wait_until(|cluster| !has_left_out(cluster));
+
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
+    cluster.run_for(MOMENT);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[node, inspected]));
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.release(heartbeats);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
