@@ -19,3 +19,7 @@ None.
 ## Test
 
 `replicas_agree_that_a_block_is_lost_while_its_generation_lasts_and_nobody_reads_it`.
+
+## Attack
+
+By reading only, against exclusions. A resync drops an excluded verifier's newer stamps before it looks for damage, so it takes no damaged orphan write. The other verifier has every such stamp that was acknowledged. Nothing was found.

@@ -19,3 +19,7 @@ After a rejoin, that node's answers to reads wait for one more log entry.
 ## Test
 
 `right_although_a_drive_comes_back_with_an_orphan_write_that_an_earlier_rollback_had_hidden`, `right_although_a_blackout_brings_back_a_drive_with_an_orphan_write`
+
+## Attack
+
+By reading only. Reads, the digests of a consistency check and the listings of a comparison all wait for the logged watermark, so an exclusion rests on no drive that could come forward unnoticed. A resync's queries do not wait, but rule nothing out. Nothing was found.

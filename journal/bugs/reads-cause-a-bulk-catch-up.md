@@ -12,7 +12,7 @@ On an unclean disk, a read that did not hear all three replicas wrote the data a
 
 The gateway makes the two present replicas agree, and logs an [exclusion](../exclusions.md) of the absent one. Reads then need not hear it, and nobody takes its orphans when it is back.
 
-Reads still restamp while a replica is silent but not reported gone, and while the exclusion takes longer than a second, as it does when one of the disk's slots is stalled.
+Reads still restamp while a replica is [silent but not reported gone](reads-copy-beside-a-silent-replica.md), and while the exclusion takes longer than a second, as it does when one of the disk's slots is stalled.
 
 ## Cost
 
@@ -22,3 +22,12 @@ If the disk has snapshots, a block with a real orphan may need both other replic
 ## Test
 
 `a_node_that_reboots_while_a_gateway_crashes_does_not_fetch_what_guests_only_read`, and the other stories in `exclusions.rs`.
+
+## Attack
+
+The argument was read against each way in which a copy is written, deleted or given up. Four gaps were staged, gave wrong answers, and are fixed: [a coalesce](coalesce-under-an-exclusion-loses-a-write.md), which lost an acknowledged write,
+[damage beneath an orphan](excluded-orphan-hides-a-good-copy.md), [a verifier that is given up](giving-up-a-verifier-ends-an-exclusion.md) and [a forced quorum](forced-quorum-gives-up-an-exclusion.md). [A drain can be held up](exclusion-holds-up-a-drain.md), which is open.
+The guard on pruning and the backfill's wait now have stories.
+
+Reading found nothing in old drives and wipes of the other two replicas, layers with a replica left out, moves, seals, roll-backs or slow restamps. A false exclusion changes only its own disk's top layer, which is sealed only once the exclusion has ended, and is then reconciled.
+An exclusion of 30 nodes takes about 170 bytes, so a wave of 2,100 disks adds about 350 KB to the state until the nodes are back. That was computed, and not run.

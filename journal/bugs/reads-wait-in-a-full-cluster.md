@@ -19,3 +19,7 @@ None beyond that fix's.
 ## Test
 
 `reads_need_no_space_while_a_node_is_away_and_a_gateway_has_crashed`.
+
+## Attack
+
+The same as for [that fix](reads-cause-a-bulk-catch-up.md#attack).

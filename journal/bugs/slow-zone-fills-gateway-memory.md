@@ -20,3 +20,8 @@ While a zone is that slow, the other nodes have small windows too, and the slow 
 ## Test
 
 `the_writes_that_wait_for_a_slow_zone_take_a_few_windows_and_not_one_for_each_node`
+
+## Attack
+
+By reading only. An operation that a shrunken window has refused waits on a node with unanswered requests, so a reply or that node's timer wakes it. An empty window takes a request of any size. No hang was found.
+Waiting operations are woken at half of the full window, so beside a slow zone some are woken in vain.

@@ -20,7 +20,7 @@ Only the gateway knew of a missed write, and its hints ended with its process. I
 
 Each of these is charged to the gateway by name, so a wait overrules it as it overrules false hints.
 
-Status is still a summary of heartbeats. It can say "three copies" for a write that was acknowledged since the gateway's last one, and so for up to a lease after a gateway has died. `wait` cannot.
+Status is still [a summary of heartbeats](status-is-a-heartbeat-behind.md). It can say "three copies" for a write that was acknowledged since the gateway's last one, and so for up to a lease after a gateway has died. `wait` cannot.
 
 ## Cost
 
@@ -30,3 +30,10 @@ A dead gateway's orphan write now usually spreads to all replicas at once. After
 ## Test
 
 The stories in `lost_hints.rs`, `wait_needs_the_nodes_reports_from_after_a_hint_was_delivered` and `wait_needs_the_nodes_reports_from_after_hints_were_lost_and_status_names_the_gateway`.
+
+## Attack
+
+The list [bypassed the rate limit for hints](detaches-bypass-the-limit-on-hints.md), which is fixed. The comparison after a coalesce now has a story, and the list's overflow a unit test.
+What a replica does after an overflow was only read: a story with 4,097 disks did not end in four minutes.
+
+By reading, 30 hosts with 70 disks each list 2,100 disks for each time that their hints are given up. The list then takes about 70 KB, which it never exceeds, and each listing costs digests and no data.

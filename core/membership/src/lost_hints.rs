@@ -45,3 +45,20 @@ impl State {
         self.lost_hints.forgotten > position
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_drops_out_of_the_list_is_remembered_by_its_position() {
+        let mut hints = LostHints::default();
+        let mut add = |position, disk| hints.add(Position(position), DiskId(disk), GatewayId::of("g1"));
+        add(5, 0);
+        (0..MAX_LISTED as u64).for_each(|disk| add(7, disk));
+        assert_eq!((hints.latest.len(), hints.forgotten), (MAX_LISTED, Position(5)));
+
+        hints.add(Position(9), DiskId(0), GatewayId::of("g1"));
+        assert_eq!((hints.latest.len(), hints.forgotten), (MAX_LISTED, Position(7)));
+    }
+}

@@ -1,9 +1,11 @@
 //! While a replica is absent, the reads of an unclean disk copy nothing, and still never change their mind about an
 //! orphan write on that replica (unclean-disk rule).
 
-use paddock_membership::{Code, Command, Intent};
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Code, Command, History, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Traffic};
-use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
+use paddock_types::{BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectIndex};
+use paddock_wire::{FencingToken, RequestBody};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
@@ -67,6 +69,27 @@ fn a_node_that_reboots_while_a_gateway_crashes_does_not_fetch_what_guests_only_r
 
     let fetched = cluster.counters(rebooting).resync_received_bytes.total();
     assert!(fetched < BLOCKS * 4096 / 4, "it missed no write, and fetched {fetched}");
+}
+
+#[test]
+fn a_node_that_is_silent_while_a_gateway_crashes_does_not_fetch_what_guests_only_read() {
+    const BLOCKS: u64 = 64;
+    let (mut cluster, guest, block) = monday(Sim::new());
+    write_blocks(&mut cluster, guest, block, BLOCKS);
+    let [.., silent] = cluster.replicas(block);
+    cluster.stop(guest.gateway, Ending::Kill);
+    let requests = cluster.intercept(Traffic::Io, &cluster.everyone(), &[silent]);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    for number in 0..BLOCKS {
+        assert_eq!(cluster.read(guest, block.plus(number)), "tuesday");
+    }
+    cluster.lose(requests);
+    cluster.settle();
+
+    let fetched = cluster.counters(silent).resync_received_bytes.total();
+    expect_failure("it missed no write", || {
+        assert!(fetched < BLOCKS * 4096 / 4, "it missed no write, and fetched {fetched}")
+    });
 }
 
 #[test]
@@ -401,6 +424,68 @@ fn a_replica_that_is_rebuilt_or_backfilled_takes_no_orphan_write_from_an_exclude
     for replica in cluster.replicas(block).into_iter().filter(|&replica| replica != lucky) {
         assert_eq!(cluster.copy_on(replica, block), Some("monday"));
     }
+}
+
+/// Damages the block on these replicas, and drains the excluded one, which is back. No gateway ends the exclusion.
+fn drain_excluded_replica_beside_damage(damaged: usize) -> (Cluster, Block, HostId, Interception) {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let replicas @ [first, second, excluded] = cluster.replicas(block);
+    take_over_without(excluded, &mut cluster, old, block.plus(1));
+    start_unchecked(&mut cluster, excluded, block);
+    let repairs = cluster.intercept(Traffic::ResyncData, &[excluded], &[first, second]);
+    for &node in &replicas[..damaged] {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(node, block);
+        cluster.start(node);
+        cluster.run_for(cluster.lease());
+    }
+    set_intent(&mut cluster, excluded, Intent::Drain);
+    (cluster, block, excluded, repairs)
+}
+
+#[test]
+fn a_move_does_not_delete_an_excluded_replica_s_copy_while_that_is_the_only_good_one() {
+    let (mut cluster, block, excluded, repairs) = drain_excluded_replica_beside_damage(2);
+    cluster.run_for(minutes(1));
+    cluster.release(repairs);
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&excluded));
+
+    for replica in cluster.replicas(block) {
+        cluster.wait_for_copy(replica, block, "monday");
+    }
+}
+
+#[test]
+fn a_gateway_that_never_ends_an_exclusion_does_not_hold_up_the_drain_of_a_node_with_a_lost_block() {
+    let (mut cluster, block, excluded, _) = drain_excluded_replica_beside_damage(3);
+    let patience = 2 * cluster.state().settings().grace;
+
+    let has_moved = cluster.comes_within(patience, |cluster| !cluster.replicas(block).contains(&excluded));
+    expect_failure("the drain waits", || assert!(has_moved, "the drain waits"));
+}
+
+#[test]
+fn an_excluded_replica_does_not_prune_a_coalesce_s_source_on_account_of_its_orphan_write() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, second, lucky] = cluster.replicas(block);
+    snapshot(&mut cluster, block);
+    cluster.write(old, block, "sunday");
+    cluster.settle();
+    let (nodes, source) = (cluster.nodes(), cluster.disk(block).top);
+    let copies = cluster.intercept(Traffic::Writes, &nodes, &nodes);
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.has_intercepted(copies));
+    take_over_without(lucky, &mut cluster, old, block);
+    start_unchecked(&mut cluster, lucky, block);
+
+    let History { transfer: Some(coalesce), .. } = *cluster.disk(block).history else {
+        panic!("it has ended")
+    };
+    let token = FencingToken { disk: block.disk, generation: coalesce.generation() };
+    let (index, range) = (ObjectIndex(0), BlockRange::new(0, 1));
+    let prune = RequestBody::Prune { token, index, range, into: coalesce.into };
+    assert!(cluster.ask_as(first, lucky, prune).is_done());
+    assert_eq!(cluster.layer_at(lucky, source, block), cluster.layer_at(second, source, block));
 }
 
 #[test]

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use paddock_known_issue::expect_failure;
+use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
 use crate::{minutes, monday, seven_nodes};
@@ -88,6 +90,28 @@ fn the_replicas_compare_a_disk_that_was_taken_from_its_gateway() {
 }
 
 #[test]
+fn the_replicas_compare_a_disk_whose_coalesce_has_ended() {
+    let (mut cluster, guest, block) =
+        monday(Sim::new().tune(|it| it.replica.anti_entropy_rest = minutes(600)));
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.write(guest, block, "tuesday");
+    cluster.settle();
+    let nodes = cluster.nodes();
+    let copies = cluster.intercept(Traffic::Writes, &nodes, &nodes);
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.has_intercepted(copies));
+    let copier = cluster.state().transfer_node(cluster.disk(block));
+    let missing = nodes.iter().copied().find(|&node| Some(cluster.id(node)) != copier).unwrap();
+    cluster.intercept(Traffic::Io, &nodes, &[missing]);
+    cluster.lose(copies);
+
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.copy_on(missing, block), Some("tuesday"));
+}
+
+#[test]
 fn a_cluster_is_not_settled_after_a_write_of_a_gateway_that_had_been_reported_gone() {
     let mut story = CutOff::new(seven_nodes());
     let (gateway, everyone) = (story.guest.gateway, story.cluster.everyone());
@@ -120,4 +144,13 @@ fn a_wait_that_begins_right_after_a_write_does_not_end_before_its_gateway_has_ac
 
     // A story's reports have no age, so the wait is shortened by the time that they may have taken.
     assert!(!story.cluster.health(story.reached[0]).is_settled(lease / 8), "settled with two copies");
+}
+
+#[test]
+fn status_does_not_say_three_copies_between_a_write_and_its_gateway_s_next_heartbeat() {
+    let mut story = CutOff::new(Sim::new());
+    story.write();
+
+    let degraded = story.cluster.health(story.reached[0]).slots.degraded;
+    expect_failure("says three copies", || assert!(degraded > 0, "status says three copies"));
 }

@@ -1,0 +1,22 @@
+# An exclusion that never ends holds up the drain of a node with a lost block
+
+## How it showed
+
+By reading, and then in a story in which the gateway's last check never runs.
+
+## Cause
+
+An incoming replica takes nothing from an [excluded](../exclusions.md) one that it lacks itself. If the other copies of a block are damaged, it waits for the exclusion to end, since the handover could delete the only good copy. Only the disk's gateway can end it.
+
+## What was tried
+
+No fix was built. The backfill could store the damaged stamp first, and ask the outgoing replica last. But it would then learn too late that this drive only fails to read the block, and the handover would delete bytes that may come back.
+
+## Cost
+
+None.
+
+## Test
+
+`a_gateway_that_never_ends_an_exclusion_does_not_hold_up_the_drain_of_a_node_with_a_lost_block`, an expected failure.
+`a_move_does_not_delete_an_excluded_replica_s_copy_while_that_is_the_only_good_one` shows what the wait is for.
