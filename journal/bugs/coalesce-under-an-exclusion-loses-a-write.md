@@ -13,10 +13,13 @@ The check compares blocks through all layers, so it found B complete. But B had 
 
 An exclusion makes a coalesce into the top layer begin anew, so every block that is left in its source is copied to both other replicas. And an exclusion is refused if such a coalesce has ended since its check began. The check then starts again.
 
+That alone left a gap. C may have pruned the source on account of its orphan, so once it was back, A and C could agree that nothing was left to copy. An excluded replica now answers no read or listing of that source.
+
 ## Cost
 
-An epoch for each disk in the state. The coalesce lists its source again, and copies again what it has not yet freed there.
+An epoch for each disk in the state. The coalesce lists its source again, and copies again what it has not yet freed there. Until the exclusion ends, it needs both other replicas.
 
 ## Test
 
-`an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce_that_ends_after_its_exclusion` and `an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce_that_ends_between_the_check_and_its_exclusion`.
+`an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce_that_ends_after_its_exclusion`, `an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce_that_ends_between_the_check_and_its_exclusion`
+and `a_coalesce_that_begins_anew_does_not_rely_on_the_source_of_an_excluded_replica_that_has_pruned_it`.

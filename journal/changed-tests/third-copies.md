@@ -6,3 +6,11 @@
 | `a_guest_that_has_moved_with_an_unclean_disk_settles_what_it_reads` | The source now excludes the absent replica, so the destination's read rightly no longer waits. | Consistency checks are held up, so there is no exclusion. The assertions are the same, and `destination_ignores_orphans` is still caught. |
 | `a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_reserve` | After an exclusion the reads store no stamps, so none used up the reserve. | The same change. `stamps_get_no_reserve` is still caught. |
 | `an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_exclusion` | It was an expected failure that asked for the older data. [The fix](../bugs/forced-quorum-gives-up-an-exclusion.md) makes the loss loud instead, so the read gets no answer. | It asserts that the read waits and that status says `DATA_LOST`. The mutant `exclusion_is_not_recorded` is caught. |
+
+## Review
+
+The first three rows are as strict as before. Each changes only the staging, and keeps its assertions. Their mutants were applied by hand, and each story failed at its own assertion.
+
+The expected failures that moved to `exclusions.rs` are unchanged. The one that moved to `lost_hints.rs` now asserts more. The other changes to tests only add a field to `Detach`.
+
+The last row is the reviewer's own change, and nobody else has checked it. It is weaker in one way: it asks for a loud loss, where the expected failure asked for the older data.

@@ -372,6 +372,20 @@ fn an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce_that_ends_between_th
 }
 
 #[test]
+fn a_coalesce_that_begins_anew_does_not_rely_on_the_source_of_an_excluded_replica_that_has_pruned_it() {
+    let mut story = HalfCoalesced::new();
+    let HalfCoalesced { ref mut cluster, block, checks, rest, .. } = story;
+    let [_, behind, _] = cluster.replicas(block);
+    assert_ne!(cluster.state().transfer_node(cluster.disk(block)), Some(cluster.id(behind)));
+    cluster.intercept(Traffic::Io, &cluster.nodes(), &[behind]);
+    cluster.release(checks);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    cluster.release(rest);
+
+    assert_eq!(story.read(), "sunday");
+}
+
+#[test]
 fn a_damaged_sealed_block_is_not_undone_because_an_excluded_orphan_write_hides_its_second_copy() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [first, behind, lucky] = cluster.replicas(block);
