@@ -12,6 +12,7 @@ use crate::check::Inspections;
 impl World {
     pub(super) fn forgive_accepted_losses(&mut self, earlier: &State, head: &State) {
         let slots = BTreeSet::from_iter(head.losses_accepted_since(earlier));
+        self.follow_given_up_copies(&slots, earlier, head);
         if slots.is_empty() {
             return;
         }
@@ -32,6 +33,30 @@ impl World {
             }
             self.guests.histories.get_mut(&(id, sector)).expect("it was just listed").forgive(&left);
         }
+    }
+
+    /// Notes the copies that an acceptance in these slots has discarded, and forgets those that are rebuilt.
+    fn follow_given_up_copies(&mut self, accepted: &BTreeSet<SlotId>, earlier: &State, head: &State) {
+        let is_out = |node| head.member(node).is_some_and(|it| it.state == MemberState::Out);
+        let mut discarded = BTreeSet::new();
+        for &id in accepted {
+            let Some((was, is)) = earlier.slot(id).zip(head.slot(id)) else { continue };
+            let is_changed = |&node: &NodeId| was.assignment(node) != is.assignment(node);
+            let replaced = was.old_replicas().into_iter().filter(is_changed);
+            discarded.extend(replaced.filter(|&node| is_out(node)).map(|node| (node, id)));
+            self.given_up.extend(is.old_replicas().into_iter().filter(is_changed).map(|node| (node, id)));
+        }
+        self.given_up.retain(|&(node, slot)| {
+            head.slot(slot).is_some_and(|it| it.is_old_replica(node)) && !head.trusts(node, slot)
+        });
+        if !discarded.is_empty() {
+            self.note_given_up(&discarded);
+        }
+    }
+
+    /// Whether the replica has taken the place of a copy that an operator gave up, and has yet to be rebuilt.
+    pub(crate) fn is_given_up(&self, node: NodeId, slot: SlotId) -> bool {
+        self.given_up.contains(&(node, slot))
     }
 
     /// Whether the write began before a loss was accepted in its slot, which may have left it a single copy.

@@ -1,14 +1,14 @@
-//! The record of versions whose last data a fault has erased.
+//! The record of versions whose last data a fault has erased, or an operator has given up.
 //!
 //! A replica that has no space for its rebuild stores the stamps without the data. If the drives that have the data
 //! are then erased, and the operator accepts the loss, such a block reads as an error until it is overwritten
-//! (promise 7). This record comes from the drives at the moment of the fault, so it cannot excuse data that the
-//! cluster dropped by itself.
+//! (promise 7). This record comes from the drives at the moment of the fault or the acceptance, so it cannot excuse
+//! data that the cluster dropped by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_membership::Disk;
-use paddock_types::{Content, ObjectId, ObjectIndex, SlotId, Stamp};
+use paddock_types::{Content, NodeId, ObjectId, ObjectIndex, SlotId, Stamp};
 
 use super::World;
 use crate::host::{HostId, Media, locate};
@@ -35,11 +35,28 @@ impl World {
     /// Records the versions of which this drive had the last data. Call this when a fault has just taken the drive
     /// from its host.
     pub(super) fn note_erased(&mut self, drive: &Media) {
-        let mut erased = with_data(drive);
+        self.note_last_data(with_data(drive));
+    }
+
+    /// Records the versions whose last data was in these copies, which an operator has just given up.
+    pub(super) fn note_given_up(&mut self, copies: &BTreeSet<(NodeId, SlotId)>) {
+        let mut versions = BTreeSet::new();
+        for (host, node) in self.nodes().filter(|&(_, node)| copies.iter().any(|copy| copy.0 == node)) {
+            let had = with_data(&self.host(host).media).into_iter();
+            versions.extend(had.filter(|version| copies.contains(&(node, version.slot))));
+        }
+        self.note_last_data(versions);
+    }
+
+    /// Records those of the versions whose data no replica keeps. An incoming replica keeps nothing yet, since the
+    /// loss of a source calls its move off.
+    fn note_last_data(&mut self, mut erased: BTreeSet<BlockVersion>) {
         for (host, node) in self.nodes().filter(|(host, _)| !self.retired.contains(host)) {
-            let is_replica =
-                |slot| self.head().slot(slot).is_some_and(|slot| slot.all_replicas().any(|it| it == node));
-            for kept in with_data(&self.host(host).media).iter().filter(|kept| is_replica(kept.slot)) {
+            let keeps = |slot| {
+                self.head().slot(slot).is_some_and(|slot| slot.is_old_replica(node))
+                    && !(self.is_given_up(node, slot) && !self.head().is_present(node))
+            };
+            for kept in with_data(&self.host(host).media).iter().filter(|kept| keeps(kept.slot)) {
                 erased.remove(kept);
             }
         }
