@@ -38,6 +38,9 @@ fn members(world: &World) -> Option<String> {
     if let Some((node, slot, _)) = head.unverified_copies().next() {
         return Some(format!("{} is not verified in slot {slot}", head.name_of(node)));
     }
+    if let Some(host) = world.running().find(|&host| world.reports_rollback(host)) {
+        return Some(format!("the gateway of {} still reports a rollback", world.host(host).name));
+    }
     (head.voters().len() < 3).then(|| format!("there are {} voters", head.voters().len()))
 }
 

@@ -12,6 +12,13 @@ impl World {
         gateways.flat_map(|gateway| gateway.waits()).collect()
     }
 
+    /// Whether the host's gateway counts no answers of some node, because it takes that node for reverted.
+    pub(crate) fn reports_rollback(&self, host: HostId) -> bool {
+        let Some(process) = &self.host(host).process else { return false };
+        let now = process.clock.read(self.now());
+        process.gateways.iter().any(|gateway| gateway.report(now).rolled_back.is_some())
+    }
+
     /// The oldest unanswered request of each gateway, as clauses to append to a failure's message.
     pub(crate) fn explain_waits(&self) -> String {
         let explain = |host| {
