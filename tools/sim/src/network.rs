@@ -13,15 +13,23 @@ use crate::rng::Rng;
 pub(crate) struct Network {
     pub(crate) conditions: Conditions,
     pub(crate) link_faults: Vec<LinkFault>,
-    /// The links into the hosts whose resyncs have a limited rate.
-    pub(crate) bottlenecks: BTreeMap<HostId, Bottleneck>,
+    /// The links of limited rate, each by the host and the lane whose data it carries.
+    pub(crate) slow_links: BTreeMap<(HostId, Lane), SlowLink>,
 }
 
-/// A link that carries one message after another, and queues the rest.
+/// The two directions of a link of limited rate.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SlowLink {
+    pub(crate) requests: Bottleneck,
+    pub(crate) replies: Bottleneck,
+}
+
+/// Carries one message after another, and queues the rest.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bottleneck {
-    pub(crate) bytes_per_second: u64,
-    pub(crate) free_at: Time,
+    bytes_per_second: u64,
+    free_at: Time,
+    pub(crate) carried_bytes: u64,
 }
 
 impl Bottleneck {
@@ -29,6 +37,7 @@ impl Bottleneck {
     pub(crate) fn carry(&mut self, now: Time, bytes: usize) -> Duration {
         let sending = Duration::from_micros(bytes as u64 * 1_000_000 / self.bytes_per_second);
         self.free_at = self.free_at.max(now) + sending;
+        self.carried_bytes += bytes as u64;
         self.free_at - now
     }
 }
@@ -103,6 +112,12 @@ impl Network {
         } else {
             Delivery::Arrives(delay)
         }
+    }
+
+    /// Limits the rate of a gateway's requests and their replies, or of the replies to a node's resyncs.
+    pub(crate) fn limit(&mut self, host: HostId, lane: Lane, bytes_per_second: u64) {
+        let bottleneck = Bottleneck { bytes_per_second, free_at: Time::ZERO, carried_bytes: 0 };
+        self.slow_links.insert((host, lane), SlowLink { requests: bottleneck, replies: bottleneck });
     }
 
     pub(crate) fn clear(&mut self, name: u64) {

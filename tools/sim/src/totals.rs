@@ -55,6 +55,9 @@ pub enum Work {
     CopiesAudited,
     /// Runs in which I/O was shown to finish beside a replica that hung and was never reported.
     HungReplicaTrials,
+    /// Runs in which work was shown to go on over a link that is slower than its load.
+    SlowLinkTrials,
+    EpochsBesideSlowLinks,
     /// Runs in which the trial beside a paused node was made again: a second node left.
     TrialsRepeated,
     /// Waits of the healing phase that went on for longer than usual, because the seed's bounds made the work slow.

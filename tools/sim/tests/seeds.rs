@@ -143,6 +143,16 @@ fn every_promise_holds_whatever_a_run_is_aimed_at() {
 }
 
 #[test]
+fn guests_and_resyncs_get_on_over_links_that_are_slower_than_their_load() {
+    const RUNS: u64 = SEEDS / 16;
+    for aim in [Aim::SteadyLoad, Aim::SlowResyncs] {
+        let totals = run_all_aimed(&[Feature::HotBlock], Some(aim), RUNS);
+        assert!(totals.work[&Work::SlowLinkTrials] > RUNS / 2, "too few trials of {aim:?}");
+        assert!(totals.work[&Work::EpochsBesideSlowLinks] > RUNS * 4, "too few epochs beside {aim:?}");
+    }
+}
+
+#[test]
 fn the_same_seed_gives_the_same_run() {
     let account = |seed| {
         let text = Text::default();

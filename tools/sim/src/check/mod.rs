@@ -75,6 +75,8 @@ pub enum Violation {
     WaitedForDetection { host: String, waiting: String },
     #[error("faults have stopped, but {waiting}")]
     Stalled { waiting: String },
+    #[error("a slow link has stopped the work: {waiting}")]
+    Starved { waiting: String },
     #[error("the run has taken far more steps than any sound one{waiting}")]
     Endless { waiting: String },
     #[error("operation {tag} read {found:?} from {export}, which can only hold one of {possible:?}")]

@@ -29,6 +29,10 @@ pub enum Aim {
     ManyWorkers,
     /// The timers and bounds are those of a real cluster.
     ProductionTimers,
+    /// Guests hardly pause, and their gateways' links are slower than that load.
+    SteadyLoad,
+    /// Resyncs go over slow links.
+    SlowResyncs,
 }
 
 impl Aim {

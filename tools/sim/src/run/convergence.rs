@@ -56,21 +56,27 @@ fn placement(world: &World) -> Option<String> {
 
 fn copies(world: &World) -> Option<String> {
     let head = world.head();
-    let store = |node| world.host(world.host_of(node)).process.as_ref()?.replica().map(Replica::store);
-    for (slot, replicas) in head.slots() {
-        let [a, b, c] = replicas.map(|node| store(node).map(|store| store.slot_digest(slot)));
-        if a != b || b != c {
-            return Some(format!("the copies of slot {slot} differ: {}", describe(world, slot)));
-        }
+    if let Some((slot, _)) = head.slots().find(|&(slot, replicas)| !have_equal_copies(world, slot, replicas))
+    {
+        return Some(format!("the copies of slot {slot} differ: {}", describe(world, slot)));
     }
     for (node, member) in head.members().filter(|(_, member)| member.state == MemberState::Up) {
         let is_spare =
             |&(slot, _): &(SlotId, _)| head.slot(slot).is_none_or(|slot| !slot.is_old_replica(node));
-        if let Some((slot, _)) = store(node).and_then(|store| store.slots().find(is_spare)) {
+        if let Some((slot, _)) = store_of(world, node).and_then(|store| store.slots().find(is_spare)) {
             return Some(format!("{} still stores slot {slot}", member.name));
         }
     }
     None
+}
+
+pub(super) fn have_equal_copies(world: &World, slot: SlotId, replicas: [NodeId; 3]) -> bool {
+    let [a, b, c] = replicas.map(|node| store_of(world, node).map(|store| store.slot_digest(slot)));
+    a == b && b == c
+}
+
+fn store_of(world: &World, node: NodeId) -> Option<&impl BlockStore> {
+    world.host(world.host_of(node)).process.as_ref()?.replica().map(Replica::store)
 }
 
 fn describe(world: &World, slot: SlotId) -> String {

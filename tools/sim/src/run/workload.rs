@@ -109,6 +109,11 @@ impl Workload {
         self.disks[0].patches.push(world.guests.sectors.of_blocks(0..OBJECT_BLOCKS.into()));
     }
 
+    /// Makes the guests pause for a small part of their usual time.
+    pub(super) fn hurry(&mut self) {
+        self.max_think_time /= 8;
+    }
+
     pub(super) fn due(&self) -> Time {
         self.actions.due()
     }

@@ -5,7 +5,7 @@ use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
 use crate::host::{Input, Media, ToReplica, locate};
-use crate::network::Bottleneck;
+use crate::network::Lane;
 use crate::totals::Fault;
 use crate::world::Interceptor;
 
@@ -63,8 +63,7 @@ impl Cluster {
 
     /// The answers to the node's resyncs share one link of this rate from now on.
     pub fn limit_resyncs_to(&mut self, node: HostId, bytes_per_second: u64) {
-        let bottleneck = Bottleneck { bytes_per_second, free_at: self.world.now() };
-        self.world.network.bottlenecks.insert(node, bottleneck);
+        self.world.network.limit(node, Lane::Resync, bytes_per_second);
     }
 
     pub fn pause(&mut self, host: HostId, threads: &[Thread]) {

@@ -1,10 +1,12 @@
 //! Carries packets between hosts as the daemon's links would, through the interceptors and the faults of the
 //! network.
 
+use std::time::Duration;
+
 use paddock_process::LinkLoss;
 use paddock_replica::Caller;
 use paddock_types::Peer;
-use paddock_wire::Request;
+use paddock_wire::{Request, RequestBody};
 
 use super::{Scheduled, World};
 use crate::check::Violation;
@@ -12,6 +14,9 @@ use crate::host::{HostId, Input, Link, Packet, ToControl, ToGateway, ToLiveness,
 use crate::network::{Delivery, Lane};
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
+
+/// About how long a request is without its data.
+const REQUEST_HEAD_BYTES: usize = 32;
 
 impl World {
     /// Sends to a peer if there is an open link to it, or an address to dial.
@@ -69,17 +74,29 @@ impl World {
                 delay
             }
         };
-        let now = self.now();
-        let due = match (&packet, self.network.bottlenecks.get_mut(&to)) {
-            (Packet::Reply(link, reply), Some(bottleneck)) if link.lane == Lane::Resync => {
-                now + bottleneck.carry(now, reply.frame_bytes())
-            }
-            _ => now + delay,
-        };
+        let due = self.now() + self.pass_bottleneck(from, to, &packet).unwrap_or(delay);
         if self.last_due.insert((from, to), due).is_some_and(|last| due < last) {
             self.totals.add_fault(Fault::MessageReordered);
         }
         self.queue.at(due, Scheduled::Arrival { from, to, packet });
+    }
+
+    /// Queues the packet on a link of limited rate, if it takes one, and returns how long it needs to get through.
+    fn pass_bottleneck(&mut self, from: HostId, to: HostId, packet: &Packet) -> Option<Duration> {
+        let (now, slow_links) = (self.queue.now(), &mut self.network.slow_links);
+        match packet {
+            Packet::Request(link, request) if link.lane == Lane::Guest => {
+                let data = match &request.body {
+                    RequestBody::Write { blocks, .. } => blocks.data.len(),
+                    _ => 0,
+                };
+                Some(slow_links.get_mut(&(from, link.lane))?.requests.carry(now, REQUEST_HEAD_BYTES + data))
+            }
+            Packet::Reply(link, reply) => {
+                Some(slow_links.get_mut(&(to, link.lane))?.replies.carry(now, reply.frame_bytes()))
+            }
+            _ => None,
+        }
     }
 
     /// Hands a packet to its thread. A host that has power but no process refuses the connection, and one without
