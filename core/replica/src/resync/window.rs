@@ -6,7 +6,8 @@
 //! asked for longer gaps, as it is by a gateway.
 //!
 //! Queries for data have a second window, which begins at one. Otherwise the first flight over a very slow link could
-//! take many minutes, and an epoch would waste all of it.
+//! take many minutes, and an epoch would waste all of it. Only pages change that window, so the prompt answers to
+//! small queries cannot hide that every page is overtaken.
 
 use std::time::Duration;
 
@@ -41,13 +42,15 @@ impl Window {
         pages_in_flight <= self.further_pages
     }
 
-    /// Takes the answer to a query for data. That window doubles with each round trip, until a queue builds up.
+    /// Takes the answer to a query for data. That window doubles with each round trip, until a queue builds up
+    /// or an epoch overtakes a slow answer.
     pub(super) fn page_answered(&mut self, cx: &Context<impl BlockStore>, (sent_at, sent_in): (Time, Epoch)) {
         let took = cx.now - sent_at;
-        if self.further_pages == 0 && sent_in != cx.view.epoch() && took >= cx.tuning.resend_interval {
+        let is_wasted = sent_in != cx.view.epoch() && took > cx.tuning.late_after;
+        if self.further_pages == 0 && is_wasted {
             self.overtaken.observe(cx.now, cx.view.epoch(), took);
         }
-        self.further_pages = if took < cx.tuning.resend_interval {
+        self.further_pages = if took < cx.tuning.resend_interval && !is_wasted {
             (self.further_pages + 1).min(cx.tuning.max_sessions * cx.tuning.max_steps_per_session)
         } else {
             self.further_pages.saturating_sub(1)

@@ -290,3 +290,32 @@ fn a_resync_gets_on_beside_a_rebalance_although_one_page_takes_longer_than_two_l
     let stored = pages.filter(|&number| cluster.copy_on(slow, first.plus(number)) == Some("monday")).count();
     assert!(stored >= 6, "only {stored} pages are stored");
 }
+
+#[test]
+fn a_catch_up_whose_every_page_is_overtaken_ends_although_small_queries_are_answered_promptly() {
+    let sim = Sim::new().nodes(3).tune(|it| {
+        (it.replica.anti_entropy_step, it.replica.anti_entropy_rest) = (MOMENT, MOMENT);
+        (it.replica.max_steps_per_session, it.replica.late_after) = (2, Duration::from_millis(200));
+        it.consensus.epoch_gap = Duration::from_millis(200);
+    });
+    let mut cluster = sim.auditing_one_write_in(1000).start();
+    let busy = cluster.create_disk_of("busy", 16 * OBJECT_BYTES);
+    let block = cluster.create_disk_of("web-1", OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let [slow, ..] = cluster.replicas(block);
+    cluster.stop(slow, Ending::Goodbye);
+    let write = cluster.begin_long_write(guest, block, OBJECT_BLOCKS.into(), "monday");
+    cluster.finish(write).unwrap();
+    // A page takes a little longer than the gap between epochs, and the object takes eight seconds.
+    cluster.limit_resyncs_to(slow, 512 << 10);
+    cluster.start(slow);
+
+    let (disk, name) = (cluster.disk(busy).id, || String::from("passing"));
+    let commands = [Command::Snapshot { disk, name: name() }, Command::RemoveSnapshot { disk, name: name() }];
+    let has_caught_up = commands.into_iter().cycle().take(3 * 8 * 20).any(|command| {
+        cluster.command(command);
+        cluster
+            .comes_within(Duration::from_millis(50), |cluster| cluster.member(slow).state == MemberState::Up)
+    });
+    assert!(has_caught_up, "the catch-up has taken three times as long as its link needs");
+}

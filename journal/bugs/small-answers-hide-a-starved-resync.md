@@ -1,0 +1,23 @@
+# A resync whose every page is overtaken asks for no longer gaps, if it also gets small answers
+
+## How it showed
+
+The first seeded runs with slow resyncs found it. A page took 250 ms, and an operator's snapshots made an epoch every 200 ms. After three minutes the node had received
+25 times what it had missed, and had not caught up.
+
+## Cause
+
+A node [asks for longer gaps](epochs-starve-a-slow-resync.md) only once its window is down to one query, and that query is overtaken too. But each prompt answer widened the
+window again, and the summaries of other slots are prompt whenever the link has just emptied. The window for pages went down only for answers that took two seconds.
+
+## Fix
+
+The window for pages narrows with each slow page that an epoch overtakes, and the node reports the round trip once that window is down to one. Only pages change it.
+
+## Cost
+
+A resync whose pages take over 50 ms loses its window for pages at each epoch, and regains it by doubling with each round trip.
+
+## Test
+
+`a_catch_up_whose_every_page_is_overtaken_ends_although_small_queries_are_answered_promptly`, and the simulator's aim `slow-resyncs`.
