@@ -146,9 +146,18 @@ fn risks_of(loss: &Loss) -> String {
 }
 
 fn assumption_of(loss: &Loss) -> String {
+    let exception = match loss.damaged_slots.len() {
+        0 => String::new(),
+        damaged => format!(
+            " but for the damaged blocks that the other drives list in {}, which may stay unreadable until they \
+             are overwritten",
+            count(damaged, "slot")
+        ),
+    };
     format!(
-        "In {} nothing is known to be lost, and no client is cut off. That assumes that none of their other \
-         drives was put back from an older copy, or has lost writes. If one has, older data is read with no error.",
+        "In {} nothing is known to be lost{exception}, and no client is cut off. That assumes that none of their \
+         other drives was put back from an older copy, or has lost writes. If one has, older data is read with no \
+         error.",
         count(loss.unverified_slots.len(), "slot")
     )
 }

@@ -33,6 +33,9 @@ pub struct LossPlan {
     pub given_up: BTreeSet<NodeId>,
     /// The slots in which nothing is known to be lost.
     pub unverified_slots: Vec<SlotId>,
+    /// The exceptions among those: a remaining copy has damaged blocks, or only their stamps. The copy that is given
+    /// up may have had their last data.
+    pub damaged_slots: Vec<SlotId>,
     /// The slots whose blocks may go back to older data or to zeroes.
     pub lost_slots: Vec<SlotId>,
     /// The disks that show data of `lost_slots`, in order of name.
@@ -74,6 +77,12 @@ impl State {
         {
             let is_data_lost = state.lacks_trusted_copies(slot);
             if is_data_lost { &mut plan.lost_slots } else { &mut plan.unverified_slots }.push(slot);
+            let is_damaged = |node| {
+                !state.is_missed(node, slot) && state.damage_on(node).iter().any(|it| it.object.slot == slot)
+            };
+            if !is_data_lost && replicas.into_iter().any(is_damaged) {
+                plan.damaged_slots.push(slot);
+            }
             let accepted_at = state.loss_accepted_at(slot).unwrap_or_default();
             numbers.extend([slot.0.into(), is_data_lost.into(), accepted_at.0]);
             for node in replicas.into_iter().filter(|&node| state.is_missed(node, slot)) {

@@ -58,6 +58,20 @@ fn one_command_gives_up_a_node_that_did_not_survive_a_blackout_and_cuts_nobody_o
 }
 
 #[test]
+fn a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    black_out(&mut cluster, &["n2"]);
+    assert_eq!(cluster.state.plan_loss(&[id("n2")]).unwrap().damaged_slots, []);
+
+    let (disk, index) = (cluster.disk("d1"), ObjectIndex(0));
+    let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
+    cluster.order(Event::Damaged { node: id("n1"), blocks: vec![BlockId { object, block: 0 }] }).unwrap();
+    let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
+    assert!(plan.unverified_slots.contains(&object.slot));
+    assert_eq!(plan.damaged_slots, [object.slot]);
+}
+
+#[test]
 fn a_verifier_that_is_out_is_not_reported_as_lost_data() {
     let mut cluster = Cluster::new(4, 4).with_disks(1);
     black_out(&mut cluster, &["n2"]);

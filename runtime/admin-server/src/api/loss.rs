@@ -69,6 +69,7 @@ fn describe(view: &View, plan: &LossPlan) -> Loss {
         disks: plan.disks.iter().filter_map(|&disk| Some(view.disk(disk)?.name.clone())).collect(),
         snapshots: snapshots.collect(),
         unverified_slots: plan.unverified_slots.iter().map(|slot| slot.0).collect(),
+        damaged_slots: plan.damaged_slots.iter().map(|slot| slot.0).collect(),
         acceptance: LossAcceptance {
             nodes: plan.named.iter().map(|&node| view.name_of(node)).collect(),
             fingerprint: format!("{:016x}", plan.fingerprint),

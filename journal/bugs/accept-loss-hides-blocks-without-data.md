@@ -1,0 +1,22 @@
+# `accept-loss` said that nothing was known to be lost, although blocks would stay unreadable
+
+## How it showed
+
+In a seeded run two full replicas had rebuilt only their stamps, and the third was wiped. `accept-loss` took the slot for merely unverified, and some of its blocks then read as `EIO`.
+
+## Cause
+
+The plan counts trusted copies, and a copy of stamps alone is trusted. That is right for the clients, which can read no older data and so need not be cut off. But the operator was told that nothing
+was known to be lost, while the remaining replicas were listing damaged blocks.
+
+## Fix
+
+The plan names the slots in which a remaining replica lists damage, and the command says that those blocks may stay unreadable. The error itself is [a limit of promise 7](../../docs/promises.md#7-a-bad-drive-tells-no-lies).
+
+## Cost
+
+The loss that the API shows has one more field, `damaged_slots`. A node lists at most 64 blocks, so the count of slots can be too low.
+
+## Test
+
+`a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block`
