@@ -38,3 +38,8 @@ By someone who did not write these changes, from the differences in the cluster 
 - The renamed test of a forced readmission looked only for `--force` in the refusal. It requires the whole command again.
 - By a third reviewer: that test is as strict now. Only its name and the refusal's wording differ from the original, and the command and the flag are both required.
 - The simulator's last guest now takes a disk over only in the cases that its row names, and the row was made exact. On a host with such a fault, an address that stays awaited by mistake is still caught only by the stories.
+- By a fourth reviewer: the test of a full cluster is as strict. Only the life of its client differs.
+- The story of a slow replica is as strict. Its bound is the same, and more than 250 reads must now span the epochs, where one sufficed.
+- The audit's guests send the same requests, as many at once, and every answer is judged as before. `EIO` is now allowed only to named guests, which is stricter. Two things are no longer exercised there:
+  one writer with several connections, which the gateway no longer offers, and a destination's early readers running on beside its guest.
+- The restaged `cloned_gateway` and the idle source of `live_migration` are as strict: each is again a client that could write, and must not.

@@ -1,0 +1,27 @@
+# Changed tests: the simulator
+
+Each change was patched into the commit at which its seeds failed, and they then passed. [The journal of seeds](../fresh-seeds.md) has the runs.
+
+| Check | Why it was wrong | What is as strict now |
+| --- | --- | --- |
+| The record of erased versions (72003432) | It knew only of data that a fault took from a drive, and not of data on a node that the operator gave up. | It reads the drives of the `Out` nodes at the acceptance, and records the versions that no remaining replica has. Data that the cluster dropped by itself is still not excused. |
+| The same record (111000062) | It took an unfinished backfill for a copy. The loss of the source calls that move off, and the incoming replica drops what it had. | Only old replicas count at the fault. The error is still excused only after an acceptance, and only while no replica, old or incoming, has the data. |
+| Which verifiers a drive may wait for (72005934) | It judged a drive that had gone back by the epochs that the newer one had recorded. | That record goes back with the drive, until the node has served again. Other drives are judged as before. |
+| The trial beside a hung replica (110001013, 111000048, 120001315) | It let a rebuild after an accepted loss wait for the hung node only until two copies were whole. But the third rebuilds from both, and a read cannot do without the hung one either. | The simulator records which copies an acceptance made begin empty. The wait is allowed only in such a slot, for one of its replicas, until that copy is rebuilt. |
+| The same trial (120003669) | An acceptance had lapsed, because a rebuilding replica went `Out`. The slot waited for the operator, who does nothing during a trial. | Allowed only while two of the slot's copies are in that record, and the slot is lost. The rest of the healing phase must still end the request. |
+
+These five have not been reviewed by anyone else.
+
+## Review of earlier changes
+
+By someone who did not write them, from the differences.
+
+| Change | Verdict |
+| --- | --- |
+| 6760cb29, which narrows the excuses and adds aims | Stricter throughout. `OutOfRange` is allowed only beyond the size that the client was told, and used to be allowed anywhere. The operator resumes recovery only in runs where it paused that. Runs with a full file system no longer end with a cold start, which hid a fault and checked none. |
+| `world/rollbacks.rs` | Mostly excuses were removed: for one old drive, for moved slots, and for restarting a gateway. **Two checks went with them, and are restored.** A converged cluster must have no gateway that reports a rollback, which gateways still can. And a stale read was not excused while the second drive awaited its distrust, but the new record excused it before that node had rejoined. |
+| `world/absences.rs` | It served the excuse for forgotten heartbeats, whose mechanism is gone. Its one check, of needless waits for a verifier, is in `world/verifiers.rs`, and now applies to every kill and clean stop. |
+| `run/vms/tracking.rs` | Stricter. An inspector no longer excuses a release, fewer guests are stopped at a readmission, and fewer acceptances end the load. |
+| `host/process/gateway.rs` | Only the records for the removed excuse went. A generation orders guests as a position did, and across a forced quorum too. |
+| `run/snapshot_load/mod.rs` | Stricter for a destination's reads, which must now be stable. It closes any read-only export of a disk without asking whether another client writes, so only the virtual machines' load would notice a lone client that may not write. |
+| `core/wire/tests/decoding.rs` | Only messages that no longer exist were removed. |
