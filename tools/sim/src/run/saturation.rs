@@ -85,7 +85,7 @@ impl Run {
         world.network.limit(world.guests.clients[&client].host, Lane::Guest, rate);
         let (kinds, end) =
             ([Kind::Write, world.rng.pick(&[Kind::Write, Kind::Read])], world.now() + LOAD_TIME);
-        let mut tags = [None; DEPTH as usize];
+        let mut tags = Vec::from_iter((0..DEPTH).map(|_| None));
         while self.world.now() < end {
             let world = &mut self.world;
             for (number, tag) in (0..).zip(&mut tags) {

@@ -54,7 +54,7 @@ impl World {
         for (host, node) in self.nodes().filter(|(host, _)| !self.retired.contains(host)) {
             let keeps = |slot| {
                 self.head().slot(slot).is_some_and(|slot| slot.is_old_replica(node))
-                    && !(self.is_given_up(node, slot) && !self.head().is_present(node))
+                    && (self.head().is_present(node) || !self.is_given_up(node, slot))
             };
             for kept in with_data(&self.host(host).media).iter().filter(|kept| keeps(kept.slot)) {
                 erased.remove(kept);
