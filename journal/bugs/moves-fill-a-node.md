@@ -24,3 +24,9 @@ A field in the heartbeat. A slot that does not fit is copied in part, in vain, o
 
 `moves_fill_no_node_beyond_nine_tenths_although_one_slot_is_larger_than_the_mean`, `a_move_that_does_not_fit_is_called_off_and_seldom_repeated_and_status_says_so`
 and `a_move_that_did_not_fit_is_made_once_its_slot_has_shrunk`.
+
+## Attack
+
+One bug was found and fixed: [moves that fit only one at a time were all called off](moves-that-fit-one-at-a-time-are-all-called-off.md). The rest was read, with no finding.
+A gateway that claims a backfill's access only gets less space. A backfill replaces a catch-up or a rebuild of its slot, so a restart does not get round the 90%.
+A slot still stays where it is while its place on the ring is too full, whatever room other nodes have, and status says `RECOVERY_HELD` for as long as the pause lasts.

@@ -4,10 +4,12 @@
 //! the backfill, and the node names the slot in its heartbeats. The balancer calls that move off, which frees what
 //! it had fetched, and opens no other into this node for as long as a slot is named.
 //!
+//! Backfills that run side by side are refused together, although some of them might fit. So only one is named at a
+//! time, and the next only if it is refused again after that one's space has been freed.
+//!
 //! The pause ends once the store has more room than the move had. It also ends by itself, because the slot may have
 //! shrunk and others may be smaller, but each pause in a row lasts twice as long.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use paddock_store_api::BlockStore;
@@ -20,8 +22,6 @@ const MAX_PAUSE_FACTOR: u32 = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct MovePause {
-    /// The open moves whose backfills the store has refused, each with its epoch.
-    refused: BTreeSet<(SlotId, Epoch)>,
     /// The store's room for backfills when the latest move was opened.
     room_at_opening: u64,
     latest: Option<Pause>,
@@ -29,7 +29,11 @@ pub(super) struct MovePause {
 
 #[derive(Clone, Copy, Debug)]
 struct Pause {
+    /// The slot that did not fit, and the epoch in which its move was opened.
     slot: SlotId,
+    move_epoch: Epoch,
+    /// The epoch in which the store refused it.
+    epoch: Epoch,
     length: Duration,
     until: Time,
     /// The most room that has proved too little, in this row of pauses.
@@ -43,34 +47,44 @@ impl MovePause {
 
     /// The store has no room for the backfill of the move that was opened in this epoch.
     pub(super) fn refuse(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, move_epoch: Epoch) {
-        self.refused.retain(|&refused| is_backfilling(cx, refused));
-        let (first, is_new) = (cx.tuning.move_pause, self.refused.is_empty());
+        if self.latest.is_some_and(|pause| pause.is_move_open(cx) || pause.awaits_reclaim(cx)) {
+            return;
+        }
+        let first = cx.tuning.move_pause;
         let longest = first * MAX_PAUSE_FACTOR;
         let earlier = self.latest.filter(|pause| cx.now < pause.until + longest);
         let length = match earlier {
-            Some(pause) if is_new => longest.min(pause.length * 2),
+            Some(pause) if move_epoch > pause.epoch => longest.min(pause.length * 2),
             Some(pause) => pause.length,
             None => first,
         };
         let room = self.room_at_opening.max(earlier.map_or(0, |pause| pause.room));
-        self.latest = Some(Pause { slot, length, until: cx.now + length, room });
-        self.refused.insert((slot, move_epoch));
+        let (epoch, until) = (cx.view.epoch(), cx.now + length);
+        self.latest = Some(Pause { slot, move_epoch, epoch, length, until, room });
     }
 
-    /// A slot that did not fit, for as long as no move may be opened. One whose move is still open comes first.
+    /// A slot that did not fit, for as long as no move may be opened.
     pub(super) fn oversized_slot(&self, cx: &Context<impl BlockStore>) -> Option<SlotId> {
-        let open = self.refused.iter().find(|&&refused| is_backfilling(cx, refused));
-        let pause =
-            self.latest.filter(|pause| cx.now < pause.until && room(cx) <= pause.room + pause.room / 8);
-        open.map(|&(slot, _)| slot).or(pause.map(|pause| pause.slot))
+        let pause = self.latest?;
+        let is_pausing = cx.now < pause.until && room(cx) <= pause.room + pause.room / 8;
+        (is_pausing || pause.is_move_open(cx)).then_some(pause.slot)
+    }
+}
+
+impl Pause {
+    /// Whether the refused backfill has neither been called off nor ended after all.
+    fn is_move_open(self, cx: &Context<impl BlockStore>) -> bool {
+        let moving = cx.view.slot(self.slot).and_then(|slot| slot.moving);
+        moving.is_some_and(|moving| moving.epoch == self.move_epoch && !moving.backfilled)
+    }
+
+    /// Whether the move has been called off, and the store still has what it had fetched.
+    fn awaits_reclaim(self, cx: &Context<impl BlockStore>) -> bool {
+        let assignment = Some(self.move_epoch);
+        cx.store.assignment(self.slot) == assignment && cx.assignment(self.slot) != assignment
     }
 }
 
 fn room(cx: &Context<impl BlockStore>) -> u64 {
     cx.store.free_bytes(ReserveAccess::Backfill)
-}
-
-fn is_backfilling(cx: &Context<impl BlockStore>, (slot, move_epoch): (SlotId, Epoch)) -> bool {
-    let moving = cx.view.slot(slot).and_then(|slot| slot.moving);
-    moving.is_some_and(|moving| moving.epoch == move_epoch && !moving.backfilled)
 }

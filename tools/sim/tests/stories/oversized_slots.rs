@@ -1,5 +1,7 @@
 //! A move whose slot is larger than the balancer thinks must not fill its incoming replica.
 
+use std::collections::BTreeMap;
+
 use paddock_membership::{Code, Intent};
 use paddock_sim::story::{Block, Cluster, Guest, HostId, Sim};
 
@@ -54,4 +56,34 @@ fn a_move_that_did_not_fit_is_made_once_its_slot_has_shrunk() {
         assert_eq!(cluster.finish(zeroing), Ok(""));
     }
     cluster.wait_until(|cluster| cluster.replicas(block).contains(&small));
+}
+
+#[test]
+fn of_two_slots_that_fit_only_one_at_a_time_one_is_moved() {
+    let block_by_block = Sim::new().nodes(4).tune(|tunings| {
+        tunings.replica.page_blocks = 1;
+        tunings.replica.max_steps_per_session = 1;
+    });
+    let mut cluster = block_by_block.start();
+    let (drained, small) = (cluster.nodes()[2], cluster.nodes()[3]);
+    cluster.set_capacity(small, SMALL_BYTES);
+    let disk = cluster.create_disk_of("web-1", 1 << 30);
+    let guest = cluster.open(cluster.gateway(1), disk);
+    let objects = (0..256).map(|object| disk.plus(object * 1024));
+    let elsewhere = objects.filter(|&block| !cluster.replicas(block).contains(&small));
+    let slots = BTreeMap::from_iter(elsewhere.map(|block| (cluster.slot_id(block), block)));
+    let large = Vec::from_iter(slots.into_values().take(2));
+    for &block in &large {
+        let write = cluster.begin_long_write(guest, block, 50, "tuesday");
+        assert_eq!(cluster.finish(write), Ok(""));
+    }
+    cluster.settle();
+
+    // Both backfills run side by side, and each is little more than half done when the store refuses them.
+    cluster.limit_resyncs_to(small, 16 << 10);
+    set_intent(&mut cluster, drained, Intent::Drain);
+    let has_moved = cluster.comes_within(minutes(15), |cluster| {
+        large.iter().any(|&block| cluster.replicas(block).contains(&small))
+    });
+    assert!(has_moved, "both moves are called off every time");
 }

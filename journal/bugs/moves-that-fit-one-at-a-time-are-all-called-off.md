@@ -1,0 +1,22 @@
+# Moves that fitted only one at a time were all called off, again and again
+
+## How it showed
+
+In the simulator, two slots of 50 blocks were to move to a node with room for 57. Neither had moved after 15 minutes.
+
+## Cause
+
+[The stop at 90%](moves-fill-a-node.md) brought it in. Backfills that run side by side reach that level together, and the node named each slot that had once been refused.
+So the second move was called off just after the first had made room for it. After the pause both were opened again.
+
+## Fix
+
+The node names one slot, and ignores other refusals until that move is called off and its space is free. The pause doubles only for a move that was opened after the last refusal.
+
+## Cost
+
+Where none of several moves fits, calling them all off takes a few seconds longer for each. The move that is refused first gives way, which need not be the largest.
+
+## Test
+
+`of_two_slots_that_fit_only_one_at_a_time_one_is_moved`.
