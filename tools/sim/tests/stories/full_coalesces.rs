@@ -104,3 +104,35 @@ fn a_coalesce_frees_nothing_until_a_replica_that_lost_power_has_been_verified() 
     cluster.release(resyncs);
     cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
 }
+
+#[test]
+fn removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too_full_to_catch_up() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.settle();
+    }
+    let write = cluster.begin_long_write(guest, block, 30, "tuesday");
+    assert_eq!(cluster.finish(write), Ok(""));
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.settle();
+    let [unverified, ..] = cluster.replicas(block);
+    cluster.stop(unverified, Ending::PowerLoss);
+    let refused = fill(&mut cluster, guest, block.plus(14));
+    cluster.launch_with_capacity(unverified, SMALL_BYTES * 7 / 8);
+    cluster.wait_until(|cluster| cluster.takes_requests(unverified));
+
+    remove_snapshot(&mut cluster, block);
+    cluster.run_for(minutes(5));
+    let write = cluster.begin_write(guest, refused, "wednesday");
+    let outcome = cluster.finish(write);
+    expect_failure("the removal freed nothing", || assert_eq!(outcome, Ok(""), "the removal freed nothing"));
+
+    // The way out that the known issue names.
+    cluster.stop(unverified, Ending::Goodbye);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.launch_with_capacity(unverified, SMALL_BYTES * 7 / 8);
+    cluster.settle();
+    cluster.write(guest, refused, "wednesday");
+}
