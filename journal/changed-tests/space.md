@@ -5,3 +5,18 @@
 It took the slot's last block on the small node as proof that all 60 were there. But a backfill's pages arrive in any order, so it still failed
 when the store had refused the other page. It now counts the blocks after every step, and allows 57 of 64, which is stricter: it used to allow 59.
 The staging is the same, and the mutant `backfill_takes_all_space` fails it.
+
+## `no_request_in_a_vhost_user_queue_is_lost_or_answered_twice_however_often_the_gateway_dies`
+
+Before each kill it waited until `stalled_disks` was zero. But that counts the disks that have *ever* waited a second, so after one slow restart the test waited for two minutes in vain, while every disk was served.
+Nor did it notice a lost request that the next gateway took up within a second. After each of ten restarts it now waits until every request from before is answered.
+Ten more kills come in between, as soon after a start as before. The load and its checker are unchanged. It no longer fails merely because a restart takes over a second.
+
+## `a_voter_whose_event_log_waits_for_space_keeps_other_zones_from_stopping_as_root`
+
+It failed where the tests' folder is not in memory. The node then has a ballast, from which its log took the space. The staging now empties the ballast. The assertions are unchanged.
+
+## Review
+
+`moves_fill_no_node_beyond_nine_tenths_*`: as strict or stricter. The old test failed only once the last of 60 blocks had arrived. The new one fails at any 58 of them, and nine tenths of 64 blocks are 57.6.
+The two other changes above came later, from the reviewer.

@@ -7,9 +7,9 @@ use paddock_gateway::{Export, Io, IoError, Outcome};
 use paddock_types::{MAX_REQUEST_BYTES, RequestCost};
 use virtio_bindings::virtio_blk::*;
 
-use crate::QueueError;
 use crate::chain::Chain;
 use crate::dirty_log::DirtyLog;
+use crate::{Access, QueueError};
 
 pub const SECTOR_BYTES: u64 = 512;
 /// The most that one request may discard or zero: 1 GiB.
@@ -79,6 +79,17 @@ impl Request {
         };
         cost.memory_bytes += self.chain.descriptors() * DESCRIPTOR_BYTES;
         cost
+    }
+
+    /// `None` if the request needs no I/O.
+    pub fn access(&self) -> Option<Access> {
+        match self.op {
+            BlkOp::Read { offset, length } => Some(Access::Read(offset..offset + u64::from(length))),
+            BlkOp::Write { offset, length } | BlkOp::Zero { offset, length } => {
+                Some(Access::Write(offset..offset + u64::from(length)))
+            }
+            BlkOp::Serial | BlkOp::Status(_) => None,
+        }
     }
 
     /// `name` is the disk's, which the guest sees as its serial number.

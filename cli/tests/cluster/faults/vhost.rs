@@ -1,9 +1,14 @@
 //! The promises, for a guest whose disks are vhost-user-blk devices. It never repeats a request.
 
-use paddock_load::{Area, Disks, Pace, Workload};
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
+
+use paddock_load::{Area, Disks, Load, Pace, Workload};
 
 use super::{DISKS, crowded};
 use crate::isolation::in_own_process;
+use crate::nbd::raw::{READ, WRITE, request};
 use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, until};
 use crate::vhost::bridge;
 
@@ -56,16 +61,64 @@ fn no_request_in_a_vhost_user_queue_is_lost_or_answered_twice_however_often_the_
         let mut disks = bridged_disks(&rig);
         let load = disks.start(&Workload { pace: Pace::Peak, ..crowded() }).unwrap();
 
+        let restart = || rig.kill(&["g1"]).and_then(|()| rig.start(&["g1"])).unwrap();
         for _ in 0..10 {
             keeps_writing(&load);
-            until("every disk is served", || load.report().stalled_disks == 0);
-            rig.kill(&["g1"]).unwrap();
-            rig.start(&["g1"]).unwrap();
+            restart();
+            keeps_writing(&load);
+            restart();
+            // Otherwise the next gateway could take up a request that this one has overlooked.
+            answers_all_that_is_due(&load);
         }
 
-        keeps_writing(&load);
         load.stop().assert_clean();
         rig.read_back_from_every_pair(&mut disks);
+    });
+}
+
+/// Waits until no request that is due by now is still unanswered.
+fn answers_all_that_is_due(load: &Load<'_>) {
+    let began = Instant::now();
+    keeps_writing(load);
+    until("every disk is served", || {
+        let age = began.elapsed();
+        load.take_latencies();
+        // That takes long enough for the load to note the wait of each unanswered request.
+        keeps_writing(load);
+        load.take_latencies().longest < age
+    });
+}
+
+#[test]
+fn a_read_is_not_answered_before_a_write_in_another_queue_that_a_new_gateway_would_repeat() {
+    const OBJECT: u64 = 4 << 20;
+    in_own_process(|| {
+        let rig = Rig::new();
+        rig.offer_vhost("g1", "");
+        rig.run("disk create vm 256M");
+        let paused = rig.replicas("vm", 0)[..2].to_vec();
+        let is_served = |&offset: &u64| !rig.replicas("vm", offset).iter().any(|node| paused.contains(node));
+        let served = (1..64).map(|object| object * OBJECT).find(is_served).unwrap();
+        bridge(rig.vhost_socket("g1", "vm"), 256 << 20);
+        let mut guest = UnixStream::connect(rig.dir().join("vm")).unwrap();
+        guest.write_all(&[0; 20]).unwrap();
+        guest.read_exact(&mut [0; 18 + 32 + 20]).unwrap();
+        let write = |offset| [request(WRITE, offset, 4096), vec![7; 4096]].concat();
+        guest.write_all(&write(served + 4096)).unwrap();
+        guest.read_exact(&mut [0; 16]).unwrap();
+
+        // The bridge gives these to its two queues in turn. So the third waits behind the first, which is stalled.
+        rig.pause(&paused).unwrap();
+        guest
+            .write_all(&[write(0), write(served + 4096), write(served), request(READ, served, 4096)].concat())
+            .unwrap();
+        guest.read_exact(&mut [0; 16]).unwrap();
+        guest.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        assert!(guest.read(&mut [0]).is_err(), "the read is answered before the write that it has seen");
+
+        rig.resume(&paused).unwrap();
+        guest.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+        guest.read_exact(&mut [0; 3 * 16 + 4096]).unwrap();
     });
 }
 

@@ -5,8 +5,8 @@ use std::os::unix::net::UnixStream;
 
 use crate::rig::{Rig, WAIT_TIMEOUT};
 
-pub(super) const READ: u16 = 0;
-pub(super) const WRITE: u16 = 1;
+pub(crate) const READ: u16 = 0;
+pub(crate) const WRITE: u16 = 1;
 pub(super) const FLUSH: u16 = 3;
 pub(super) const TRIM: u16 = 4;
 
@@ -42,7 +42,7 @@ pub(super) fn open(rig: &Rig, disk: &str) -> UnixStream {
     stream
 }
 
-pub(super) fn request(kind: u16, offset: u64, length: u32) -> Vec<u8> {
+pub(crate) fn request(kind: u16, offset: u64, length: u32) -> Vec<u8> {
     [b"\x25\x60\x95\x13\0\0", &kind.to_be_bytes()[..], &[0; 8], &offset.to_be_bytes(), &length.to_be_bytes()]
         .concat()
 }
