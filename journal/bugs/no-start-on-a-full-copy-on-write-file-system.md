@@ -23,5 +23,11 @@ From 16 MiB to about 1 GiB more of each store's file system, and at most a sixty
 
 ## Test
 
-`a_node_starts_again_on_a_full_file_system_that_cannot_overwrite_in_place_as_root`, `a_disk_is_removed_on_a_full_file_system_that_cannot_overwrite_in_place_as_root` and `a_running_writer_leaves_half_of_the_ballast_for_a_start`.
+`a_node_starts_again_on_a_full_file_system_that_cannot_overwrite_in_place_as_root`, `a_disk_is_removed_on_a_full_file_system_that_cannot_overwrite_in_place_as_root`, `an_event_log_that_finds_no_space_takes_some_from_the_ballast_as_root` and `a_running_writer_leaves_half_of_the_ballast_for_a_start`.
 `a_node_starts_again_although_another_program_has_taken_the_space_of_its_ballast_as_root` is expected to fail.
+
+## Attack
+
+`paddock prepare` did not give the ballast to the service's user, so in a data folder that root had copied it could not be given up. It now does, and follows no link of that user's
+(`as_root_prepare_follows_no_link_that_the_service_s_user_can_make`). The event log's release had no test, and now has one, which fails without it.
+By reading: no command opens the ballast but the node itself, `replace-drive` leaves the old folder alone, and a ballast grows only while four times what it lacks is free, so many nodes on one file system cannot fill it with theirs.

@@ -2,8 +2,8 @@
 //!
 //! The overflow area helps only where allocated space can be overwritten in place. ZFS needs a new block for every
 //! write, and so does btrfs after a snapshot. There the node must hand space back to the file system before it can
-//! write at all. A running node's store and event log each give up only half of what they find, so that the node can start again, and a start takes
-//! what it needs. Another program may take that space first.
+//! write at all. A running node's store and event log each give up only half of what they find, so that the node can
+//! start again, and a start takes what it needs. Another program may take that space first.
 //!
 //! A node works without a ballast, so no failure here is an error.
 
@@ -23,6 +23,7 @@ const BTRFS_MAGIC: u32 = 0x9123_683e;
 const ZFS_MAGIC: u32 = 0x2fc1_2fc1;
 /// The inode number of the root of every btrfs subvolume.
 const SUBVOLUME_INODE: u64 = 256;
+const FILE_IN_SUBVOLUME: &str = "ballast";
 /// The ballast is allocated and given up in steps of this size. btrfs frees an allocation only as a whole.
 const STEP_BYTES: u64 = 1 << 20;
 /// Allocating this many steps holds up the event loop for a few milliseconds.
@@ -45,6 +46,11 @@ impl Ballast {
     /// The ballast of the store in this file. It need not exist yet.
     pub fn beside(store: &Path) -> Self {
         Self { path: store.with_added_extension("ballast"), peak_bytes: 0, released_at: None }
+    }
+
+    /// The paths that the ballast may have: a file, or a subvolume and the file in it.
+    pub fn paths(&self) -> [PathBuf; 2] {
+        [self.path.clone(), self.path.join(FILE_IN_SUBVOLUME)]
     }
 
     /// Brings the ballast closer to this length, unless it would take more than a quarter of `free_bytes`.
@@ -108,7 +114,7 @@ impl Ballast {
     /// On btrfs the ballast is in a subvolume of its own, which snapshots leave out. A snapshot would otherwise keep
     /// its blocks, and shortening it would free nothing.
     fn file_path(&self) -> PathBuf {
-        if self.path.is_dir() { self.path.join("ballast") } else { self.path.clone() }
+        if self.path.is_dir() { self.path.join(FILE_IN_SUBVOLUME) } else { self.path.clone() }
     }
 
     fn open(&self, flags: OFlags) -> io::Result<File> {

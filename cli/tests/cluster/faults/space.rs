@@ -454,24 +454,48 @@ fn a_voter_whose_event_log_hangs_is_reported_gone_and_keeps_other_zones_from_sto
     rig.settle();
 }
 
+/// Takes away the space that the event log of `n2` has allocated, and fills its file system before the node can take
+/// any. The node is left with a ballast of this length. Returns the file that fills the file system.
+fn exhaust_event_log(rig: &Rig, mount: &Mount, folder: &Path, ballast_bytes: u64) -> File {
+    rig.pause(&["n2"]).unwrap();
+    let log = File::options().write(true).open(folder.join("events")).unwrap();
+    log.set_len(log.metadata().unwrap().len()).unwrap();
+    fs::write(folder.join("store.ballast"), vec![1; ballast_bytes.try_into().unwrap()]).unwrap();
+    let mut filler = File::create(mount.0.path().join("filler")).unwrap();
+    while filler.write_all(&[1; 1 << 16]).is_ok() {}
+    rig.resume(&["n2"]).unwrap();
+    filler
+}
+
+fn event_log_has_waited(rig: &Rig) -> bool {
+    fs::read_to_string(rig.process("n2").log).is_ok_and(|log| log.contains("waits to be written"))
+}
+
+#[test]
+fn an_event_log_that_finds_no_space_takes_some_from_the_ballast_as_root() {
+    let mount = Mount::new();
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    let folder = move_event_log(&rig, "n2", &mount);
+    let _filler = exhaust_event_log(&rig, &mount, &folder, 4 * MIB);
+    // Each request adds to the log, until its last page is full.
+    rig.until_status("the log has found no space", |_| event_log_has_waited(&rig));
+
+    rig.stop(&["n1"]).unwrap();
+    // A request needs an entry of the log, for which n2 is needed now.
+    until("n2 writes its log", || rig.attempt("disk list").status.success());
+    rig.run("disk create vm 1G");
+}
+
 #[test]
 fn a_voter_whose_event_log_waits_for_space_keeps_other_zones_from_stopping_as_root() {
     let mount = Mount::new();
     let rig = Rig::with(&Options { nodes: 3, ..options() });
     let folder = move_event_log(&rig, "n2", &mount);
-
-    // The log loses the space that it had allocated, and the file system fills before the node can take any.
-    rig.pause(&["n2"]).unwrap();
-    let log = File::options().write(true).open(folder.join("events")).unwrap();
-    log.set_len(log.metadata().unwrap().len()).unwrap();
-    let mut filler = File::create(mount.0.path().join("filler")).unwrap();
-    while filler.write_all(&[1; 1 << 16]).is_ok() {}
-    rig.resume(&["n2"]).unwrap();
+    let filler = exhaust_event_log(&rig, &mount, &folder, 0);
     // Each request adds to the log, until its last page is full.
     rig.until_status("n2 no longer counts as voting", |status| {
         status.voters.iter().any(|voter| voter.node == "n2" && voter.state == VoterState::Silent)
-            && fs::read_to_string(&rig.manifest().unwrap().node("n2").unwrap().process.log)
-                .is_ok_and(|log| log.contains("waits to be written"))
+            && event_log_has_waited(&rig)
     });
 
     let refusal = rig.attempt("maintenance begin n1");

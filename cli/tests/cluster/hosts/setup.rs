@@ -101,8 +101,17 @@ fn as_root_prepare_follows_no_link_that_the_service_s_user_can_make() {
     let shell = |line: &str| succeed(Command::new("sh").args(["-c", line]).current_dir(site.path("")));
     let owner = |path: &str| shell(&format!("stat --format %U {path}")).trim().to_owned();
     shell("mkdir -p system/data && touch system/passwd && mv n1/data drive && ln -s ../drive n1/data");
+    shell("mkdir drive/store.ballast && touch drive/store.ballast/ballast");
     site.run(prepare);
     assert_eq!([owner("drive"), owner("drive/events")], ["nobody", "nobody"]);
+    assert_eq!([owner("drive/store.ballast"), owner("drive/store.ballast/ballast")], ["nobody", "nobody"]);
+
+    shell(
+        "rm -r drive/store.ballast && touch system/data/ballast && ln -s ../system/data drive/store.ballast",
+    );
+    shell("chown --no-dereference nobody drive/store.ballast");
+    site.run(prepare);
+    assert_eq!([owner("system/data"), owner("system/data/ballast")], ["root", "root"]);
 
     for attack in [
         "ln -s ../system/passwd drive/store && chown --no-dereference nobody drive/store",
