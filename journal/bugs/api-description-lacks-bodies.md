@@ -19,3 +19,8 @@ None.
 ## Test
 
 `every_body_in_the_api_s_description_refuses_unknown_fields`.
+
+## Attack
+
+With the body of `PUT /disks/{name}/limits` left out of the description, four tests of limits failed with "this request takes no body". The test named above passed: it checks only that `POST /disks` has a body,
+and the form of the others. So it is each route's own tests that guard this.

@@ -24,4 +24,4 @@ The state's encoding changes. If 600 nodes return in the same moment, their rejo
 
 ## Attack
 
-The rows were followed through handovers, replacements and removed disks by reading, with no finding. The test fails when rejoins count as no work. Its bound on the size was not seen to fail.
+The rows were followed through handovers, replacements and removed disks by reading, with no finding. The test fails when rejoins count as no work. Its bound on the size fails when each copy's waits are padded to four bytes: the state then grows from 5.2 to 8.8 MB.

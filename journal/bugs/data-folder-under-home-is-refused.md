@@ -19,3 +19,7 @@ None
 ## Test
 
 `as_root_a_node_waits_for_its_drive_s_mount_even_under_home`
+
+## Attack
+
+The test fails without the generated settings. By reading: root binds the folder only after refusing links that it has not made itself. Nothing was found.

@@ -23,3 +23,4 @@ See that rule.
 ## Attack
 
 The test cannot fail on this code, which has no prober to put back. Its script makes the same copies, 30 times where the test makes 20: on the old program 10 of them failed, and on the new none.
+The test also passes if writers are offered several connections again.

@@ -20,3 +20,7 @@ After a restart, a store may take up to a few hundred MiB more of a nearly full 
 ## Test
 
 `a_store_that_is_low_on_space_still_refills_what_it_has_deleted_after_a_restart`.
+
+## Attack
+
+Read, with no finding. A store that starts low on space takes no more than is free at each look, less what its short segments need.
