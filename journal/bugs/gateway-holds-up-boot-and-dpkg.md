@@ -21,3 +21,7 @@ Guests that start with such a host find no socket yet, where they used to wait.
 
 `a_gateway_that_cannot_reach_its_cluster_lets_the_boot_go_on_and_feeds_the_watchdog` and
 `as_root_an_upgrade_starts_no_node_that_was_stopped_and_a_reinstall_does`
+
+## Attack
+
+`postinst` was read. An upgrade that is aborted leaves its mark in `/run`, so a reinstall before the next reboot starts no service. That errs towards starting nothing, and was left.

@@ -19,3 +19,7 @@ None beyond [those of the rule](one-old-drive-gives-a-stale-read.md#cost).
 ## Test
 
 `right_after_one_node_lost_power_and_its_last_write` reads through another gateway. `right_although_a_failed_write_has_replaced_the_last_copy` restarts it.
+
+## Attack
+
+What is left of the gateway's record was read, with no finding. The rejoin rule, on which the fix rests, was not attacked here.

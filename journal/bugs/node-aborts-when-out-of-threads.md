@@ -19,3 +19,7 @@ Up to eight idle threads. No more than eight heavy admin requests run at once.
 ## Test
 
 `as_root_a_node_that_can_start_no_thread_answers_the_operator_and_stops_cleanly`
+
+## Attack
+
+Every start of a thread in the runtime was listed. Those that were added since, for the inquiry into revoked nodes, take a failure for a silent contact. Nothing was found, and nothing was staged.

@@ -22,3 +22,7 @@ None
 
 `a_node_that_is_out_of_descriptors_writes_its_log_once_it_has_some_again` and
 `a_credential_that_is_renewed_while_its_node_is_out_of_descriptors_is_taken_up_later`. The boot id has no test.
+
+## Attack
+
+The log's thread was read for what it opens since. The notes stay open, and a ballast that cannot be opened is ignored. Nothing was found, and nothing was staged.

@@ -19,3 +19,7 @@ None
 ## Test
 
 `a_node_stops_at_whichever_moment_of_installing_its_handlers_it_is_told_to`
+
+## Attack
+
+The installation of the handlers was read, with no finding.

@@ -20,3 +20,7 @@ On ext4 a store holds about 4.1 million objects with data, however large its cap
 ## Test
 
 `a_store_is_full_before_it_outgrows_the_largest_file_of_its_file_system_as_root`
+
+## Attack
+
+The search for the largest file and the limit on extents were read, with no finding.
