@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`no_request_in_a_vhost_user_queue_is_lost_*` reported a stale read in 4 of about 550 runs on a loaded machine. One run was traced. A zeroing was done, but waited in its queue behind a slower request.
+`no_request_in_a_vhost_user_queue_is_lost_*` reported a stale read in 3 of 540 runs on a loaded machine. One run was traced. A zeroing was done, but waited in its queue behind a slower request.
 In the other queue a read returned its zeroes, and a write of that block was acknowledged. Then the gateway was killed, and the block read as zeroes again.
 
 ## Cause
