@@ -29,4 +29,5 @@ A process that restarted between the command and the host's reboot also passed f
 a command that restarts only the process now needs `--no-reboot`, or its first wave times out. A host that also runs another zone cannot be meant to reboot, so a cluster on one machine needs no flag. Test:
 `as_root_a_roll_does_not_take_a_restart_of_the_process_for_its_host_s_reboot`.
 
-A node that goes away in the moment between its reservation and its command cannot be asked, and any new process of it counts.
+A node that was away when its command ran could not be asked, and any new process of it counted. It must now leave the boot that it named when its wave began, and a wave does not begin unless all its nodes answer. Test:
+`as_root_a_roll_waits_for_the_reboot_of_a_host_whose_node_was_away_when_its_command_ran`.

@@ -83,8 +83,13 @@ impl Progress {
         self.save()
     }
 
+    /// A node that is not in `boot_ids`, because it is away, must still leave the boot that it last named.
     pub(super) fn set_commanded(&mut self, nodes: &[Node], boot_ids: &BootIds, commanded: bool) -> Outcome {
-        self.wave.extend(nodes.iter().map(|node| (node.name.clone(), Reboot::of(node, boot_ids, commanded))));
+        for node in nodes {
+            let mut reboot = Reboot::of(node, boot_ids, commanded);
+            reboot.boot_id = reboot.boot_id.or_else(|| self.wave.get(&node.name)?.boot_id.clone());
+            self.wave.insert(node.name.clone(), reboot);
+        }
         self.save()
     }
 

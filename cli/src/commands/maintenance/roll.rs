@@ -146,7 +146,8 @@ impl Roll {
         // The reservation may have taken long, and a restart in that time must not pass for the reboot.
         let mut current = client.nodes()?;
         current.retain(|current| nodes.iter().any(|node| node.name == current.name));
-        let boot_ids = self.boot_ids(client, &current)?;
+        let running = Vec::from_iter(current.iter().filter(|node| is_running(node)).cloned());
+        let boot_ids = self.boot_ids(client, &running)?;
         progress.set_commanded(&current, &boot_ids, true)?;
         let children = Vec::from_iter(current.iter().map(|node| (node, self.spawn(node))));
         let mut outcome = Ok(());
@@ -165,20 +166,19 @@ impl Roll {
         outcome
     }
 
-    /// The boots that the wave's hosts must leave. A node that is away cannot be asked, and any new process of it counts.
+    /// The boots that the wave's hosts must leave. Each of its nodes must answer.
     fn boot_ids(&self, client: &Client, wave: &[Node]) -> Outcome<BootIds> {
         let mut boot_ids = BootIds::new();
-        if self.no_reboot {
+        if self.no_reboot || wave.is_empty() {
             return Ok(boot_ids);
         }
         let ask =
             |node| client.boot_of(node).map(|boot| boot.boot_id).map_err(|problem| problem.next(RESUME));
-        let is_running = |node: &&Node| matches!(node.state, NodeState::Up | NodeState::CatchingUp);
         let nodes = client.nodes()?;
         let elsewhere =
-            nodes.iter().filter(is_running).find(|other| wave.iter().all(|node| node.zone != other.zone));
+            nodes.iter().find(|other| is_running(other) && wave.iter().all(|node| node.zone != other.zone));
         let elsewhere = elsewhere.map(ask).transpose()?;
-        for node in wave.iter().filter(is_running) {
+        for node in wave {
             let boot_id = ask(node)?;
             // A host that runs another zone too, as with `paddock dev`, cannot be meant to reboot.
             if elsewhere.as_ref() != Some(&boot_id) {
@@ -239,6 +239,10 @@ impl Roll {
         );
         waited.map(drop).map_err(|problem| problem.next(RESUME))
     }
+}
+
+fn is_running(node: &Node) -> bool {
+    matches!(node.state, NodeState::Up | NodeState::CatchingUp)
 }
 
 /// The boot in which the node's listed process runs, if that process answers.

@@ -7,9 +7,13 @@ use super::Site;
 use crate::rig::{Background, PADDOCK, until};
 
 impl Site {
-    /// Restarts the node in a mount namespace in which the kernel seems to have this boot id.
     fn restart_in_boot(&mut self, name: &str, boot_id: &str) {
         self.stop(name);
+        self.start_in_boot(name, boot_id);
+    }
+
+    /// Starts the node in a mount namespace in which the kernel seems to have this boot id.
+    fn start_in_boot(&mut self, name: &str, boot_id: &str) {
         fs::write(self.path(&format!("{name}/boot_id")), boot_id).unwrap();
         let script = format!(
             "mount --bind {name}/boot_id /proc/sys/kernel/random/boot_id && exec \"$0\" node run {name}/node.toml"
@@ -54,4 +58,20 @@ fn as_root_a_roll_does_not_take_a_restart_of_the_process_for_its_host_s_reboot()
     site.restart_in_boot("n2", "another host's");
     let _third = Background::spawn(&mut site.roll("--no-reboot"));
     until("a restart is enough", || site.asked() == "n1 n1 n2 n3 ");
+}
+
+#[test]
+fn as_root_a_roll_waits_for_the_reboot_of_a_host_whose_node_was_away_when_its_command_ran() {
+    let mut site = Site::with_nodes(3);
+    site.restart_in_boot("n1", "first");
+    site.refusal("", "maintenance roll --exec false");
+    site.stop("n1");
+    until("n1 is away", || site.status().nodes.away == 1);
+    let resumed = Background::spawn(&mut site.roll(""));
+    until("n1 is told to reboot", || site.asked() == "n1 ");
+    drop(resumed);
+    site.start_in_boot("n1", "first");
+
+    assert_eq!(site.roll("--timeout 1s").status().unwrap().code(), Some(7));
+    assert_eq!(site.asked(), "n1 n1 ", "the next zone was rebooted before n1 was");
 }
