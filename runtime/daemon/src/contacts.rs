@@ -11,13 +11,10 @@ use paddock_event_loop::Views;
 use paddock_types::Position;
 use tokio::time::sleep;
 
-use crate::seed_peers::SeedPeersFile;
+use crate::seed_peers::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, SeedPeersFile};
 
 /// Entries can come by the thousand each second, and hardly any changes the voters.
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
-/// After a save has failed. The folder may be read-only for good, and each try logs a warning.
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
 /// The configured contacts, and then the saved ones.
 pub(crate) fn with_saved(configured: &[SocketAddr], file: &SeedPeersFile) -> Vec<SocketAddr> {

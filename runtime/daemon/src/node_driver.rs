@@ -19,6 +19,7 @@ pub(crate) struct Node {
     pub(crate) data: Arc<DataPath>,
     pub(crate) log: mpsc::Sender<LogJob>,
     pub(crate) seed_peers: SeedPeersFile,
+    pub(crate) runtime: tokio::runtime::Handle,
 }
 
 impl NodeDriver<Control> for Node {
@@ -37,8 +38,12 @@ impl NodeDriver<Control> for Node {
     }
 
     fn save_seed_peers(&self, addresses: &[String]) {
-        let (file, addresses) = (self.seed_peers.clone(), addresses.to_vec());
-        run_aside("seed-peers", move || _ = file.save(&addresses));
+        let (file, addresses, runtime) = (self.seed_peers.clone(), addresses.to_vec(), self.runtime.clone());
+        run_aside("seed-peers", move || {
+            if !file.save(&addresses) {
+                runtime.spawn(file.retry(addresses));
+            }
+        });
     }
 
     fn rejoined(&self, epoch: Epoch, forfeited: Vec<SlotId>) {

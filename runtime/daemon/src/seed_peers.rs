@@ -6,11 +6,17 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use paddock_credentials::Credential;
+use tokio::time::sleep;
 use tracing::warn;
 
 use crate::config::state_folder;
+
+/// After a save has failed. The folder may be read-only for good, and each try logs a warning.
+pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub(crate) struct SeedPeersFile(PathBuf);
@@ -35,5 +41,17 @@ impl SeedPeersFile {
             warn!("cannot write {}: {error}; list other nodes under `contacts` instead", self.0.display());
         }
         saved.is_ok()
+    }
+
+    /// Repeats a save that has failed, less and less often, until it succeeds.
+    pub(crate) async fn retry(self, addresses: Vec<String>) {
+        let mut delay = MIN_RETRY_DELAY;
+        loop {
+            sleep(delay).await;
+            if self.save(&addresses) {
+                return;
+            }
+            delay = (delay * 2).min(MAX_RETRY_DELAY);
+        }
     }
 }

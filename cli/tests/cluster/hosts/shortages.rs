@@ -71,3 +71,17 @@ fn a_gateway_saves_the_voters_once_it_can_although_they_have_not_changed_since_i
 
     until("the voters are saved", || file.exists());
 }
+
+#[test]
+fn a_first_node_saves_the_voters_once_it_can_although_it_could_not_when_they_joined() {
+    let site = Site::founded();
+    let cluster = Credential::load(&site.path("n1/node.pem")).unwrap().authority();
+    let file = site.path(&format!("n1/voters-{:.16}", cluster.to_string()));
+    fs::create_dir(&file).unwrap();
+    let site = Site::grow(site, 3);
+    until("the save has failed", || site.log("n1").contains("cannot write"));
+
+    fs::remove_dir(&file).unwrap();
+
+    until("the voters are saved", || file.exists());
+}

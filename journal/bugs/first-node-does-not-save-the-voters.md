@@ -1,0 +1,21 @@
+# A first node that had once failed to save the voters' addresses never tried again
+
+## How it showed
+
+By reading, and then in its test. The file stayed missing until the node's next start. Had that start been with an empty drive, the node would have known nobody to ask.
+
+## Cause
+
+The addresses are saved once for each start, and a failure was only logged.
+
+## Fix
+
+The save is repeated after a second, and then less and less often, as [a gateway's](gateway-outlives-its-contacts.md) is.
+
+## Cost
+
+None.
+
+## Test
+
+`a_first_node_saves_the_voters_once_it_can_although_it_could_not_when_they_joined`
