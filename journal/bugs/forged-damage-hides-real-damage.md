@@ -26,4 +26,10 @@ None.
 The first fix shared the list among disks, and a host often has 64 of those. In the simulator, one forged block on each hid another host's lost block. Hence the share for each host
 (*sim* `damage_that_a_host_forges_on_each_of_its_many_disks_does_not_hide_another_host_s_lost_block`).
 
-By reading, a host that forges damage on 64 disks which are not attached to it, and then releases them, can still hide that of a disk which no host has. Attach disks to prevent that.
+A host that forged damage on 64 free disks, and released them, hid that of a disk which an operator had detached. Detached disks now have a share of their own
+(*sim* `damage_that_a_host_forges_on_disks_that_it_releases_does_not_hide_a_detached_disk_s_lost_block`).
+
+## What remains
+
+It can still hide the damage of a free disk, which any host may open. No list could prevent that: the host may as well open that disk and overwrite the block, which takes it off the list too.
+Reads of the block still fail. `damage_that_a_host_forges_on_disks_that_it_releases_does_not_hide_a_free_disk_s_lost_block` is expected to fail.

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use paddock_membership::{BlockId, Event, State};
+use paddock_membership::{Access, BlockId, Disk, Event, State};
 use paddock_store_api::{BlockStore, Done};
 use paddock_types::{BlockRange, Content, ObjectId, Time};
 
@@ -103,7 +103,9 @@ fn add_fairly(list: &mut Vec<BlockId>, block: BlockId, state: &State) {
     list.push(block);
     if list.len() > BlockId::MAX_LISTED {
         let lineage = |index: usize| state.layer(list[index].object.layer).map(|layer| layer.lineage);
-        let of_host = largest_group(0..list.len(), |index| state.disk_of(lineage(index)?)?.attached_to());
+        // No host can write a detached disk, whereas any can write a free one and release it.
+        let host = |disk: &Disk| (disk.attached_to(), disk.access == Access::Nobody);
+        let of_host = largest_group(0..list.len(), |index| state.disk_of(lineage(index)?).map(host));
         let last = largest_group(of_host, lineage).pop().expect("no group is empty");
         list.remove(last);
     }

@@ -1,7 +1,8 @@
 //! A block with no good copy reads as an error until it is overwritten, and holds up nothing else (promise 7).
 
 use paddock_gateway::IoError;
-use paddock_membership::{BlockId, Command, Intent, MemberState};
+use paddock_known_issue::expect_failure;
+use paddock_membership::{Access, BlockId, Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BYTES};
 
@@ -59,6 +60,32 @@ fn damage_that_a_gateway_forges_on_its_own_disk_does_not_hide_another_disk_s_los
 
 #[test]
 fn damage_that_a_host_forges_on_each_of_its_many_disks_does_not_hide_another_host_s_lost_block() {
+    assert!(stays_listed_among_forgeries(|_, _, _| {}, |_, _| {}), "the forged damage has hidden the real");
+}
+
+#[test]
+fn damage_that_a_host_forges_on_disks_that_it_releases_does_not_hide_a_detached_disk_s_lost_block() {
+    let detach = |cluster: &mut Cluster, guest, victim: Block| {
+        cluster.close(guest);
+        cluster.wait_until(|cluster| cluster.disk(victim).attached_to().is_none());
+        cluster.command(Command::SetAccess { disk: victim.disk, access: Access::Nobody });
+    };
+    assert!(stays_listed_among_forgeries(detach, Cluster::close), "the forged damage has hidden the real");
+}
+
+/// The host could as well open that disk, and overwrite the block.
+#[test]
+fn damage_that_a_host_forges_on_disks_that_it_releases_does_not_hide_a_free_disk_s_lost_block() {
+    let stays_listed = stays_listed_among_forgeries(|cluster, guest, _| cluster.close(guest), Cluster::close);
+    expect_failure("has hidden the real", || assert!(stays_listed, "the forged damage has hidden the real"));
+}
+
+/// A victim's block is lost, and then a host forges damage on as many disks as a node lists blocks. The arguments say
+/// what becomes of the victim's guest, and of each of the host's.
+fn stays_listed_among_forgeries(
+    after_loss: impl FnOnce(&mut Cluster, Guest, Block),
+    after_forgery: impl Fn(&mut Cluster, Guest),
+) -> bool {
     let (mut cluster, hostile, _) = monday(Sim::new().nodes(3));
     let mut blocks =
         Vec::from_iter((0..=BlockId::MAX_LISTED).map(|number| cluster.create_disk(&format!("vm-{number}"))));
@@ -71,6 +98,7 @@ fn damage_that_a_host_forges_on_each_of_its_many_disks_does_not_hide_another_hos
     assert_eq!(try_read(&mut cluster, guest, victim), Err(IoError::Damaged));
     let name = cluster.disk(victim).name.clone();
     cluster.wait_until(|cluster| lost_blocks(cluster) == [(name.as_str(), 0)]);
+    after_loss(&mut cluster, guest, victim);
 
     for own in blocks {
         let guest = cluster.open(hostile.gateway, own);
@@ -80,13 +108,14 @@ fn damage_that_a_host_forges_on_each_of_its_many_disks_does_not_hide_another_hos
         for node in cluster.replicas(own) {
             assert!(cluster.forge(hostile.gateway, node, forgery).is_done());
         }
+        after_forgery(&mut cluster, guest);
     }
     for node in cluster.nodes() {
         cluster.scrub(node);
     }
 
     cluster.wait_until(|cluster| lost_blocks(cluster).len() == BlockId::MAX_LISTED);
-    assert!(lost_blocks(&cluster).contains(&(name.as_str(), 0)), "the forged damage has hidden the real");
+    lost_blocks(&cluster).contains(&(name.as_str(), 0))
 }
 
 #[test]
