@@ -51,6 +51,20 @@ fn a_socket_that_is_asked_for_while_the_gateway_is_out_of_descriptors_appears_af
     rig.vhost_socket("g1", "vm");
 }
 
+/// That is how tools for configuration make a file.
+#[test]
+fn a_file_that_is_renamed_into_the_folder_becomes_a_socket() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.vhost_socket("g1", "earlier");
+    let draft = rig.dir().join("draft");
+    File::create(&draft).unwrap();
+
+    fs::rename(draft, rig.dir().join("g1.vhost/vm")).unwrap();
+
+    rig.vhost_socket("g1", "vm");
+}
+
 #[test]
 fn a_hypervisor_that_abuses_vhost_user_holds_up_no_other_disk() {
     harms_nobody(|socket| {
