@@ -25,3 +25,6 @@ None.
 
 Read every path that ends a host's access. A take-over and a rollback end any attachment, and a cancelled migration that of its destination, whether or not the gateway has said hello.
 `gateway evict` refuses a gateway that never said hello, and so reports no false success.
+
+The attack is also made against real nodes, in `a_gateway_that_never_said_hello_is_fenced_once_the_disk_that_it_took_is_attached_to_another`. That test, and the first reproduction
+in today's encoding, both show the bug when the fix is taken out.
