@@ -34,7 +34,7 @@ The hang-ups in the table. A client that does not reconnect gets an error from t
 
 ## Test
 
-The stories in `missed_snapshots.rs`, with four mutants. `a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_its_connection_is_dead` is expected to fail.
+The stories in `missed_snapshots.rs`, with five mutants. `a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_its_connection_is_dead` is expected to fail.
 
 ## Attack
 
@@ -45,4 +45,7 @@ Someone who had not written the first fix found four ways round it. That fix act
 - The gateway looked for the disk's last snapshot, and so missed one that had been taken, exported and removed while it was cut off. It now goes by the top layer.
 - Over TCP, a write landed after a missed snapshot if no close had arrived. That had been left for the sake of clients that do not reconnect. But a right answer comes first, and direct clients need not pay for it.
 
-The first fix's reasoning about orphans held. The attacker wrote these cures, and nobody has attacked them.
+The first fix's reasoning about orphans held. The attacker wrote these cures.
+
+A third person read those cures against each stage of the attachment, and found no way round them. A gateway that has lost its attachment still knows its last generation, so it sees a seal in whichever view that comes.
+No test needed the exemption for connections that are admitted after the seal. It matters only if one view shows both, which now has a story and a mutant.

@@ -174,3 +174,26 @@ fn a_client_over_tcp_is_not_hung_up_on_for_a_snapshot_that_its_gateway_has_misse
     let guest = cluster.reconnect(dead, "web-1").unwrap();
     cluster.write(guest, block, "tuesday");
 }
+
+#[test]
+fn connections_over_tcp_that_are_admitted_by_the_view_that_shows_a_snapshot_are_not_hung_up_on_for_it() {
+    let (mut cluster, guest, block) = monday_over_tcp();
+    let (gateway, everyone) = ([guest.gateway], cluster.everyone());
+    // The first connection's list of clients makes the others' stale, so that those two share the next.
+    let entries = cluster.intercept(Traffic::Events, &everyone, &gateway);
+    let connections = [(); 3].map(|()| cluster.begin_reconnect(guest, "web-1"));
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.run_for(MOMENT);
+    let proposals = cluster.intercept(Traffic::Events, &gateway, &everyone);
+    cluster.release(entries);
+    cluster.run_for(MOMENT);
+    // That list reaches the gateway together with the seal.
+    let entries = cluster.intercept(Traffic::Events, &everyone, &gateway);
+    cluster.release(proposals);
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.run_for(MOMENT);
+    cluster.lose(entries);
+
+    let [_, second, _] = connections.map(|connection| cluster.finish_open(connection).unwrap());
+    cluster.write(second, block, "tuesday");
+}
