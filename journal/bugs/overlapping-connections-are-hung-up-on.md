@@ -36,7 +36,12 @@ None.
 
 `connections_of_one_client_overwrite_each_other_s_data_and_stay_open`, which is expected to fail.
 
-## Also seen
+## Attack
 
-The same rule hangs up on a new connection over TCP whose predecessor's writes are still arriving, since the close waits behind them. Under a load average of 120 that met 7 of 4,135 reconnections before
-[relayed clients were told apart](replaced-guest-writes-over-tcp-or-a-proxy.md), and 5 of 3,922 after. The audit's `nbd_over_tcp` does not reconnect there, and failed once in four runs for it.
+Someone else looked for a class of processes that are provably no relay, whose connections could be exempt while they are open and read up to date. There is none that the gateway can recognise:
+
+- A relay can get its client's bytes through a pipe, a file or shared memory. The checker's own process has pipes, as does almost any program.
+- The kernel names the process that connected, and not the one that writes. A socket can be handed on, as `nbd-client` hands its own to Linux's driver, which fails over between them.
+- The packaged gateway cannot look into other users' processes at all.
+
+So the exemption would rest on a guess, and a wrong guess overwrites acknowledged data. The same rule also [hung up on a successor](successor-is-hung-up-on.md).

@@ -2,12 +2,12 @@
 //! alive. So it does behind a proxy, when its close was lost, and when the close waits behind unread data.
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 
 use paddock_known_issue::expect_failure;
 
-use super::{listen, raw, small_cluster};
-use crate::rig::WAIT_TIMEOUT;
+use super::{listen, raw, small_cluster, tool};
+use crate::rig::{WAIT_TIMEOUT, until};
 
 const BLOCK_BYTES: u32 = 4096;
 
@@ -38,6 +38,43 @@ fn a_late_write_never_lands_on_newer_data_after_a_failover_to_a_connection_that_
         let [given_up, other] = connections;
         assert_late_write_is_dropped(given_up, other);
     }
+}
+
+/// Were the ended connection's write started, the next would be hung up on for writing the same block.
+#[test]
+fn a_client_over_tcp_is_not_hung_up_on_for_a_write_that_its_predecessor_has_left_behind() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let address = listen(&rig);
+    let (mut ended, mut next) = (open(&address), open(&address));
+
+    // The write and the close arrive together, and only after the next connection has been opened.
+    rig.pause(&["g1"]).unwrap();
+    send_write(&mut ended, 0xaa);
+    ended.shutdown(Shutdown::Write).unwrap();
+    until("the close has arrived", || has_acknowledged_close(&ended));
+    rig.resume(&["g1"]).unwrap();
+    _ = ended.read_to_end(&mut Vec::new());
+
+    send_write(&mut next, 0xbb);
+    assert!(next.read_exact(&mut [0; 16]).is_ok(), "the gateway hung up");
+    assert_eq!(first_byte(&mut next), 0xbb);
+}
+
+/// The bytes are those of a failover from the newer connection to the older.
+#[test]
+fn a_client_over_tcp_is_not_hung_up_on_for_a_write_that_its_predecessor_delivers_long_before_its_close() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let address = listen(&rig);
+    let (mut ended, mut next) = (open(&address), open(&address));
+    write(&mut ended, 0xaa);
+    drop(ended);
+
+    send_write(&mut next, 0xbb);
+
+    let is_answered = next.read_exact(&mut [0; 16]).is_ok();
+    expect_failure("the gateway hung up", || assert!(is_answered, "the gateway hung up"));
 }
 
 /// It takes no further requests, so until the hang-up those for every other slot wait too.
@@ -95,6 +132,14 @@ fn assert_late_write_is_dropped(mut given_up: impl Read + Write, mut other: impl
 
     assert_eq!(first_byte(&mut other), 0xbb, "the late write has landed");
     assert!(!is_answered, "a write that was dropped was answered");
+}
+
+/// Whether the stream is in the state `FIN_WAIT2`.
+fn has_acknowledged_close(stream: &TcpStream) -> bool {
+    let (from, to) = (stream.local_addr().unwrap(), stream.peer_addr().unwrap());
+    let listed =
+        tool(&format!("ss --no-header --tcp state fin-wait-2 src {from} dst {to}")).output().unwrap();
+    !listed.stdout.is_empty()
 }
 
 fn first_byte(stream: &mut (impl Read + Write)) -> u8 {

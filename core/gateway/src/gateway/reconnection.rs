@@ -35,6 +35,7 @@ pub(super) struct ReconnectGuard {
     has_had_newer: bool,
     /// What this connection may no longer write.
     forbidden: ByteRanges,
+    has_written: bool,
     is_superseded: bool,
     /// A newer connection has written since this one's last request.
     is_replaced: bool,
@@ -92,17 +93,20 @@ impl Gateway {
 
     /// Whether the request may start. If so, it is held against the disk's other connections.
     pub(super) fn passes_guard(&mut self, client: ClientId, io: &Io) -> bool {
+        let is_leftover = io.writes() && self.has_made_way(client);
         let Some(record) = self.clients.get_mut(&client).filter(|it| it.target.is_some()) else {
             return true;
         };
         let is_overtaken = io.writes() && record.is_overtaken;
         let Some(guard) = &mut record.guard else { return !is_overtaken };
         let bytes = io.offset()..io.offset().saturating_add(io.length().into());
-        guard.is_superseded |= is_overtaken || (io.writes() && guard.forbidden.overlaps(&bytes));
+        guard.is_superseded |=
+            is_overtaken || is_leftover || (io.writes() && guard.forbidden.overlaps(&bytes));
         if guard.is_superseded {
             return false;
         }
         guard.is_replaced = false;
+        guard.has_written |= io.writes();
         let (older, newer) = match io {
             Io::Write { .. } | Io::Zero { .. } => (guard.older.clone(), guard.newer.clone()),
             Io::Read { .. } => (guard.older.clone(), Vec::new()),
@@ -120,6 +124,15 @@ impl Gateway {
             }
         }
         true
+    }
+
+    /// Whether the connection has ended, and a newer one has yet to write. What it has left unread is then dropped, as
+    /// it would have been had its end arrived first. Otherwise those writes would cost its successor the connection.
+    fn has_made_way(&self, client: ClientId) -> bool {
+        let guard_of = |client: &ClientId| self.clients.get(client)?.guard.as_ref();
+        let is_successor = |newer| guard_of(newer).is_some_and(|guard| !guard.has_written);
+        self.clients.get(&client).is_some_and(|record| record.has_left)
+            && guard_of(&client).is_some_and(|guard| guard.newer.iter().any(is_successor))
     }
 
     /// Gives up the writes of the connections that may have been given up before a snapshot, which lacks them. That
