@@ -23,3 +23,7 @@ A client at a migration's source that shuts down its sending side, and then wait
 
 *sim* `a_write_that_a_fenced_source_holds_for_a_guest_that_has_ended_does_not_appear_at_the_destination`;
 *cluster* `a_write_of_a_guest_that_ended_while_its_host_was_cut_off_does_not_appear_at_the_destination`
+
+## Attack
+
+Only read. The fix needs the close to arrive, which it may not over TCP. But such a connection still counts as the source's client, and the destination's reads [now wait for that](repair-undoes-what-a-destination-has-read.md) if the source is attached or the disk unclean.

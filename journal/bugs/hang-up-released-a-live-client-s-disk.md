@@ -19,3 +19,8 @@ If that connection was really a dead one, whose write came after the client had 
 ## Test
 
 The story `a_client_keeps_its_disk_when_the_gateway_hangs_up_on_its_last_connection_although_it_had_a_newer_one`, with a mutant.
+
+## Attack
+
+Read each way in which a connection's end is counted, for either order of two connections. The one sibling, in which the newest is hung up on and an older one then closes,
+[had been fixed](disk-released-after-a-late-write.md).

@@ -20,3 +20,7 @@ Such a client cannot write. QEMU and libnbd wait for the answer, which tells the
 ## Test
 
 `a_write_that_was_sent_ahead_of_its_handshake_s_end_never_lands_on_newer_data`.
+
+## Attack
+
+Only read. A request that arrives between the gateway's last look at the socket and its answer is not noticed. Like the held-back write above, that takes a client which sends ahead, and which therefore cannot write in ordinary use.

@@ -31,3 +31,11 @@ The handshake thread reads the open files of any other program that connects, an
 *sim* `a_replaced_guest_over_tcp_stays_out_when_its_host_is_readmitted`, with a mutant; `a_replaced_guest_behind_a_proxy_stays_out_when_its_host_is_readmitted`, `a_guest_keeps_its_disk_when_its_proxy_closes_the_connection`,
 `a_tcp_connection_that_ends_without_a_word_from_its_client_holds_its_disk` and `clients_at_one_address_are_told_apart_by_the_names_that_they_give_themselves`.
 The simulator's operator now readmits hosts whose old guests run at a shared address.
+
+## Attack
+
+A proxy that is restarted [still lets an unnamed VM back in](clients-at-one-address-cannot-be-told-apart.md#attack). The rest was read, for ordinary programs that are taken for proxies:
+
+- QEMU and its tools are known by their program's name before any socket is looked at. A hypervisor of another name, or another user's program, releases its disk within 200 ms of its end, with or without `NBD_CMD_DISC`.
+- One that closes without that command and lives on keeps its disk. The README now says so.
+- Neither the checker nor the audit accepts connections. In the cluster tests only the three helpers do that assert a process of their own.

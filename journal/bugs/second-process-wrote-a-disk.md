@@ -21,3 +21,7 @@ Programs at one TCP address still count as one client.
 ## Test
 
 `neither_a_second_vm_nor_fio_writes_the_disk_of_a_guest_on_their_host`, and the story `a_second_process_of_the_host_only_reads_whether_the_guest_is_connected_or_idle`, with a mutant.
+
+## Attack
+
+Read the choice of the writer with named clients, shared writers and reused process ids. A name is a client of its own, so it only reads beside a VM at the same address, and beside fio. Nothing new was found.

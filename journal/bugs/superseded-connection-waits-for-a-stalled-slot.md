@@ -19,3 +19,7 @@ None.
 ## Test
 
 `a_connection_that_may_write_no_more_is_hung_up_on_although_one_of_its_requests_is_stalled`.
+
+## Attack
+
+Only read. The time limit goes by the connection's id, so it cannot hit a later one in the same place, and the worker wakes for it. The connection counts as open until its requests end, so they keep their order.

@@ -21,3 +21,10 @@
 | --- | --- | --- |
 | `a_gateway_that_starts_does_not_follow_a_revoked_node_even_if_it_was_down_when_that_was_revoked` | Its second half waits for the gateway to dial the revoked node. A gateway that knows three voters now dials nobody until two nodes agree. | The test removes the saved voters first, so that only the list of revoked nodes protects the gateway, as before. |
 | `a_revoked_node_does_not_turn_an_admin_against_the_others` | It deleted the admin's list before each try. | It no longer does, which is stricter. |
+
+### Review
+
+By someone who did not write these two changes.
+
+- Without the saved voters the gateway's test is in the state that it was in before, and asserts the same. The case with saved voters has a test of its own.
+- The admin's test is stricter: a poisoned list now makes it wait in vain.

@@ -19,3 +19,13 @@ By someone who did not write it. `superseded` in `world/effects.rs` counts a wri
 - It took any newer client of the disk on that host for a successor, even another process's. Only the same client's counts now.
 - It does not require that a snapshot was taken. A gateway that dropped the writes of ended connections for no reason would pass, which breaks no promise. One that drops a live, lone connection's write still fails.
 - The random runs do not compare an ended connection's writes with snapshots. Only the stories and their mutants check that.
+
+## Review of the table
+
+By someone who did not write these changes, from their diffs.
+
+- The story of a barred address is stricter: the old guest is refused after `attach`, and a plain `readmit` has a story of its own.
+- The two tests with a real proxy assert what the expected failures did, with QEMU. Three seconds of retries could end before a slow refusal, but the guest tries again after a new one has been let in, so the test cannot pass idly.
+- The simulator's operator stops fewer guests, which is stricter. The tests that moved into their own processes differ only in that.
+- The expected failure about a snapshot lost its local client. A tunnel that passes for a plain program is such a client, and falls under the known issue about unnamed clients.
+- Nothing was changed that the table does not list, apart from moved helpers.

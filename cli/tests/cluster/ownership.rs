@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
+use std::process::Stdio;
 use std::time::Duration;
 
 use paddock_admin_types::{Disk, Gateway};
@@ -15,7 +16,7 @@ use crate::isolation::in_own_process;
 use crate::nbd::proxy::{Proxy, forward};
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::{complaint_of, listen, raw, tool};
-use crate::rig::{self, Rig, WAIT_TIMEOUT, until};
+use crate::rig::{self, Background, Rig, WAIT_TIMEOUT, until};
 
 /// Longer than any test.
 const LONG_HOLD: Duration = Duration::from_secs(3600);
@@ -290,6 +291,36 @@ fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
         guest.quit();
         until("the disk is free", || rig.vm().attached_to.is_none());
     });
+}
+
+/// The gateway sees just what it sees of a VM that is killed, and of the next that starts.
+#[test]
+fn a_replaced_guest_stays_out_although_its_proxy_was_restarted() {
+    let rig = two_hosts(SHORT_HOLD);
+    let start_proxy = |name: &str| {
+        let (path, gateway) = (rig.dir().join(name), rig.process("g1").socket);
+        let mut proxy = tool("systemd-socket-activate --listen");
+        proxy.arg(&path).arg("/usr/lib/systemd/systemd-socket-proxyd").arg(gateway).stderr(Stdio::null());
+        let proxy = Background::spawn(&mut proxy);
+        let mut guest = None;
+        until("the proxy listens", || {
+            guest = UnixStream::connect(&path).ok();
+            guest.is_some()
+        });
+        let mut guest = guest.unwrap();
+        guest.write_all(&raw::export_name("vm")).unwrap();
+        let is_let_in = raw::try_await_export(&mut guest).is_ok();
+        (is_let_in, proxy, guest)
+    };
+    let (is_let_in, proxy, _guest) = start_proxy("first");
+    assert!(is_let_in);
+    drop(proxy);
+    until("another host has written", || rig.open_at("g2").is_ok_and(|mut it| it.write(0, &[2]).is_ok()));
+    until("the disk is free", || rig.vm().attached_to.is_none());
+
+    let (is_let_in, ..) = start_proxy("second");
+
+    expect_failure("the replaced guest was let in", || assert!(!is_let_in, "the replaced guest was let in"));
 }
 
 #[test]

@@ -23,9 +23,11 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("qemu-img", "qemu-utils"),
     ("qemu-io", "qemu-utils"),
     ("qemu-system-x86_64", "qemu-system-x86"),
+    ("ss", "iproute2"),
     ("strace", "strace"),
     ("syslinux", "syslinux"),
     ("systemd-nspawn", "systemd-container"),
+    ("systemd-socket-activate", "systemd"),
     ("virsh", "libvirt-clients"),
 ];
 
