@@ -26,4 +26,8 @@ A client at a migration's source that shuts down its sending side, and then wait
 
 ## Attack
 
-Only read. The fix needs the close to arrive, which it may not over TCP. But such a connection still counts as the source's client, and the destination's reads [now wait for that](repair-undoes-what-a-destination-has-read.md) if the source is attached or the disk unclean.
+The fix needs the close to arrive, which it may not over TCP or through a proxy. In the simulator, such a guest's write appeared between two reads as before. A source that has lost its attachment beside a destination
+now gives up those connections' writes, and hangs up at their next, as after [a snapshot that it has missed](unanswered-write-lands-after-a-snapshot.md). That costs such a client an error if it does not reconnect.
+Test: *sim* `a_write_that_a_fenced_source_holds_for_a_guest_over_tcp_that_has_ended_unseen_does_not_appear_either`, with a mutant.
+
+A write that the network holds back past the reads, while the source stays attached, looks just like a new one. That is the same known issue as for a snapshot.

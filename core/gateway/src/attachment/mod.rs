@@ -215,6 +215,13 @@ impl DiskAttachment {
         (cx.view.oldest_writable_generation(disk) > known).then_some(seal)
     }
 
+    /// Whether this is a migration's source that has lost its attachment, or has only just got it back. The destination
+    /// does not wait for its writes meanwhile. Ask before [`observe`](Self::observe).
+    pub(crate) fn is_bypassed(&self, me: Attachment, disk: &Disk) -> bool {
+        let is_source = disk.ownership.is_owned_by(me) && disk.ownership.destination().is_some();
+        is_source && (disk.attachment != Some(me) || self.stage.role().is_some())
+    }
+
     /// Takes in what the view says of the disk. Returns whether the [`IoTarget`] has changed, in which case
     /// the running operations must start again.
     pub(crate) fn observe(&mut self, cx: &Context, disk: Option<&Disk>) -> bool {

@@ -22,7 +22,7 @@ pub(super) struct Client {
     pub(super) has_left: bool,
     /// The disk's generation when the connection was admitted.
     pub(super) admitted_in: Generation,
-    /// The connection may have been given up before a snapshot, and so may write no more.
+    /// The connection may have been given up before a snapshot or a destination's read, and so may write no more.
     pub(super) is_overtaken: bool,
     /// `None` unless the client may write, and may repeat its writes on another connection.
     pub(super) guard: Option<ReconnectGuard>,

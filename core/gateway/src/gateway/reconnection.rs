@@ -141,9 +141,19 @@ impl Gateway {
     /// If the seal was missed, such a write may be an orphan on one replica. But the disk became unclean when this
     /// gateway lost it, and was checked before the snapshot, so the disk and the snapshot agree on whether it happened.
     pub(super) fn abandon_overtaken_writes(&mut self, disk: &Disk, seal: Seal) {
-        let (export, sealed) = (disk.name.as_str(), self.cx.view.oldest_writable_generation(disk));
+        let sealed = self.cx.view.oldest_writable_generation(disk);
+        self.abandon_writes(&disk.name, |client| client.admitted_in < sealed && client.may_be_given_up(seal));
+    }
+
+    /// Does the same at a migration's source whose destination may have read without waiting for it.
+    pub(super) fn abandon_bypassed_writes(&mut self, disk: &Disk) {
+        let is_suspect = |client: &Client| client.kind == ClientKind::Relayed;
+        self.abandon_writes(&disk.name, |client| client.admitted_in < disk.generation && is_suspect(client));
+    }
+
+    fn abandon_writes(&mut self, export: &str, is_overtaken: impl Fn(&Client) -> bool) {
         for client in self.clients.values_mut().filter(|client| client.export == export && client.may_write) {
-            client.is_overtaken |= client.admitted_in < sealed && client.may_be_given_up(seal);
+            client.is_overtaken |= is_overtaken(client);
         }
         let writes = (self.requests.iter())
             .filter(|(_, request)| request.writes && self.scheduler.export_of(request.flow) == export)

@@ -5,6 +5,7 @@ use paddock_membership::{Command, Event};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 use paddock_wire::ReplyBody;
 
+use crate::ownership::monday_over_tcp;
 use crate::{MOMENT, minutes, monday, orphan_tuesday};
 
 /// Names the second gateway as the destination, and opens the disk there.
@@ -138,6 +139,28 @@ fn a_write_that_a_fenced_source_holds_for_a_guest_that_has_ended_does_not_appear
     }
     cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
     assert_eq!(cluster.read(destination, block), "monday");
+}
+
+#[test]
+fn a_write_that_a_fenced_source_holds_for_a_guest_over_tcp_that_has_ended_unseen_does_not_appear_either() {
+    let (mut cluster, source, block) = monday_over_tcp();
+    let destination = open_at_destination(&mut cluster, block);
+    let cuts = [Traffic::Io, Traffic::Events, Traffic::Heartbeats]
+        .map(|traffic| cluster.intercept(traffic, &[source.gateway], &cluster.nodes()));
+    cluster.begin_write(source, block, "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.abandon(source);
+    assert_eq!(cluster.read(destination, block), "monday");
+
+    for cut in cuts {
+        cluster.release(cut);
+    }
+    cluster.run_for(cluster.lease() * 3);
+    assert_eq!(cluster.read(destination, block), "monday");
+
+    // Had the guest still been there, it would have gone on like this.
+    let guest = cluster.reconnect(source, "web-1").unwrap();
+    cluster.write(guest, block, "tuesday");
 }
 
 #[test]
