@@ -21,3 +21,8 @@ None.
 ## Test
 
 *cluster* `an_import_that_loses_its_terminal_or_its_gateway_leaves_nothing_in_the_way_of_the_next`, `an_import_under_nohup_outlives_its_terminal`
+
+## Attack
+
+A terminal that is lost can send SIGHUP twice: the shell passes one on, and the kernel sends another as the shell ends. A second signal ended the import at once, which left its disk behind, marked as unfinished.
+SIGHUP no longer counts as one (`an_import_cleans_up_although_the_loss_of_its_terminal_is_signalled_twice`).

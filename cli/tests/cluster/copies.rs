@@ -169,6 +169,25 @@ fn an_import_that_loses_its_terminal_or_its_gateway_leaves_nothing_in_the_way_of
     }
 }
 
+/// The shell passes one on, and the kernel sends another as the shell ends.
+#[test]
+fn an_import_cleans_up_although_the_loss_of_its_terminal_is_signalled_twice() {
+    let rig = small_cluster(1);
+    let mut import = begin_import(&rig, import_command(&rig));
+    let status = format!("/proc/{}/status", import.id());
+    for _ in 0..2 {
+        signal(&import, Signal::HUP);
+        until("the signal has been taken", || {
+            let status = fs::read_to_string(&status).unwrap();
+            status.contains("ShdPnd:\t0000000000000000") || status.contains("zombie")
+        });
+    }
+
+    _ = rig.attempt("disk limit vm");
+    assert!(!import.wait().unwrap().success());
+    assert!(rig.json::<Vec<Disk>>("disk list").is_empty(), "half a disk is left");
+}
+
 #[test]
 fn an_import_under_nohup_outlives_its_terminal() {
     let rig = small_cluster(1);

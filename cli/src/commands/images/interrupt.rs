@@ -15,13 +15,14 @@ use crate::context::{Outcome, failed};
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// A copy that is waiting for the cluster does not call [`check`], so a second signal ends the program at
-/// once.
+/// once. SIGHUP never does, since the loss of a terminal sends it twice.
 pub(super) fn catch() -> Outcome {
-    for signal in
-        [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|&signal| signal != SIGHUP || !is_ignored(signal))
-    {
+    for signal in [SIGINT, SIGTERM] {
         flag::register_conditional_default(signal, INTERRUPTED.clone()).map_err(failed("signal"))?;
         flag::register(signal, INTERRUPTED.clone()).map_err(failed("signal"))?;
+    }
+    if !is_ignored(SIGHUP) {
+        flag::register(SIGHUP, INTERRUPTED.clone()).map_err(failed("signal"))?;
     }
     Ok(())
 }
