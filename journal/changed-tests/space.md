@@ -16,7 +16,12 @@ Ten more kills come in between, as soon after a start as before. The load and it
 
 It failed where the tests' folder is not in memory. The node then has a ballast, from which its log took the space. The staging now empties the ballast. The assertions are unchanged.
 
+## `a_read_is_not_answered_before_a_write_in_another_queue_that_a_new_gateway_would_repeat`
+
+Its first form failed once in 19 runs. It queued the write and the read at once, and nothing made the gateway take the write first. The read is now sent only after an answer has shown that.
+The assertion is the same, and still fails without the fix.
+
 ## Review
 
 `moves_fill_no_node_beyond_nine_tenths_*`: as strict or stricter. The old test failed only once the last of 60 blocks had arrived. The new one fails at any 58 of them, and nine tenths of 64 blocks are 57.6.
-The two other changes above came later, from the reviewer.
+The other changes above came later, from the reviewer.

@@ -96,29 +96,33 @@ fn a_read_is_not_answered_before_a_write_in_another_queue_that_a_new_gateway_wou
         let rig = Rig::new();
         rig.offer_vhost("g1", "");
         rig.run("disk create vm 256M");
-        let paused = rig.replicas("vm", 0)[..2].to_vec();
-        let is_served = |&offset: &u64| !rig.replicas("vm", offset).iter().any(|node| paused.contains(node));
-        let served = (1..64).map(|object| object * OBJECT).find(is_served).unwrap();
+        // The start of an object, and two replicas of the one before it that it does not need.
+        let (boundary, paused) = (1..64)
+            .find_map(|object| {
+                let [mut before, after] = [object - 1, object].map(|it| rig.replicas("vm", it * OBJECT));
+                before.retain(|node| !after.contains(node));
+                Some((object * OBJECT, before.get(..2)?.to_vec()))
+            })
+            .unwrap();
         bridge(rig.vhost_socket("g1", "vm"), 256 << 20);
         let mut guest = UnixStream::connect(rig.dir().join("vm")).unwrap();
+        guest.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         guest.write_all(&[0; 20]).unwrap();
         guest.read_exact(&mut [0; 18 + 32 + 20]).unwrap();
-        let write = |offset| [request(WRITE, offset, 4096), vec![7; 4096]].concat();
-        guest.write_all(&write(served + 4096)).unwrap();
-        guest.read_exact(&mut [0; 16]).unwrap();
 
-        // The bridge gives these to its two queues in turn. So the third waits behind the first, which is stalled.
+        // Half of the write stalls. While it is unanswered, the bridge puts each single request into the other queue.
         rig.pause(&paused).unwrap();
-        guest
-            .write_all(&[write(0), write(served + 4096), write(served), request(READ, served, 4096)].concat())
-            .unwrap();
-        guest.read_exact(&mut [0; 16]).unwrap();
+        guest.write_all(&[request(WRITE, boundary - 4096, 8192), vec![7; 8192]].concat()).unwrap();
+        // This answer shows that the gateway has taken the write, and that other reads go on.
+        guest.write_all(&request(READ, boundary + 4096, 4096)).unwrap();
+        guest.read_exact(&mut [0; 16 + 4096]).unwrap();
+        guest.write_all(&request(READ, boundary, 4096)).unwrap();
         guest.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         assert!(guest.read(&mut [0]).is_err(), "the read is answered before the write that it has seen");
 
         rig.resume(&paused).unwrap();
         guest.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
-        guest.read_exact(&mut [0; 3 * 16 + 4096]).unwrap();
+        guest.read_exact(&mut [0; 2 * 16 + 4096]).unwrap();
     });
 }
 
