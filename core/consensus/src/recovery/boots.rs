@@ -7,10 +7,11 @@
 //! The log records each boot. Without a leader, the voters that answer a survey keep it in their files instead, as a
 //! *newcomer*. A candidate or leader that has not heard of it could still count the earlier boot, so each of their Raft
 //! messages names their newcomers. That is the crash vector of "Recovering Shared Objects Without Stable Storage"
-//! (Michael, Ports, Sharma and Szekeres, 2017).
+//! (Michael, Ports, Sharma and Szekeres, 2017). A leader logs its newcomers before anything else, since a voter that
+//! was wiped, or is added, may learn nothing but the log.
 
 use paddock_learner::message::Newcomers;
-use paddock_membership::{Session, State, VoterBoot};
+use paddock_membership::{Event, Session, State, VoterBoot};
 use paddock_types::NodeId;
 
 /// A boot's number counts above this many random bits, which tell two copies of one drive apart.
@@ -41,6 +42,15 @@ impl Boots {
     pub(crate) fn latest(&self, node: NodeId, state: &State) -> VoterBoot {
         let logged = state.member(node).map(|member| member.voter_boot.0);
         logged.max(self.newcomers.get(&node).copied()).unwrap_or_default()
+    }
+
+    /// The events that a leader must order first. A sole voter has no other voters to tell of its own boot.
+    pub(crate) fn unlogged(&self, me: NodeId, state: &State) -> impl Iterator<Item = Event> {
+        let own = (state.voters().len() > 1).then_some((me, self.own));
+        let known = self.newcomers.iter().map(|(&node, &boot)| (node, boot)).chain(own);
+        known
+            .filter(|&(node, boot)| state.member(node).is_some_and(|member| member.voter_boot.0 < boot))
+            .map(|(node, boot)| Event::Boot { node, boot })
     }
 
     pub(super) fn begin_after(&mut self, number: u64) {

@@ -60,6 +60,45 @@ fn a_running_voter_does_not_vote_beside_a_copy_of_its_drive_that_has_yet_to_rejo
     }
 }
 
+/// Voter 1 answers the copy's survey and is wiped. It then recovers without a word from the leader.
+#[test]
+fn a_voter_does_not_forget_a_copy_s_boot_by_being_wiped() {
+    let mut staged = 0;
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3, 3, Tuning::default());
+        cluster.run_for(seconds(1));
+        let original = (cluster.hosts[2].file.clone(), cluster.hosts[2].note);
+        cluster.power_off(cluster.all());
+        cluster.hosts[2].loses_proposals = true;
+        cluster.start(cluster.all());
+        let has_recovered = |cluster: &Cluster, host: usize| cluster.hosts[host].note.is_some();
+        cluster
+            .wait(seconds(3), "two vote", |cluster| has_recovered(cluster, 0) && has_recovered(cluster, 2));
+        cluster.power_off([1]);
+        cluster.run_for(seconds(3));
+        if cluster.leader() != 0 {
+            continue;
+        }
+        staged += 1;
+        cluster.hosts[1].file.clear();
+        cluster.cuts.insert((0, 1));
+        cluster.start([1]);
+        cluster.wait(LEASE * 2, "the wiped voter votes", |cluster| has_recovered(cluster, 1));
+        cluster.cut_off(&[1]);
+        cluster.create_disk(0, "committed");
+        cluster.power_off([0, 2]);
+        cluster.run_for(seconds(1));
+
+        (cluster.hosts[2].file, cluster.hosts[2].note) = original;
+        cluster.hosts[2].loses_proposals = false;
+        cluster.cuts.clear();
+        cluster.start([2]);
+        cluster.run_for(LEASE * 2);
+        assert_eq!(cluster.quorum_status(1).leader, None, "seed {seed}");
+    }
+    assert!(staged > 0, "voter 0 never led");
+}
+
 /// The same happens on one host, if it runs the node without notes and then with its former ones.
 #[test]
 fn a_voter_does_not_vote_by_its_note_once_a_copy_of_its_drive_has_voted() {
