@@ -22,7 +22,7 @@ pub(crate) fn compile(
             // for good.
             VoterState::Waiting
         } else if raft.is_recovered() && raft.hears(now, voter) {
-            let is_stuck = raft.waited_for(now, voter) > state.settings().lease;
+            let is_stuck = raft.is_stuck(now, voter, state.settings().lease);
             if is_stuck { VoterState::Silent } else { VoterState::Voting }
         } else if voter == me || liveness.is_recovering(voter) {
             VoterState::Waiting

@@ -61,9 +61,9 @@ impl RaftNode {
         voters.map(|&voter| (voter, self.library.acknowledged(voter))).collect()
     }
 
-    /// For how long this leader has waited for the voter to acknowledge an entry.
-    pub(crate) fn waited_for(&self, now: Time, voter: NodeId) -> Duration {
-        if self.leads() { self.write_progress.waited_for(now, voter) } else { Duration::ZERO }
+    /// Whether the voter has answered this leader for a whole `lease`, without acknowledging an entry that it owes.
+    pub(crate) fn is_stuck(&self, now: Time, voter: NodeId, lease: Duration) -> bool {
+        self.leads() && self.write_progress.waited_for(now, voter) > lease
     }
 
     /// The floor, for as long as this node's own log is behind it.
@@ -197,7 +197,9 @@ impl RaftNode {
         if now >= self.tick_at {
             self.tick_at = now + TICK;
             self.library.tick();
-            self.write_progress.update(now, self.log().last_id().position, self.written());
+            let mut written = self.written();
+            written.retain(|&voter, _| self.hears(now, voter));
+            self.write_progress.update(now, self.log().last_id().position, written);
         }
         if !self.leads() && now >= self.election_timer.due() {
             self.election_timer.expire_soon(now);
