@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use paddock_credentials::{Authority, Credential};
-use paddock_daemon::Config;
+use paddock_daemon::{Config, notes};
 
 use crate::context::{Outcome, failed};
 
@@ -36,7 +36,8 @@ impl Draft {
             return Ok(());
         }
         let config = Config::load(&file).map_err(failed("bad_config"))?;
-        let cluster = Credential::load(&config.credential).map_err(failed("credential"))?.authority();
+        let credential = Credential::load(&config.credential).map_err(failed("credential"))?;
+        let cluster = credential.authority();
         if Credential::load(&folder.join("admin.pem")).is_ok_and(|admin| admin.authority() == cluster) {
             remove(&folder.join("admin.toml"))?;
         }
@@ -47,6 +48,7 @@ impl Draft {
         if let Some(node) = &config.node {
             paddock_daemon::undo_init(node).map_err(failed("cannot_write"))?;
         }
+        notes::remove(&notes::founder::folder(&credential));
         remove(&file)
     }
 }

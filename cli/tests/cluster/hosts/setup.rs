@@ -127,6 +127,17 @@ fn as_root_prepare_follows_no_link_that_the_service_s_user_can_make() {
 }
 
 #[test]
+fn an_init_that_is_repeated_removes_the_first_note_of_the_interrupted_one() {
+    let site = Site::founded_without_notes();
+    let credential = paddock_credentials::Credential::load(&site.path("n1/node.pem")).unwrap();
+    let first_note = paddock_daemon::notes::founder::folder(&credential);
+    assert!(first_note.exists());
+    fs::rename(site.path("n1/node.toml"), site.path("n1/node.toml.unfinished")).unwrap();
+    site.run(&format!("init {}", node_arguments("n1", site.founder)));
+    assert!(!first_note.exists());
+}
+
+#[test]
 fn an_init_that_is_killed_at_any_of_its_syncs_can_be_repeated() {
     let mut site = Site::founded();
     for nth in 1.. {

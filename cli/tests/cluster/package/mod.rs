@@ -90,6 +90,14 @@ fn as_root_an_upgrade_starts_no_node_that_was_stopped_and_a_reinstall_does() {
 }
 
 #[test]
+fn as_root_a_first_node_that_can_keep_no_notes_founds_its_cluster_as_a_service() {
+    let hosts = with_the_package(1);
+    let host = &hosts.all[0];
+    host.run("PADDOCK_VOLATILE=/nonexistent paddock init --address 10.0.0.1 --capacity 1G");
+    host.run("paddock token create && ! ls -d /dev/shm/paddock-founder-*");
+}
+
+#[test]
 fn the_quick_start_reaches_a_vm_in_six_distinct_commands() {
     let (to_the_vm, _) = QUICK_START.split_once("## Look around").unwrap();
     let lines = blocks(to_the_vm, "sh").flat_map(str::lines).filter(|line| !line.starts_with('#'));

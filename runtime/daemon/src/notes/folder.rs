@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, Uid};
 use rustix::io::Errno;
 use tracing::warn;
 
@@ -53,8 +53,12 @@ pub fn give_to(folder: &Path, user: u32) -> io::Result<()> {
     if !is_private(&found, 0) || !is_in_memory(folder) {
         return Ok(());
     }
-    for note in paths(folder).iter().filter(|note| note.exists()) {
-        std::os::unix::fs::lchown(note, Some(user), None)?;
+    // The path may lead elsewhere by now, if the user can write the folder's parent.
+    for name in [STORE, VOTER] {
+        match rustix::fs::chownat(&handle, name, Some(Uid::from_raw(user)), None, AtFlags::SYMLINK_NOFOLLOW) {
+            Ok(()) | Err(Errno::NOENT) => {}
+            Err(error) => return Err(error.into()),
+        }
     }
     fchown(&handle, Some(user), None)
 }
