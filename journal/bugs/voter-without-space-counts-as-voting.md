@@ -27,4 +27,4 @@ The node stays a replica, since a full cluster must go on serving so that disks 
 
 ## Attack
 
-The first fix only reported the voter, which kept its place although other nodes were fit for it. The replacement was added, and staged for followers and leaders among 7, 9 and 12 nodes.
+The first fix only reported the voter, which kept its place although other nodes were fit for it. The replacement was added, and staged for followers and leaders among 9 and 12 nodes.
