@@ -21,3 +21,7 @@ A few bytes in the state, the store's record and an arrival, whose encodings cha
 
 `a_store_is_not_trusted_if_the_forced_log_has_another_entry_in_the_place_of_the_one_that_it_relies_on` and
 `a_store_is_not_trusted_if_the_forced_log_ends_in_other_events_at_the_position_that_it_relies_on`.
+
+## Attack
+
+By reading: a leader appends events in one place, which asserts that all its entries are committed. The only other entry is the empty one with which it begins its term, and that changes a mark only if it begins an era. Nothing was found.

@@ -23,3 +23,7 @@ One more small file.
 
 `notes_are_not_believed_after_the_node_has_run_with_another_folder_or_with_none`, `notes_are_not_believed_after_a_run_with_none_although_the_data_folder_keeps_no_attributes` and
 `a_voter_does_not_vote_by_its_note_once_a_copy_of_its_drive_has_voted`.
+
+## Attack
+
+By reading: a wrong record can only remove notes, which is always safe, and only those in a folder on a tmpfs. Nothing was found.

@@ -20,3 +20,7 @@ That was so before whenever the forced log had not yet reached the epoch's numbe
 ## Test
 
 `a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted`
+
+## Attack
+
+By reading: an epoch is recorded only after this process has rejoined, so the new record cannot replace one that has yet to be judged. Nothing was found.

@@ -21,7 +21,7 @@ so `a_lost_majority_is_replaced_by_empty_nodes_when_the_operator_forces_a_quorum
 
 So both sides go on. Only the operator can know that the three stay off, and the command now says what happens if they do not.
 
-It takes a majority of voters that are silent or replaced, which is exactly when the command says that it is not safe. Otherwise every majority has a voter that has answered the newcomer.
+It takes a majority of voters that are silent or replaced, which is when the command says that it is not safe, unless the newcomer has a copy of the drive. Otherwise every majority has a voter that has answered the newcomer.
 That case [forked too, and is fixed](candidate-counts-a-replaced-host.md). The former host stops as soon as it reaches a node that has its revocation.
 
 ## Cost
@@ -32,3 +32,8 @@ None.
 
 `voters_that_a_forced_replacement_never_reached_do_not_elect_the_first_host`, an expected failure.
 `voters_that_a_forced_quorum_never_reached_cannot_tell_it_from_a_failure_that_they_must_survive` plays both runs of the first point, and compares the drives and notes byte for byte.
+
+## Attack
+
+The proof holds, but its claim about the command was too wide. A newcomer with a current copy of the drive counts as a whole log, so the command calls itself safe, and the original can still go on with the silent voters.
+With the same credential such a copy looks just like a reboot. The command now warns of it. `a_voter_that_a_forced_copy_never_reached_does_not_elect_the_original` is a second expected failure.

@@ -20,3 +20,7 @@ A crash between the two renames leaves a node with no log, which recovers like o
 ## Test
 
 `a_log_that_could_not_be_read_outlives_a_process_that_ends_while_it_sets_the_file_aside`
+
+## Attack
+
+By reading: after a crash between the two renames the node has no log and so no claim. It never reads the spare file, and a second attempt after a lack of space sets nothing else aside. Nothing was found.

@@ -29,3 +29,8 @@ None.
 `a_voter_that_is_reverted_with_its_memory_begins_no_second_history`, which is expected to fail.
 `a_voter_that_is_reverted_with_its_memory_cannot_tell_that_from_a_crash_that_it_must_survive` plays both runs, and compares the drives and notes byte for byte.
 `six_voters_survive_one_that_is_reverted_with_its_memory` passes.
+
+## Attack
+
+By reading. The proof needs the second run to go on without an operator. Giving that up would not help either: a revert can be as short as one commit, so n3 would have to refuse n2 after every failure of n1.
+The test compares only the case of a killed process. That of a paused one rests on the argument.

@@ -94,7 +94,8 @@ fn risk_of_forcing(voters: &[VoterStatus]) -> String {
     }
     format!(
         "This is safe only if none of these nodes had its drive put back from an older copy: {}. If one had, the \
-         cluster may forget its latest changes, and acknowledged writes may be lost.",
+         cluster may forget its latest changes, and acknowledged writes may be lost. If one runs on a copy of another \
+         host's drive, that host must stay off.",
         names(voters, is_whole).join(", ")
     )
 }
