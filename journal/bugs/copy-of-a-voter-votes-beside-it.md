@@ -33,6 +33,7 @@ the event log has format 3, and the note has one more word. After a crash that f
 ## Attack
 
 - A surveyed voter that is wiped before the boot is logged [forgot it, and the history forked](wiped-voter-forgets-a-boot.md). That is fixed, also for a change of voters, which was not staged.
+- The original [still granted leases](copied-voter-grants-leases.md). That is fixed.
 - The fix had brought in [a hang after a blackout](survey-ends-every-election.md), which is fixed too.
 - A copy that is forced [can still fork beside its original](unreached-voters-elect-a-replaced-host.md), and a revoked node can [name false boots to a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md).
 - Every row of [the table of waits](../voter-recovery.md#what-it-costs) was run 30 times for 9 and for 30 nodes. Only the last row waited, 4 times and twice.

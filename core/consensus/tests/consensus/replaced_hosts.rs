@@ -6,7 +6,7 @@ use paddock_consensus::{Exit, Tuning};
 use paddock_known_issue::expect_failure;
 use paddock_learner::message::{Newcomers, RaftKind, RaftMessage, Statement};
 use paddock_membership::VoterBoot;
-use paddock_types::Peer;
+use paddock_types::{GatewayId, Peer};
 
 use crate::cluster::{Cluster, creation};
 use crate::{LEASE, millis, seconds};
@@ -100,6 +100,33 @@ fn a_voter_does_not_forget_a_copy_s_boot_by_being_wiped() {
         assert_eq!(cluster.quorum_status(1).leader, None, "seed {seed}");
     }
     assert!(staged > 0, "voter 0 never led");
+}
+
+/// Voter 1 knows of the copy's boot, from its survey or from the log, but the original cannot reach voter 1.
+#[test]
+fn a_voter_grants_no_lease_beside_a_copy_of_its_drive() {
+    for has_leader in [false, true] {
+        let mut cluster = Cluster::of(3, 3);
+        let gateway = cluster.add_gateway();
+        cluster.start([gateway]);
+        cluster.settle(seconds(3));
+        let (original, file) = (cluster.hosts[2].process.take(), cluster.hosts[2].file.clone());
+        let restarted = if has_leader { 2..3 } else { 0..3 };
+        cluster.power_off(restarted.clone());
+        cluster.start(restarted);
+        cluster.wait(seconds(3), "all vote", |cluster| (0..3).all(|host| cluster.hosts[host].note.is_some()));
+        cluster.cut_off(&[1, gateway]);
+        let id = GatewayId::of(&cluster.hosts[gateway].name);
+        cluster.wait(LEASE * 4, "it is reported gone", |cluster| !cluster.newest.gateway(id).unwrap().live);
+
+        cluster.power_off([0, 2]);
+        cluster.run_for(seconds(1));
+        cluster.cuts = [(1, 2), (2, 1)].into();
+        (cluster.hosts[2].process, cluster.hosts[2].file) = (original, file);
+        let lease = cluster.process(gateway).lease;
+        cluster.run_for(LEASE);
+        assert_eq!(cluster.process(gateway).lease, lease, "with a leader: {has_leader}");
+    }
 }
 
 /// The same happens on one host, if it runs the node without notes and then with its former ones.

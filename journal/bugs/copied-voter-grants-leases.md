@@ -1,0 +1,21 @@
+# A voter granted leases beside a copy of its drive
+
+## How it showed
+
+In a consensus test. A copy of a voter's drive helped one voter to report a gateway gone. The original, which reached no other voter, and the third voter then renewed that gateway's lease for as long as they liked.
+
+## Cause
+
+Only Raft and the surveys ignored [an earlier boot](copy-of-a-voter-votes-beside-it.md). A reply to a heartbeat named none.
+
+## Fix
+
+A reply names its voter's boot, and the newcomers that the voter knows of. It counts for no lease if the log, or another reply of the last lease, has a later boot of that voter.
+
+## Cost
+
+A reply to a heartbeat is up to about fifteen bytes longer, and more while there are newcomers.
+
+## Test
+
+`a_voter_grants_no_lease_beside_a_copy_of_its_drive`
