@@ -84,3 +84,9 @@ The store's note and the voter's share one module, `runtime/daemon/src/notes`, a
 | A copy of the drive has run elsewhere | It began [a later boot](bugs/copy-of-a-voter-votes-beside-it.md), and the voters ignore the one in the note. |
 | A second process of the node runs on the host | The folder is locked, and it does not start. |
 | A VM is reverted with its memory | That looks like a pause, and has no cure with three or five voters. A process that notices removes its notes. |
+
+## Long runs
+
+`bad_drives.rs` has one old drive at a time and any number of empty or damaged ones, and excuses no fork. The aim is 100,000 fresh seeds.
+
+RESULTS

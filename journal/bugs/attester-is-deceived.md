@@ -20,3 +20,7 @@ Attestation is gone. A killed voter proves its log with a note in its host's mem
 ## Test
 
 `one_old_drive_and_any_number_of_lost_ones_undo_nothing` and `a_drive_from_an_earlier_stop_waits_for_what_its_next_run_committed`.
+
+## Attack
+
+The three reproductions were run again, with notes and without, and lost nothing. The rule in its place was read, and gave no fork in [fresh seeds](../voter-recovery.md#long-runs). What was found concerns [copies](copy-of-a-voter-votes-beside-it.md#attack).

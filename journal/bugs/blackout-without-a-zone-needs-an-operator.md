@@ -19,3 +19,7 @@ There is an eighth voter. Seven nodes have six voters, and an even split leaves 
 ## Test
 
 `a_cold_start_without_one_zone_needs_no_operator_from_six_nodes_up`.
+
+## Attack
+
+With 9 and 30 nodes, none of 30 runs each waited. With one voter behind and two slow drives, [no leader was elected](survey-ends-every-election.md). That came from a later change, and is fixed.

@@ -21,3 +21,7 @@ One more rejoin for nodes that ran throughout. A refused store's data cannot be 
 
 `a_write_outranks_those_that_were_given_up_although_they_followed_a_forced_quorum_themselves`, `a_node_that_runs_throughout_a_forced_quorum_rejoins` and
 `a_store_is_refused_if_it_has_served_in_an_era_that_this_history_has_neither_shared_nor_skipped`.
+
+## Attack
+
+By reading: if a store opens too late for its era to be skipped, it is refused like any other. Two uses of an era pass for one only if they begin with the same term, about once in 65,536 times. Nothing else was found.

@@ -20,3 +20,7 @@ None
 ## Test
 
 `an_init_that_is_killed_at_any_of_its_syncs_can_be_repeated` and `a_cluster_whose_making_was_interrupted_before_its_manifest_is_made_anew`
+
+## Attack
+
+By reading: `join` discards a draft too, and keys go only if they are the draft's cluster's. A repeated `init` left [a founder's first note](founder-without-notes-founds-again.md#attack) behind, which is fixed.

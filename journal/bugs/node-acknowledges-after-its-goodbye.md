@@ -19,3 +19,7 @@ A stop takes one commit longer, or a second if the drive hangs.
 ## Test
 
 `a_node_acknowledges_nothing_once_it_has_begun_its_goodbye`, `a_node_whose_drive_hangs_stops_although_it_cannot_close_the_drive`
+
+## Attack
+
+By reading: a replica that is closing has no rejoin in effect and begins none, and only the process that booted the drive records it as closed. One that gets the order late closes the drive with its later watermark. Nothing was found.

@@ -19,3 +19,7 @@ A node's first loss of power after a forced quorum makes its reads wait for ever
 ## Test
 
 `after_a_forced_quorum_an_unproven_drive_waits_even_for_a_replica_that_left_long_before`
+
+## Attack
+
+By reading: a store now records its history with each epoch, so one whose record comes from entries that were given up is not trusted at all. Nothing was found.

@@ -19,3 +19,7 @@ The first node needs `force-quorum` if its host reboots before there are three v
 ## Test
 
 `a_sole_voter_that_has_run_before_needs_its_note_or_the_operator` and `a_copy_of_the_founder_from_before_its_first_start_founds_nothing`.
+
+## Attack
+
+The reproduction was run again, with notes and without, and the founder waited. By reading: every start uses up the first note, also one that has a note of its own. Nothing was found.

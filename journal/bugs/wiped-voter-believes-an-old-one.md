@@ -20,3 +20,7 @@ A voter whose log is short of its claim, or that has no claim, makes no survey, 
 ## Test
 
 `a_lost_log_does_not_take_an_old_drive_s_word` and `a_wiped_voter_does_not_vote_on_the_word_of_an_old_drive_and_a_stale_voter`.
+
+## Attack
+
+The reproductions were run again, with notes and without, and the cluster waited. There was no fork in [fresh seeds](../voter-recovery.md#long-runs). A wiped voter could still [forget a copy's boot](wiped-voter-forgets-a-boot.md), which is fixed.

@@ -86,3 +86,15 @@ A third reviewer, who wrote none of them, compared each of the six with its repl
 | consensus `who_waits` | It was ignored, and asserted nothing. | The five tests in `waits.rs` assert every row of the accepted table, for three to seven nodes. |
 | mutants `seed_peers_ignored`, `new_host_does_not_revoke_the_old`, `survey_needs_no_second_round` and `store_ahead_of_the_log_is_trusted` | A second mechanism now covers the story of each. | The first two have other stories. The last two break both mechanisms. |
 | consensus `bad_drives.rs` | One seed in 4,200 failed the new demand that one bad drive stops only three voters. Three wiped voters had rejoined, but had no claim yet, since that now takes one more entry. The bookkeeping took them for good. | A lost drive is good once it has rejoined and its node has a note. Old drives, and every check for a fork, are as before. |
+
+## Review of the changes that came with the boots
+
+By somebody who wrote none of them. The tests' whole difference from the first batch was read too, and had no change of staging or assertion that is not listed above.
+
+| Change | Verdict |
+| --- | --- |
+| `right_although_corruption_of_the_last_commit_passes_for_a_torn_write` | As strict. It still asserts that the drive is trusted with the older data before it demands the wait, so a staging that misses fails. |
+| The four stories that lose a heartbeat | As strict for what they name, which needs the loss to go unnoticed. The other case then had no test in this scene. It now has `an_old_drive_that_a_heartbeat_exposes_is_reported_lost_beside_a_replica_that_is_being_rebuilt`. |
+| The bookkeeping of `bad_drives.rs` | Right, since a voter without a claim is still a lost log. **Weaker in one way:** a node that never got its note would stay lost, and excuse waits. Every run that settles must now end with all drives good. |
+| `forks.rs`, the founding, and the unit test of the notes | As strict. |
+| The four mutants | Each was applied, and its story failed. Of the two checks that `store_ahead_of_the_log_is_trusted` removes, the first can be removed alone and the story passes, because the second covers it. The second has mutants of its own. |
