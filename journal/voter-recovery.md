@@ -89,4 +89,8 @@ The store's note and the voter's share one module, `runtime/daemon/src/notes`, a
 
 `bad_drives.rs` has one old drive at a time and any number of empty or damaged ones, and excuses no fork. The aim is 100,000 fresh seeds.
 
-RESULTS
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| "Replace a voter that cannot write its event log", with the check that all drives become good | 36,750 with a replaced host, and 9,000 with a copied one, in blocks of 250 from 9,000,000, 9,100,000, 9,200,000 and 9,300,000 | No fork, and no other failure. |
+
+Time ran out before the rest. The later change to [leases](bugs/copied-voter-grants-leases.md) has had only the seeds that CI runs.
