@@ -1,4 +1,4 @@
-# A hidden block can show after a forced quorum gives up a reconciliation
+# A hidden block showed after a forced quorum had given up a reconciliation
 
 ## How it showed
 
@@ -7,17 +7,18 @@ The layer was reconciled anew with all three replicas, and the clone then read t
 
 ## Cause
 
-Only the log says that a replica is left out. A reconciliation that hears all three replicas keeps the highest version that any has.
+Only the log said that a replica is left out. A reconciliation that hears all three replicas keeps the highest version that any has.
 
-## What was tried
+## Fix
 
-Nothing was built. A reconciliation could outrank a version that only one replica has. But the drives look the same if that is an acknowledged write whose second copy was lost unnoticed, and that write would then be destroyed.
-The other way is to record the decision on the drives before anybody reads, which needs a new kind of record in the store. [Exclusions](../exclusions.md) have the same gap.
+As [for exclusions](forced-quorum-gives-up-an-exclusion.md): a replica answers a read of such a snapshot, of its clones, or of a disk that was rolled back to it, only once its store has recorded the reconciliation's end.
+A forced quorum that gives that entry up then finds two untrusted stores, and the slot waits for `accept-loss`. Layers that only nodes' own gateways wrote need no record.
 
 ## Cost
 
-None
+Eight bytes for each such layer in the state. A replica's first such read waits for one commit, and so for space if its file system is full. While a replica is absent and a layer is being reconciled,
+a replica that is behind the reader in the log catches up before it answers. A forced quorum that gives up such an entry distrusts those stores as a whole.
 
 ## Test
 
-*sim* `a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation`, which is expected to fail.
+*sim* `a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation`. The wait of a replica that is behind has no test of its own.

@@ -33,5 +33,5 @@ The state has new fields, with one entry for each slot of each such layer. The e
 
 Five stories broke it, and each is fixed: [two old drives](inspection-outranks-an-acknowledged-write.md), [giving up a verifier](accepted-loss-shows-a-hidden-block.md),
 [status](left-out-replica-counts-as-a-copy.md), [damage under a reopened layer](coalesce-and-inspection-wait-for-each-other.md), and [damage on both other replicas](left-out-copy-is-accepted-unchecked.md).
-The last has a remainder, and [a forced quorum](forced-quorum-gives-up-a-reconciliation.md) is open.
+The last has a remainder. A sixth, with [a forced quorum](forced-quorum-gives-up-a-reconciliation.md), is fixed too.
 By reading only, with no finding: one old or wiped drive, a drive that is put back, an untrusted outsider that is a verifier, moves, rollbacks, clones, exclusions, and different replicas left out of neighbouring layers.

@@ -20,3 +20,8 @@ Each change above was read against the old test. All are as strict.
 - `a_gateway_cannot_end_a_coalesce_before_its_blocks_are_copied` could have become empty, since an unreconciled source now refuses that event too. It still fails with its mutant.
 - Not listed above: the slow guest's round trip went from three leases to six. That is harder, and the story fails with the mutant `gateway_gets_no_long_gap`.
 - Not listed above: `removing_a_snapshot_frees_its_space_in_a_full_cluster` moved, with the same writes and assertion. The store's tests gained seeds that prune, and their other seeds draw as before.
+
+## Since the review
+
+`a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation` was an expected failure that asked for the earlier content. The log no longer has that, so it now asks that the read waits and that status shows the loss,
+like the story about exclusions. Nobody else has checked that.

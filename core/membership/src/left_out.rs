@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use paddock_types::{Epoch, Generation, LayerId, NodeId, SlotId};
+use paddock_types::{Epoch, Generation, LayerId, NodeId, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
 use crate::{AssignedReplica, Disk, State, Transfer, TransferSource, Writers};
@@ -25,6 +25,8 @@ pub struct LeftOut {
     pub generations: Range<Generation>,
     /// Who could write those stamps.
     pub writers: Writers,
+    /// The position of the reconciliation's end, which a replica records before it answers a read that relies on it.
+    pub logged_at: Position,
     /// An entry means nothing once its assignment has ended.
     pub replicas: BTreeMap<SlotId, AssignedReplica>,
 }

@@ -3,9 +3,11 @@
 //! A read that relies on an exclusion leaves no trace on the replicas. If the log then lost that entry, the orphan
 //! write which it ruled out would show. So a replica answers such a read only once its store has recorded the entry.
 //! A store that has recorded an entry which the log has not had is untrusted (voter-recovery rule).
+//!
+//! The same goes for a reconciliation that has left a replica out, and for what a gateway may have hidden there.
 
-use paddock_membership::{Disk, State};
-use paddock_types::{Position, SlotId};
+use paddock_membership::{Disk, State, Writers};
+use paddock_types::{LayerId, Position, SlotId};
 
 use crate::fencing::Blocked;
 
@@ -41,6 +43,33 @@ impl Reliance {
         match excluded.and(disk.history.exclusion.as_ref()) {
             Some(exclusion) if exclusion.logged_at > self.recorded => {
                 self.wanted = self.wanted.max(exclusion.logged_at);
+                Err(Blocked::AwaitsRecord)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The same for a read of a snapshot, or of a disk that was rolled back to one, through these layers.
+    pub(crate) fn check_snapshot(
+        &mut self,
+        state: &State,
+        (disk, layers): (&Disk, &[LayerId]),
+        slot: SlotId,
+        sender: Position,
+    ) -> Result<(), Blocked> {
+        // A reconciliation ends without a new epoch too.
+        let is_outsider = |transfer| state.outsiders(transfer, slot).next().is_some();
+        if state.position() < sender && disk.history.reconciliation.is_some_and(is_outsider) {
+            return Err(Blocked::Behind);
+        }
+        let relied_on = disk.history.left_out.iter().filter(|&(&layer, left_out)| {
+            left_out.writers != Writers::None
+                && layers.contains(&layer)
+                && state.left_out(layer, slot).is_some()
+        });
+        match relied_on.map(|(_, left_out)| left_out.logged_at).max() {
+            Some(logged_at) if logged_at > self.recorded => {
+                self.wanted = self.wanted.max(logged_at);
                 Err(Blocked::AwaitsRecord)
             }
             _ => Ok(()),

@@ -36,7 +36,8 @@ impl Change<'_> {
         if let Some(since) = layer.unreconciled_since
             && !replicas.is_empty()
         {
-            let left_out = LeftOut { generations: since..layer.sealed_at, writers: layer.writers, replicas };
+            let (generations, logged_at) = (since..layer.sealed_at, self.state.position);
+            let left_out = LeftOut { generations, writers: layer.writers, logged_at, replicas };
             self.disk_mut(id).history.left_out.insert(transfer.into, left_out);
         }
         self.change_layer(transfer.into, |layer| {

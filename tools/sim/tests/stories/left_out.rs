@@ -508,9 +508,11 @@ fn a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliat
     cluster.run_for(minutes(1));
     cluster.force_quorum_back_to(stale);
     cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
-    finish_transfers(&mut cluster);
+    cluster.run_for(minutes(1));
     let reader = cluster.open(reader.gateway, clone);
-    expect_failure("promise 6", || assert_eq!(cluster.read(reader, clone), "monday"));
+    let read = cluster.begin_read(reader, clone);
+    assert!(cluster.stalls(read), "nothing is left that hides the block");
+    assert!(cluster.health(stale).exceptions.iter().any(|it| it.code == Code::DataLost));
 }
 
 #[test]
