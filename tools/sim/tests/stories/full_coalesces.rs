@@ -136,3 +136,23 @@ fn removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too
     cluster.settle();
     cluster.write(guest, refused, "wednesday");
 }
+
+#[test]
+fn a_coalesce_that_needs_no_space_in_the_end_gets_on_although_over_half_of_the_reserve_is_gone() {
+    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
+    // What the stores hold now reaches into the second half of their reserves, as after many repairs by reads.
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, SMALL_BYTES / 64 * 62);
+        cluster.settle();
+    }
+    remove_snapshot(&mut cluster, block);
+    cluster.run_for(minutes(2));
+    let has_ended = !cluster.disk(block).history.is_coalescing();
+    assert_eq!(cluster.read(guest, block.plus(40)), "tuesday");
+
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, SMALL_BYTES);
+    }
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    expect_failure("the coalesce is stalled", || assert!(has_ended, "the coalesce is stalled"));
+}
