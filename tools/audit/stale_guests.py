@@ -93,6 +93,9 @@ class ContestedDisks(ModelledDisks):
             random.choice((self.change, self.snapshot, self.remove_snapshot, self.grow, self.flatten, self.retry_stale))(disk)
             if random.random() < 0.8:
                 self.write_from_successor(disk, self.leave_writing(disk))
+            elif disk in self.connections and self.connections[disk].where == there:
+                # A guest that has only read at the destination loses the disk when the source opens it again.
+                self.losers.add((disk, there))
         self.run_command("migrate", disk, "--cancel", done=lambda: not self.info(disk)["migrating_to"])
 
     def attach(self, disk):
