@@ -126,6 +126,11 @@ def hostile_gateway(t):
         t.say(answered.value, "messages were answered")
         require(answered.value > 100, "hardly a message was understood, so this shows nothing")
         require(not stolen.value, "a gateway has read a disk that is attached to another")
+        # The replicas compare a disk after each coalesce, and status is degraded until they have.
+        for exception in t.ask("status")["exceptions"]:
+            is_honest = exception["code"] == "WRITES_MISSED" and "g2" not in exception["message"]
+            require(is_honest, f"status believes a gateway: {exception}")
+        t.settle()
         status = t.ask("status")
         require(status["used_bytes"] < 2 << 30 and status["health"] == "ok", f"status believes a gateway: {status}")
         t.run("credential", "revoke", "gateway", "g2", "--yes")
