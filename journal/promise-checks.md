@@ -78,6 +78,49 @@ The unchanged checker ran 32 scenarios with seed 4101, the eight with loss of po
 With loss of power, `old_drives` needed `accept-loss` once, and `mix_with_old_drives` needed it four times and `force-quorum` once. That run and seed 3802 were first cut off by too short a time limit,
 and were run again. The simulator's seeds 81,000,000 to 81,001,499 had no failure, and 62 were checked in part.
 
+## After the second batch of fixes
+
+The checker was unchanged. The load average was 65 to 285 on 32 cores, and a run of all scenarios took ten minutes, five or six at a time.
+**None of 737,024 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.**
+
+| Commit | What ran | Held |
+| --- | --- | --- |
+| `6f78de8`, "Make the slow guest's round trips too long for two ordinary gaps" | All 34 scenarios with seed 6101, and the eight with loss of power with seed 6201 | 38 of 42 |
+| The same | The five mixes with seeds 6102 and 6103, and with loss of power with 6202 and 6203 | 19 of 20 |
+| `6418423`, "Make the mutant of a recorded epoch fit the code again" | The five mixes with seed 6104, and with loss of power with 6204 | 10 of 10 |
+| `ea0a60f`, "Correct how often the repeated write was seen" | All 34 scenarios with seed 6105, and the eight with loss of power with seed 6205 | 38 of 42 |
+
+`backups`, `stale_epochs`, `reads_while_a_zone_reboots`, `moves_into_small_nodes`, `old_drive_is_put_back` and `wait_means_three_copies` now hold unchanged. These did not:
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V3 | `minority_with_two_replicas`, both times | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| V17, V32 | `requests` and `full_stores`, both times | As at `9870e01`. At `6f78de8` the ported copy held: `requests` once, and `full_stores` twice. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V23 | `mix_with_moves` with loss of power, seeds 6201 and 6203 | The checker took over a disk whose guest had just been started, and had sent no request yet. That guest then opened the free disk, and its successor was refused. | A race in the checker. |
+| V23 | `mix`, seed 6105 | The same, with a guest whose connection ended 25 ms before the take-over was sent, and which reconnected before that was answered. The gateway logged no hang-up and no host was barred, so the guest had closed by itself. | Taken for the same race. Not proved, since the checker keeps no event log. |
+| V38 | `mix_with_moves` with loss of power, seed 6203 | The disk had not moved after the destination's first write. That write was never answered, and the guest had given it up. The next one moved the disk. | A race in the checker. |
+
+With loss of power the operator was needed as before: `old_drives` took one `accept-loss` in both runs, and all five runs of `mix_with_old_drives` took one to three. Three of those also took `force-quorum` two or three times.
+Without loss of power no run needed the operator.
+
+### The outside reproductions, at `6f78de8`
+
+The scripts of all seven sections ran, and those for old drives and voters also with loss of power. 149 of 160 runs behaved.
+
+| Runs | What happened | Outcome |
+| --- | --- | --- |
+| 8 | The script could not stage its bug any more, because a cure had changed a command or an encoding. | Each one's ported copy behaved. |
+| 2 | With loss of power and one empty drive, three nodes waited for `force-quorum`. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). |
+| 1 | Small writes filled a whole device. | [A known issue](../README.md#misleading-answers-to-the-operator). |
+
+Two passes prove nothing. The script for a stale epoch behaves although [that bug is open](bugs/acknowledged-under-a-stale-epoch.md), and a copy that reads a block first still shows it.
+And of eight further attacks on a voter's note, all of which failed, the revert with memory should have succeeded, since [it has no cure](bugs/voter-reverted-with-its-memory.md). Why it did not was not found.
+
+### The audit, at `6f78de8` and `ea0a60f`
+
+At the first, all 116 scenarios ran with data in memory. 114 passed, with 5,793,545 requests. `stale_guests_on_the_nodes_own_gateways` (seed 6335) and `hostile_gateway` (seed 6441) each took documented behaviour
+for a fault, and [were changed](changed-tests/audit.md). Each then passed twice at `6418423`, once with that seed. At `ea0a60f`, 16 scenarios ran, with those two and all four for vhost-user-blk. All passed, with 916,504 requests.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
@@ -89,7 +132,7 @@ None of these tests was changed.
 | Any | Two clusters got the same addresses, once. | The subnet's lock ended before the nodes listened. It is now held, and has no test. |
 | `a_paused_gateway_that_wakes_*` | The paused gateway vanished, once. | Not found. `paddock dev` now logs the signal that ended a process. |
 
-## The audit
+## The audit, after the first batch of fixes
 
 All 116 scenarios of [the audit](../tools/audit/README.md) ran at least once, with data in memory: 63 at `9870e01`, and the last 56 at `78ea753` with the fix for the stalled slot. 141 runs passed, with 6,840,238 requests.
 Three failed, of `every_drive_is_replaced` and `stores_on_whole_devices`, because [`replace-drive` refused a node that had just stopped](bugs/drive-of-a-dead-node-is-not-replaced.md). Both failed again after

@@ -1,6 +1,12 @@
 # Changed tests: the audit and the outside checker
 
-No scenario of the audit had to be changed after [its full run](../promise-checks.md#the-audit). The two that failed had found a bug.
+No scenario of the audit had to be changed after [its first full run](../promise-checks.md#the-audit-after-the-first-batch-of-fixes). The two that failed had found a bug.
+Two were changed after [the second](../promise-checks.md#after-the-second-batch-of-fixes). Nobody else has reviewed these changes yet.
+
+| Scenario | Why it was wrong | What is as strict |
+| --- | --- | --- |
+| `stale_guests_*` | A guest had only read at a migration's destination. The migration was cancelled, that gateway was killed, and the source opened the disk. The event log shows that this barred the destination, [as documented](../../docs/ownership.md#migration). The model knew only of sources that lose a disk. | A destination may be barred only if the guest was there, without a successor's write, at the cancellation. Any other unexpected bar still fails. |
+| `hostile_gateway` | It required a healthy status just after it had removed a snapshot. Status is now [degraded after a coalesce](../bugs/wait-passes-with-two-copies.md#cost) until the replicas have compared the disk. It named the node n1, and not the attacker. | At that moment the only exception allowed is `WRITES_MISSED` that does not name the attacker. Then `wait` must succeed, and the former assertion hold, while the attack goes on. |
 
 The outside checker was always run unchanged first, and its failures are recorded as such. A ported copy then reached the checks that lie behind those failures.
 
@@ -9,5 +15,5 @@ The outside checker was always run unchanged first, and its failures are recorde
 | All that readmit a host | Its guests are one process, which stayed barred. The port passes `force`. | Yes: it ends the old guest first, and its checks are the same. The port is no longer needed. |
 | `requests` | Its 64 connections overwrite each other. The port names its program in `shared_writers`. | **No.** It shows only that the setting works. By default V17 is broken. |
 | `full_stores` | An overwrite may meet a hang-up. The port judges the repeated write instead. | For space, yes. It no longer notices the hang-up. |
-| `backups` | It exports while a zone is away. The port passes `--unreconciled` then. | For the bytes, yes. It no longer notices that a plain export waits. |
+| `backups` | It exports while a zone is away. The port passes `--unreconciled` then. | For the bytes, yes. It no longer notices that a plain export waits. That wait has gone, so the port is no longer needed. |
 | `stale_epochs` | A write to a node has one more field. | Yes. Its control, a current write, is still accepted. Writes have lost that field again, so the port is no longer needed. |
