@@ -1,6 +1,6 @@
 # Changed tests: the simulator
 
-Each change was patched into the commit at which its seeds failed, and they then passed. [The journal of seeds](../fresh-seeds.md) has the runs.
+Each seed below was replayed with the change, on a tree where it ran as it had failed, and then passed. [The journal of seeds](../fresh-seeds.md) has the runs.
 
 | Check | Why it was wrong | What is as strict now |
 | --- | --- | --- |
@@ -9,8 +9,9 @@ Each change was patched into the commit at which its seeds failed, and they then
 | Which verifiers a drive may wait for (72005934) | It judged a drive that had gone back by the epochs that the newer one had recorded. | That record goes back with the drive, until the node has served again. Other drives are judged as before. |
 | The trial beside a hung replica (110001013, 111000048, 120001315) | It let a rebuild after an accepted loss wait for the hung node only until two copies were whole. But the third rebuilds from both, and a read cannot do without the hung one either. | The simulator records which copies an acceptance made begin empty. The wait is allowed only in such a slot, for one of its replicas, until that copy is rebuilt. |
 | The same trial (120003669) | An acceptance had lapsed, because a rebuilding replica went `Out`. The slot waited for the operator, who does nothing during a trial. | Allowed only while two of the slot's copies are in that record, and the slot is lost. The rest of the healing phase must still end the request. |
+| The check of errors at a migration (the story of a destination whose guest ends) | Only a source could drop a write whose connection had ended. A destination now does too. | Allowed only for a write with no connection, during a migration. No guest gets that answer. |
 
-These five have not been reviewed by anyone else.
+These six have not been reviewed by anyone else.
 
 ## Review of earlier changes
 

@@ -12,7 +12,7 @@ mod stage;
 
 use std::mem;
 
-use paddock_membership::{Attachment, Disk, Event};
+use paddock_membership::{Attachment, Disk, Event, Hold};
 use paddock_types::{DiskId, Time};
 use paddock_wire::FencingToken;
 
@@ -140,7 +140,8 @@ impl DiskAttachment {
     /// the host has lost the disk.
     ///
     /// The same goes for a write at a migration's source whose client `has_left`. The destination does not wait
-    /// for a source that has lost its attachment, and may have read the block since.
+    /// for a source that has lost its attachment, and may have read the block since. And it goes for such a write
+    /// at a destination that has no client connected, since no switch-over will come for it.
     pub(crate) fn take_fenced(
         &mut self,
         me: Attachment,
@@ -149,14 +150,15 @@ impl DiskAttachment {
         has_left: impl Fn(u64) -> bool,
     ) -> Vec<Requester> {
         let has_claim = disk.is_some_and(|disk| disk.ownership.claims().any(|claim| claim.by == me));
-        let is_source =
-            disk.and_then(|disk| disk.ownership.destination()).is_some_and(|claim| claim.by != me);
+        let destination = disk.and_then(|disk| disk.ownership.destination());
+        let drops_left_writes =
+            destination.is_some_and(|claim| claim.by != me || claim.hold != Hold::Unneeded);
         let is_fenced = |(piece, requester): &mut (Piece, Requester)| {
             !has_claim
                 || requester.guest_request().is_some_and(|request| {
                     request <= self.fenced_through
                         || is_abandoned(request)
-                        || (is_source && piece.purpose.writes() && has_left(request))
+                        || (drops_left_writes && piece.purpose.writes() && has_left(request))
                 })
         };
         self.deferred.extract_if(.., is_fenced).map(|(_, requester)| requester).collect()

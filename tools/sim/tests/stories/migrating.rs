@@ -2,7 +2,7 @@
 
 use paddock_gateway::{IoError, WaitReason};
 use paddock_membership::{Command, Event};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Thread, Traffic};
 use paddock_wire::ReplyBody;
 
 use crate::ownership::monday_over_tcp;
@@ -377,4 +377,21 @@ fn a_source_keeps_its_disk_although_its_gateway_has_hung_up_on_all_its_connectio
     cluster.reconnect(older, "web-1").unwrap();
     cluster.launch(destination.gateway);
     assert!(cluster.reconnect(destination, "web-1").is_ok(), "the destination was barred");
+}
+
+#[test]
+fn a_destination_whose_guest_ends_while_its_first_write_waits_lets_the_disk_go() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.pause(source.gateway, &[Thread::Gateway]);
+    cluster.begin_write(destination, block, "tuesday");
+    cluster.wait_until(|cluster| cluster.state().is_switching_over(cluster.disk(block)));
+    cluster.break_connection(destination);
+    cluster.wait_until(|cluster| !cluster.state().is_switching_over(cluster.disk(block)));
+    cluster.resume(source.gateway);
+    cluster.end_process(destination);
+
+    let has_let_go = |cluster: &Cluster| cluster.disk(block).ownership.destination().is_none();
+    assert!(cluster.comes_within(minutes(1), has_let_go), "the destination keeps its claim");
+    assert_eq!(cluster.read(source, block), "monday");
 }
