@@ -208,7 +208,7 @@ sends space reservations to full replicas at a very high rate. Both seeds pass a
 | 00da9170 | Ordinary | 6,000 | None failed. |
 | 9870e01 | `--aim late-rollbacks` | 6,000 | 72003432 and 72005934 failed. Five more lost a write from both drives, which is a known issue. |
 
-Both aimed seeds fail at 00da9170 too. We diagnosed them from their traces (`--trace data`), and changed no check, so such runs still fail.
+Both aimed seeds fail at 00da9170 too. We diagnosed them from their traces (`--trace data`), and [mended the checks later](changed-tests/simulator.md).
 
 **`EIO` after the operator had given up every node with the data (72003432).** This is the limit of promise 7 for a node that has only the versions of some blocks. The run differs between the commits, but the cause is the same.
 
@@ -231,4 +231,34 @@ It should read those from the drives at that moment, so that it cannot excuse da
 The only disk had been removed, and a new one was created in the entry that logged n7's rejoin, just before it. `judge_rejoin` looks for trusted slots among those that the node had before the entry, and found none. So the simulator closed n7's loss
 as repaired, and then judged the wait by `settled_in`, which still described the drive from before the rollback.
 
-The check would have to count the slots that the same entry creates, or set `settled_in` back with the drive. Neither was tried. The wait is safe but of no use here, since the slot was made after n3 had left and held nothing.
+The check would have to count the slots that the same entry creates, or set `settled_in` back with the drive. We did the latter. The wait is safe but of no use here, since the slot was made after n3 had left and held nothing.
+
+## Seeds with every aim, from ef3fbdf6 on
+
+None of these runs gave a wrong answer beyond the limit of promise 7. The machine was busy with other work, so the samples are small.
+
+| Commit | Kind | Seeds | Failed |
+| --- | --- | --- | --- |
+| ef3fbdf6, with the checks of 6760cb29 | Ordinary; each of seven aims | 1,500 from 110,000,000; 400 from 111,000,000 | 110001013, 111000048 (`founding`), 111000062 (`every-fault`). Ten more failed on a first draft of the snapshot load's check, which did not allow `OutOfRange` beyond the size that a client was told. |
+| a878e524 | Ordinary | Over 5,000 from 120,000,000; stopped early | 120001315, 120003669, 120005033 |
+| a878e524 | Each aim but `many-nodes` | 500 from 121,000,000 | None |
+| 86ed2edb, with a judgement of each lost slot | `second-losses` | 1,200 from 122,000,000 | None |
+| d134146c | Ordinary | Over 690 from 124,000,000; stopped early | 124000691 |
+| d134146c | Each aim | 60 from 125,000,000 | None |
+| d134146c | The tests' own seeds | | 45 (`steady-load`) |
+| 24367f8b, with the fixes of 120005033 and 45 | Ordinary; `steady-load` | 400 and 100 from 126,000,000 | 126000077 (`steady-load`) |
+
+| Seeds | Cause |
+| --- | --- |
+| 110001013, 111000048, 120001315, 120003669 | After an accepted loss, a slot had yet to regain its copies when the trial hung a replica. [The check was wrong](changed-tests/simulator.md). |
+| 111000062 | Two replicas had only stamps, the third was wiped, and that called off the move whose incoming replica had the data. The check was wrong, and [the plan misled the operator](bugs/accept-loss-hides-blocks-without-data.md). |
+| 120005033 | [A migration's destination kept the disk for ever](bugs/destination-keeps-the-write-of-a-guest-that-ended.md). Fixed. |
+| 62 (`slow-resyncs`), while that aim was written | [Epochs starved a resync](bugs/small-answers-hide-a-starved-resync.md). Fixed. |
+| 45, 126000077 | [Repeats filled a slow link](bugs/repeats-fill-a-slow-link.md). Partly fixed, and open. The second was judged only by its message. |
+| 124000691 | The cluster converged just after its deadline. Its first moves took about ten leases each, and we have not found out why. Open. |
+
+Two more failures were seen on other trees, and not replayed: an `EIO` after two accepted losses (93000785 at dec5bb5f), and a wait for a hung verifier (9100270 with `absent-orphans`).
+
+The trial of slow resyncs also showed that, once a first page takes twice the interval of resends, both sources send the rest of that slot. That doubles its traffic, and we have not changed it.
+To see that the new trials find the bugs that they are for, we took out the gaps between epochs, and made a resync repeat every overdue query. Then 12 of 16 steady loads starved, and 15 of 16 resyncs failed.
+That was with a first draft, in which a link's two directions shared its rate, and a resync's bytes had tighter bounds.

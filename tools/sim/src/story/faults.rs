@@ -66,6 +66,11 @@ impl Cluster {
         self.world.network.limit(node, Lane::Resync, bytes_per_second);
     }
 
+    /// Makes all of the gateway's requests share one link of this rate, and their replies its other direction.
+    pub fn limit_link_of(&mut self, gateway: HostId, bytes_per_second: u64) {
+        self.world.network.limit(gateway, Lane::Guest, bytes_per_second);
+    }
+
     pub fn pause(&mut self, host: HostId, threads: &[Thread]) {
         self.world.suspend(host, threads, Time::NEVER);
     }
