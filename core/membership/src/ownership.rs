@@ -276,6 +276,11 @@ impl Ownership {
         self.claims().find(|claim| claim.host() == host)
     }
 
+    /// Whether this process owns a migrating disk. The destination may have read it even if it has no client now.
+    pub fn is_source(&self, process: Attachment) -> bool {
+        self.migration().is_some() && self.is_owned_by(process)
+    }
+
     pub fn is_destination(&self, host: GatewayId) -> bool {
         self.migration().is_some_and(|migration| migration.to == host)
     }

@@ -151,8 +151,8 @@ impl DiskAttachment {
     ) -> Vec<Requester> {
         let has_claim = disk.is_some_and(|disk| disk.ownership.claims().any(|claim| claim.by == me));
         let destination = disk.and_then(|disk| disk.ownership.destination());
-        let drops_left_writes =
-            destination.is_some_and(|claim| claim.by != me || claim.hold != Hold::Unneeded);
+        let drops_left_writes = disk.is_some_and(|disk| disk.ownership.is_source(me))
+            || destination.is_some_and(|claim| claim.hold != Hold::Unneeded);
         let is_fenced = |(piece, requester): &mut (Piece, Requester)| {
             !has_claim
                 || requester.guest_request().is_some_and(|request| {
@@ -220,8 +220,7 @@ impl DiskAttachment {
     /// Whether this is a migration's source that has lost its attachment, or has only just got it back. The destination
     /// does not wait for its writes meanwhile. Ask before [`observe`](Self::observe).
     pub(crate) fn is_bypassed(&self, me: Attachment, disk: &Disk) -> bool {
-        let is_source = disk.ownership.is_owned_by(me) && disk.ownership.destination().is_some();
-        is_source && (disk.attachment != Some(me) || self.stage.role().is_some())
+        disk.ownership.is_source(me) && (disk.attachment != Some(me) || self.stage.role().is_some())
     }
 
     /// Takes in what the view says of the disk. Returns whether the [`IoTarget`] has changed, in which case

@@ -1,6 +1,7 @@
 //! Reads at a migration's destination agree with each other before it has the disk, whatever the source does.
 
 use paddock_gateway::{IoError, WaitReason};
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Thread, Traffic};
 use paddock_wire::ReplyBody;
@@ -161,6 +162,50 @@ fn a_write_that_a_fenced_source_holds_for_a_guest_over_tcp_that_has_ended_unseen
     // Had the guest still been there, it would have gone on like this.
     let guest = cluster.reconnect(source, "web-1").unwrap();
     cluster.write(guest, block, "tuesday");
+}
+
+/// A source is cut off with a write, and `end` ends its guest. The destination reads the block, and closes the disk.
+/// Then comes `meanwhile`, and the source returns. Returns what the destination reads after that.
+fn read_again_after_source_has_returned(
+    (mut cluster, source, block): (Cluster, Guest, Block),
+    end: impl FnOnce(&mut Cluster, Guest),
+    meanwhile: impl FnOnce(&mut Cluster, Block),
+) -> &'static str {
+    let destination = open_at_destination(&mut cluster, block);
+    let cuts = [Traffic::Io, Traffic::Events, Traffic::Heartbeats]
+        .map(|traffic| cluster.intercept(traffic, &[source.gateway], &cluster.nodes()));
+    cluster.begin_write(source, block, "tuesday");
+    cluster.run_for(MOMENT);
+    end(&mut cluster, source);
+    assert_eq!(cluster.read(destination, block), "monday");
+    cluster.close(destination);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.destination().is_none());
+    meanwhile(&mut cluster, block);
+
+    // So the source sees none of the views in between.
+    for cut in cuts {
+        cluster.lose(cut);
+    }
+    cluster.run_for(cluster.lease() * 3);
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.read(destination, block)
+}
+
+#[test]
+fn an_ended_guest_s_write_does_not_appear_while_the_destination_has_closed_the_disk() {
+    let (local, over_tcp) = (monday(Sim::new()), monday_over_tcp());
+    assert_eq!(read_again_after_source_has_returned(local, Cluster::close, |_, _| {}), "monday");
+    assert_eq!(read_again_after_source_has_returned(over_tcp, Cluster::abandon, |_, _| {}), "monday");
+}
+
+#[test]
+fn an_ended_guest_s_write_does_not_appear_after_a_migration_whose_destination_has_read_is_cancelled() {
+    let cancel = |cluster: &mut Cluster, block: Block| {
+        cluster.command(Command::Migrate { disk: block.disk, to: None });
+        cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_none());
+    };
+    let read = read_again_after_source_has_returned(monday(Sim::new()), Cluster::close, cancel);
+    expect_failure("the write has appeared", || assert_eq!(read, "monday", "the write has appeared"));
 }
 
 #[test]
