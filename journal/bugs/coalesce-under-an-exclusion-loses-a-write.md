@@ -23,3 +23,8 @@ An epoch for each disk in the state. The coalesce lists its source again, and co
 
 `an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce_that_ends_after_its_exclusion`, `an_orphan_write_does_not_pass_for_the_copy_of_a_coalesce_that_ends_between_the_check_and_its_exclusion`
 and `a_coalesce_that_begins_anew_does_not_rely_on_the_source_of_an_excluded_replica_that_has_pruned_it`.
+
+## Attack
+
+Only read, and nothing was found. Followed through: the end of the exclusion while the coalesce runs, a rebuild or backfill of each of the three replicas after the excluded one has pruned, a replica whose view is behind,
+and a snapshot meanwhile. Not followed: an accepted loss in the middle of it.

@@ -20,3 +20,8 @@ Such a move waits until that replica has been rebuilt: until it reads the page, 
 ## Test
 
 `a_move_deletes_no_last_good_copy_whose_stamp_cannot_be_read`. `a_move_that_waits_for_an_unreadable_stamp_ends_once_the_drive_is_replaced` shows the way out.
+
+## Attack
+
+Only read, and nothing was found. The backfill also waits if just one source is damaged and the other is behind. An outgoing replica that is trusted again is asked before the backfill ends, and one that stays keeps its bytes.
+An outgoing replica that has become `Out` is not waited for, so its copy is given up as any `Out` node's is.

@@ -45,3 +45,4 @@ Such a read waits, and holds up its queue. With more than 256 unanswered writes,
 The tests in `repeated_writes.rs` drive two real rings and an `AnswerOrder` step by step, with a copy of the frontend's few lines that join them. A read that is begun after the write is held, whatever its size.
 An acknowledged overwrite was undone in both expected failures. The read that starts again and the queue that is stopped were found by reading only, and have no tests of their own.
 Also by reading: a read waits only for writes that were begun before it, so the waits form no cycle, and a stopped queue leaves nothing held.
+A second reader came to the same conclusions. Numbers go on rising across a queue's stop, so no request is mistaken for another.

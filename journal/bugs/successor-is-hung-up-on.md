@@ -26,3 +26,8 @@ A client with several connections loses the writes that it has sent on an older 
 
 `a_client_over_tcp_is_not_hung_up_on_for_a_write_that_its_predecessor_has_left_behind`. What remains is in
 `a_client_over_tcp_is_not_hung_up_on_for_a_write_that_its_predecessor_delivers_long_before_its_close`, which is expected to fail.
+
+## Attack
+
+Only read. A dropped write is never acknowledged, and every later one of that connection is dropped too, so no wrong answer was found. The cost is a little wider than stated above: a client that shuts down its sending side
+and does wait for its replies is hung up on too. Any newer connection that may write and has not done so is enough for that, however long it has been idle.

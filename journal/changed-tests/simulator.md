@@ -27,3 +27,16 @@ By someone who did not write them, from the differences.
 | `host/process/gateway.rs` | Only the records for the removed excuse went. A generation orders guests as a position did, and across a forced quorum too. |
 | `run/snapshot_load/mod.rs` | Stricter for a destination's reads, which must now be stable. It closes any read-only export of a disk without asking whether another client writes, so only the virtual machines' load would notice a lone client that may not write. |
 | `core/wire/tests/decoding.rs` | Only messages that no longer exist were removed. |
+
+## Review of the table
+
+By someone who did not write these changes, from the differences. The seeds were not replayed.
+
+| Change | Verdict |
+| --- | --- |
+| Erased versions on nodes that were given up | Narrow. The versions come from the drives. Which copies were given up comes from the cluster's state, but only for `Out` nodes and at an acceptance. The error still needs a stamp without data, and no later write. |
+| An unfinished backfill is no copy | **A little wider than needed.** The version is recorded even if the move goes on. If the incoming replica later dropped that data by itself, an acceptance in the slot would excuse it. |
+| The epochs of a drive that went back | **Wider than needed.** The record goes back to zero, and not to what the old drive had. Until that node has served again, it may wait for any replica that has ever left. That can hide a needless wait, but no wrong answer. |
+| The hung replica beside a rebuild | Narrow: that slot, one of its replicas, and another copy that is not yet rebuilt. The record's end is the cluster's own word that it trusts the copy, but a rebuild that never ends still fails the run later. |
+| The lapsed acceptance | **Wider than its row says.** A copy also counts as lost if its host is retired or has any open loss, whichever slot that concerns. It takes a run with a second loss or an early acceptance, and the cluster must report the slot as lost. Only a wait is excused. |
+| Not listed: the operator accepts a loss only if each lost slot is entitled | Stricter. One second loss anywhere used to do for all slots. |

@@ -98,3 +98,5 @@ By somebody who wrote none of them. The tests' whole difference from the first b
 | The bookkeeping of `bad_drives.rs` | Right, since a voter without a claim is still a lost log. **Weaker in one way:** a node that never got its note would stay lost, and excuse waits. Every run that settles must now end with all drives good. |
 | `forks.rs`, the founding, and the unit test of the notes | As strict. |
 | The four mutants | Each was applied, and its story failed. Of the two checks that `store_ahead_of_the_log_is_trusted` removes, the first can be removed alone and the story passes, because the second covers it. The second has mutants of its own. |
+
+Another reviewer read the demand that was added to `bad_drives.rs`. It comes after the run has settled, and only adds an assertion.
