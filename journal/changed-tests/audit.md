@@ -1,7 +1,7 @@
 # Changed tests: the audit and the outside checker
 
 No scenario of the audit had to be changed after [its first full run](../promise-checks.md#the-audit-after-the-first-batch-of-fixes). The two that failed had found a bug.
-Two were changed after [the second](../promise-checks.md#after-the-second-batch-of-fixes). Nobody else has reviewed these changes yet.
+Two were changed after [the second](../promise-checks.md#after-the-second-batch-of-fixes).
 
 | Scenario | Why it was wrong | What is as strict |
 | --- | --- | --- |
@@ -17,3 +17,11 @@ The outside checker was always run unchanged first, and its failures are recorde
 | `full_stores` | An overwrite may meet a hang-up. The port judges the repeated write instead. | For space, yes. It no longer notices the hang-up. |
 | `backups` | It exports while a zone is away. The port passes `--unreconciled` then. | For the bytes, yes. It no longer notices that a plain export waits. That wait has gone, so the port is no longer needed. |
 | `stale_epochs` | A write to a node has one more field. | Yes. Its control, a current write, is still accepted. Writes have lost that field again, so the port is no longer needed. |
+
+## Review
+
+By someone who did not write the two changes to the audit, from their differences. They were not run, and the outside checker's ports were not reviewed here.
+
+- **`stale_guests_*`** is narrow, and judged from the model's own record of where the guest is. The documents do bar such a destination. Like every other entry in that record, the excuse then lasts for that disk and gateway until the scenario ends.
+- **`hostile_gateway`** is **a little weaker.** It allows any `WRITES_MISSED` that does not name the attacker, and does not require that it names the node which coalesced. It then waits for a healthy moment, where any moment had to be healthy.
+  A lie that status attributed to nobody, and that came and went, would pass. One that lasts, or that is attributed, still fails.
