@@ -12,8 +12,6 @@ Each seed below was replayed with the change, on a tree where it ran as it had f
 | The check of errors at a migration (the story of a destination whose guest ends) | Only a source could drop a write whose connection had ended. A destination now does too. | Allowed only for a write with no connection, during a migration. No guest gets that answer. |
 | The seeded tests of `steady-load` (seed 45) | The test was right, and found [a bug that is only partly fixed](../bugs/repeats-fill-a-slow-link.md). | **Weaker while that is open:** up to an eighth of those runs may starve. With no gaps between epochs, 12 of 16 did. `cargo sim` still fails each. |
 
-These seven have not been reviewed by anyone else.
-
 ## Review of earlier changes
 
 By someone who did not write them, from the differences.
@@ -40,3 +38,5 @@ By someone who did not write these changes, from the differences. The seeds were
 | The hung replica beside a rebuild | Narrow: that slot, one of its replicas, and another copy that is not yet rebuilt. The record's end is the cluster's own word that it trusts the copy, but a rebuild that never ends still fails the run later. |
 | The lapsed acceptance | **Wider than its row says.** A copy also counts as lost if its host is retired or has any open loss, whichever slot that concerns. It takes a run with a second loss or an early acceptance, and the cluster must report the slot as lost. Only a wait is excused. |
 | Not listed: the operator accepts a loss only if each lost slot is entitled | Stricter. One second loss anywhere used to do for all slots. |
+| The check of errors at a migration | Narrow: only a write whose connection the simulator knows to be gone. **The reviewer then widened it** to any open migration, for [a fix](../bugs/source-writes-after-the-destination-has-closed.md) and before any run had failed. Nobody else has checked that. |
+| The seeded tests of `steady-load` | **Weaker, and more than it needs to be.** A test that was right now tolerates failures. It allows one run in eight where about one in a hundred starves, whatever the cause, and names no seeds. So a new cause that starves a tenth of the runs would pass. Other violations still fail, and the bug has an expected failure of its own. |
