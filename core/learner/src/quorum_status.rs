@@ -56,7 +56,7 @@ pub struct RunningVoter {
 #[derive(Clone, Copy, Debug)]
 pub struct Heard {
     pub peer: Peer,
-    /// A voter heard the heartbeat at this time or later, by the clock of the process that asked.
+    /// The heartbeat was sent at this time or later, by the clock of the process that asked.
     pub at: Time,
     pub report: Report,
 }

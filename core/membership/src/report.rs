@@ -16,7 +16,7 @@ pub type Reports = BTreeMap<Peer, ReceivedReport>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceivedReport {
-    /// The report was received this long ago, or more recently.
+    /// The report was sent this long ago, or more recently.
     pub age: Duration,
     pub report: Report,
 }

@@ -302,6 +302,14 @@ impl Cluster {
         Health::after_waiting(self.state(), &reports.collect(), waited)
     }
 
+    /// The longest ago that the latest heartbeat which the leader has from this gateway can have been sent.
+    pub fn age_of_report(&mut self, through: HostId, gateway: HostId) -> Duration {
+        let (heard, peer) = (self.quorum_status(through).heard, self.world.host(gateway).peer);
+        let heard = heard.iter().find(|it| it.peer == peer).expect("the gateway has been heard");
+        let process = self.world.host(through).process.as_ref().expect("the node runs");
+        process.clock.read(self.world.now()) - heard.at
+    }
+
     pub fn force_quorum(&mut self, through: HostId) {
         let seen = self.quorum_status(through).running;
         self.world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum { seen, caller: None }));

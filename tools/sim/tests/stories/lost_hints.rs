@@ -154,3 +154,22 @@ fn status_does_not_say_three_copies_between_a_write_and_its_gateway_s_next_heart
     let degraded = story.cluster.health(story.reached[0]).slots.degraded;
     expect_failure("says three copies", || assert!(degraded > 0, "status says three copies"));
 }
+
+#[test]
+fn a_heartbeat_that_arrives_after_its_gateway_has_died_does_not_pass_for_a_fresh_one() {
+    let mut story = CutOff::new(Sim::new());
+    let gateway = story.guest.gateway;
+    let nodes = [story.reached[0], story.reached[1], story.missing];
+    let heartbeats = story.cluster.intercept(Traffic::Heartbeats, &[gateway], &nodes);
+    story.cluster.wait_until(|cluster| cluster.has_intercepted(heartbeats));
+    story.write();
+    story.cluster.stop(gateway, Ending::Kill);
+
+    let waited = story.cluster.lease() / 4;
+    story.cluster.run_for(waited / 2);
+    story.cluster.release(heartbeats);
+    story.cluster.run_for(waited / 2);
+
+    let age = story.cluster.age_of_report(story.reached[0], gateway);
+    assert!(age > waited, "a wait that began after the write takes a report from before it for a later one");
+}
