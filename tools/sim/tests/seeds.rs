@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::thread;
 
 use clap::ValueEnum;
+use paddock_known_issue::expect_failure;
 use paddock_sim::{
     Aim, Detail, Failure, Fault, Feature, Features, Totals, Trace, Violation, Work, run, run_aimed,
 };
@@ -159,6 +160,9 @@ fn guests_and_resyncs_get_on_over_links_that_are_slower_than_their_load() {
         let totals = run_all_aimed(&[Feature::HotBlock], Some(aim), RUNS);
         assert!(totals.work[&Work::SlowLinkTrials] > RUNS / 2, "too few trials of {aim:?}");
         assert!(totals.work[&Work::EpochsBesideSlowLinks] > RUNS * 4, "too few epochs beside {aim:?}");
+        expect_failure("have starved", || {
+            assert!(totals.failed_seeds.is_empty(), "{:?} have starved", totals.failed_seeds);
+        });
     }
 }
 
