@@ -38,7 +38,7 @@ pub(crate) fn compile(
     let voting = voters.iter().filter(|(_, state)| *state == VoterState::Voting).count();
     let mut heard = Vec::new();
     if raft.leader(now).is_none_or(|leader| leader == me) {
-        heard.extend(liveness.reports(now).into_iter().map(|(peer, heard)| (peer, heard.age, heard.report)));
+        heard.extend(liveness.reports(now));
     }
     QuorumReport {
         has_quorum: raft.leads() && voting >= majority(voters.len()),

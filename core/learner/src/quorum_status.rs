@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Report, Session, State};
+use paddock_membership::{ReceivedReport, Report, Session, State};
 use paddock_types::{NodeId, Peer, Position, Time};
 use serde::{Deserialize, Serialize};
 
@@ -56,9 +56,17 @@ pub struct RunningVoter {
 #[derive(Clone, Copy, Debug)]
 pub struct Heard {
     pub peer: Peer,
-    /// The heartbeat was sent at this time or later, by the clock of the process that asked.
+    /// A voter heard the heartbeat at this time or later, by the clock of the process that asked.
     pub at: Time,
+    /// It was sent at most this much earlier.
+    pub transit: Duration,
     pub report: Report,
+}
+
+impl Heard {
+    pub fn as_of(&self, now: Time) -> ReceivedReport {
+        ReceivedReport { age: now - self.at, transit: self.transit, report: self.report }
+    }
 }
 
 /// One voter's reply.
@@ -75,7 +83,7 @@ pub struct QuorumReport {
     pub written: BTreeMap<NodeId, Position>,
     pub voters_moving: bool,
     /// Each process's latest heartbeat, with its age. This is large, so it is empty if another voter leads.
-    pub heard: Vec<(Peer, Duration, Report)>,
+    pub heard: Vec<(Peer, ReceivedReport)>,
 }
 
 /// This process's open requests, oldest first.
@@ -160,7 +168,12 @@ impl StatusRequest {
 
     /// The voter replied after it was asked, so counting an age back from the request errs on the early side.
     fn heard(&self, report: &QuorumReport) -> Vec<Heard> {
-        let local_time = |age| Time::ZERO + (self.asked - Time::ZERO).saturating_sub(age);
-        report.heard.iter().map(|&(peer, age, report)| Heard { peer, at: local_time(age), report }).collect()
+        let heard = |&(peer, received): &(Peer, ReceivedReport)| {
+            // This process's clock cannot name a time before its start.
+            let age = received.age.min(self.asked - Time::ZERO);
+            let at = Time::ZERO + ((self.asked - Time::ZERO) - age);
+            Heard { peer, at, transit: received.greatest_age() - age, report: received.report }
+        };
+        report.heard.iter().map(heard).collect()
     }
 }

@@ -16,9 +16,18 @@ pub type Reports = BTreeMap<Peer, ReceivedReport>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceivedReport {
-    /// The report was sent this long ago, or more recently.
+    /// The report was received this long ago, or more recently.
     pub age: Duration,
+    /// It was sent at most this much earlier.
+    pub transit: Duration,
     pub report: Report,
+}
+
+impl ReceivedReport {
+    /// The longest ago that the report can have been sent. It accounts for what happened before then.
+    pub fn greatest_age(&self) -> Duration {
+        self.age.saturating_add(self.transit)
+    }
 }
 
 pub(crate) fn store_of(reports: &Reports, node: NodeId) -> Option<StoreReport> {

@@ -325,9 +325,10 @@ fn wait_needs_a_fresh_and_clean_report_from_every_process() {
     for (age, hints_owed, expected) in [(3, 0, false), (1, 1, false), (1, 0, true)] {
         let report =
             Report { gateway: GatewayReport { hints_owed, ..GatewayReport::default() }, ..Report::default() };
-        cluster
-            .reports
-            .insert(Peer::Gateway(GatewayId::of("g1")), ReceivedReport { age: seconds(age), report });
+        cluster.reports.insert(
+            Peer::Gateway(GatewayId::of("g1")),
+            ReceivedReport { age: seconds(age), transit: Duration::ZERO, report },
+        );
         assert_eq!(settled(&cluster), expected);
     }
     cluster.store("n2").slots_behind = 3;

@@ -41,10 +41,11 @@ impl Echoes {
 }
 
 /// The longest that a heartbeat which arrives `now` can have been on its way. If it echoes nothing of this process,
-/// that is taken to be a lease.
+/// that is taken to be two leases, after which its sender would count as unheard. The sender's clock may run a little
+/// faster than this one.
 pub(super) fn longest_transit(now: ClockReading, echo: Option<Echo>, state: &State) -> Duration {
     match echo.filter(|echo| echo.replied.session == now.session && echo.replied.at <= now.at) {
-        Some(Echo { replied, held }) => (now.at - replied.at).saturating_sub(held),
-        None => state.settings().lease,
+        Some(Echo { replied, held }) => (now.at - replied.at).saturating_sub(held - held / 16),
+        None => 2 * state.settings().lease,
     }
 }

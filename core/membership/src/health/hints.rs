@@ -36,9 +36,9 @@ pub(super) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId
     let installed = of_nodes.iter().filter_map(|it| Some(it.report.store?.installed)).min();
     let lost = installed.into_iter().flat_map(|position| state.lost_hints_after(position));
 
-    let oldest = of_nodes.iter().map(|it| it.age).max().unwrap_or_default();
+    let oldest = of_nodes.iter().map(|it| it.greatest_age()).max().unwrap_or_default();
     let has_just_hinted = |peer| {
-        let Some(ReceivedReport { age, report }) = reports.get(&peer) else { return false };
+        let Some(ReceivedReport { age, report, .. }) = reports.get(&peer) else { return false };
         report.gateway.last_hint_age.is_some_and(|it| it.saturating_add(*age) < oldest)
     };
     let delivered = state.gateways().filter(|&(id, gateway)| {
@@ -75,7 +75,8 @@ fn hosts_with_disks(state: &State) -> impl Iterator<Item = GatewayId> {
 pub(super) fn are_overruled(state: &State, reports: &Reports, waited: Duration) -> bool {
     // A report is a little older than the heartbeat that carries it.
     let margin = state.settings().lease;
-    let confirms = |&ReceivedReport { age, report }: &ReceivedReport| {
+    let confirms = |received: &ReceivedReport| {
+        let (age, report) = (received.greatest_age(), received.report);
         let compared_within = report.store.and_then(|store| store.compared_within);
         let age = compared_within.map(|within| within.saturating_add(age).saturating_add(margin));
         // A node's own gateway is trusted like the node.

@@ -207,7 +207,7 @@ impl Health {
         self.longest_silence = Some(Duration::ZERO);
         for (peer, received) in running(state).map(|peer| (peer, reports.get(&peer))) {
             let longest = hints::longest_silence(state);
-            let mut silence = received.map(|it| it.age + it.report.gateway.lag.min(longest));
+            let mut silence = received.map(|it| it.greatest_age() + it.report.gateway.lag.min(longest));
             if let Peer::Gateway(_) = peer {
                 silence = Some(silence.map_or(longest, |silence| silence.min(longest)));
             }

@@ -140,10 +140,7 @@ impl Cluster {
         }
         let has_quorum = !last_known || (is_caught_up && quorum_status.leader.is_some());
         let now = self.handle.now();
-        let reports = quorum_status
-            .heard
-            .iter()
-            .map(|heard| (heard.peer, ReceivedReport { age: now - heard.at, report: heard.report }));
+        let reports = quorum_status.heard.iter().map(|heard| (heard.peer, heard.as_of(now)));
         Ok(ClusterReport { view: self.handle.view(), reports: reports.collect(), has_quorum, quorum_status })
     }
 

@@ -76,7 +76,8 @@ async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) 
         let report = cluster.report(Freshness { last_known: true }).await?;
         let ClusterReport { view, reports, .. } = &report;
         let is_needed = |member: &Member| member.state.is_present() && !zones.contains(&member.zone);
-        let is_heard = |node| reports.get(&Peer::Node(node)).is_some_and(|heard| heard.age <= waited);
+        let is_heard =
+            |node| reports.get(&Peer::Node(node)).is_some_and(|heard| heard.greatest_age() <= waited);
         let is_missed = |&(node, member): &(NodeId, &Member)| is_needed(member) && !is_heard(node);
         let is_stuck = |&(node, member): &(NodeId, &Member)| {
             is_needed(member) && view.is_voter(node) && !report.has_written(node, barrier)

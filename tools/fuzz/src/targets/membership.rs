@@ -65,7 +65,7 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
 
 fn honest_reports(state: &State) -> Reports {
     let store = Some(StoreReport { capacity_bytes: 1 << 40, ..StoreReport::default() });
-    let heard = ReceivedReport { age: Duration::ZERO, report: Report { store, ..Report::default() } };
+    let heard = ReceivedReport { report: Report { store, ..Report::default() }, ..ReceivedReport::default() };
     state.members().map(|(node, _)| (Peer::Node(node), heard)).collect()
 }
 
@@ -113,7 +113,7 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
             240.. => {
                 if let Some((peer, report)) = dictionary.generate::<(Peer, _)>(input) {
-                    reports.insert(peer, ReceivedReport { age: Duration::ZERO, report });
+                    reports.insert(peer, ReceivedReport { report, ..ReceivedReport::default() });
                 }
                 false
             }

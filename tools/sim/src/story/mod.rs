@@ -297,8 +297,9 @@ impl Cluster {
 
     pub fn health_after_waiting(&mut self, through: HostId, waited: Duration) -> Health {
         let heard = self.quorum_status(through).heard;
-        let reports =
-            heard.into_iter().map(|it| (it.peer, ReceivedReport { age: Duration::ZERO, report: it.report }));
+        let reports = heard
+            .into_iter()
+            .map(|it| (it.peer, ReceivedReport { report: it.report, ..ReceivedReport::default() }));
         Health::after_waiting(self.state(), &reports.collect(), waited)
     }
 
@@ -307,7 +308,7 @@ impl Cluster {
         let (heard, peer) = (self.quorum_status(through).heard, self.world.host(gateway).peer);
         let heard = heard.iter().find(|it| it.peer == peer).expect("the gateway has been heard");
         let process = self.world.host(through).process.as_ref().expect("the node runs");
-        process.clock.read(self.world.now()) - heard.at
+        heard.as_of(process.clock.read(self.world.now())).greatest_age()
     }
 
     pub fn force_quorum(&mut self, through: HostId) {

@@ -173,3 +173,16 @@ fn a_heartbeat_that_arrives_after_its_gateway_has_died_does_not_pass_for_a_fresh
     let age = story.cluster.age_of_report(story.reached[0], gateway);
     assert!(age > waited, "a wait that began after the write takes a report from before it for a later one");
 }
+
+#[test]
+fn an_old_heartbeat_does_not_pass_for_a_fresh_one_at_a_node_that_has_just_started() {
+    let (mut cluster, guest, _) = monday(Sim::new());
+    let node = cluster.nodes_but(&[cluster.leader().unwrap()])[0];
+    cluster.stop(guest.gateway, Ending::Kill);
+    let waited = cluster.lease() / 2;
+    cluster.run_for(waited);
+    cluster.stop(node, Ending::Kill);
+    cluster.start(node);
+
+    assert!(cluster.age_of_report(node, guest.gateway) > waited);
+}
