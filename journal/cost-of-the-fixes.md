@@ -18,7 +18,10 @@ cdf07e0 against 25426621, in turn and three times each, on an idle machine with 
 
 Only the CPU, 5% more, is outside the noise. Real drives, where all I/O is now direct, and the time to serve again after a blackout were not measured.
 
+The fixes since ef3fbdf6 have not been measured. Those that may cost speed are the order of answers over vhost-user-blk, one more round trip and commit for each step of a coalesce,
+one request for each connection to the API, and a round trip to the voters before the first read after an attach.
+
 ## Formats
 
-Nothing has been released, so nothing is migrated. The store and the event log have format 2, and earlier ones are refused. Nodes need new credentials, which carry the key
+Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 3, and earlier ones are refused. Nodes need new credentials, which carry the key
 of the digests. Events, the state, heartbeats, tokens and the messages between gateways and replicas all have new encodings.

@@ -262,3 +262,13 @@ Two more failures were seen on other trees, and not replayed: an `EIO` after two
 The trial of slow resyncs also showed that, once a first page takes twice the interval of resends, both sources send the rest of that slot. That doubles its traffic, and we have not changed it.
 To see that the new trials find the bugs that they are for, we took out the gaps between epochs, and made a resync repeat every overdue query. Then 12 of 16 steady loads starved, and 15 of 16 resyncs failed.
 That was with a first draft, in which a link's two directions shared its rate, and a resync's bytes had tighter bounds.
+
+### Further seeds that failed while those fixes were attacked
+
+Each was seen on a tree between 86ed2edb and b05bedb4, and read from its trace. None gave a wrong answer. None has been replayed since the checks were mended, so all count as open.
+
+| Seed | Failure | What the trace suggests |
+| --- | --- | --- |
+| 9400014 | An `EIO` that no fault explains | A small store was rebuilt with stamps alone, and a second acceptance gave up the node with the last data. |
+| 26000063 (`absent-orphans`), 7200862 | I/O waited for a hung replica. | The trial began beside a copy that had yet to be rebuilt after an accepted loss. |
+| 77001187 | A stall | Moves still advanced every few seconds when the deadline came. |

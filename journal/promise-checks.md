@@ -103,6 +103,17 @@ The checker was unchanged. The load average was 65 to 285 on 32 cores, and a run
 With loss of power the operator was needed as before: `old_drives` took one `accept-loss` in both runs, and all five runs of `mix_with_old_drives` took one to three. Three of those also took `force-quorum` two or three times.
 Without loss of power no run needed the operator.
 
+### After the last fixes of that batch
+
+The unchanged checker ran all 34 scenarios, and the eight with loss of power, twice more. None of 366,107 reads was wrong.
+
+| Commit | Seeds | Held | Did not |
+| --- | --- | --- | --- |
+| `68309b4` | 7101 and 7201 | 39 of 42 | `requests` and `full_stores`, as before. `wait_means_three_copies` broke V50, which was [new, and is fixed](bugs/late-heartbeat-passes-for-a-fresh-one.md). |
+| `281d9e9`, after the last change to a node or a gateway | 7301 and 7401 | 39 of 42 | `requests` and `minority_with_two_replicas`, as before. `mix_with_moves` with loss of power broke V6, V23, V29 and V52, which is [open](bugs/cut-off-destination-is-barred.md). |
+
+`minority_with_two_replicas` and `full_stores` each held in one of the two by chance: their causes remain.
+
 ### The outside reproductions, at `6f78de8`
 
 The scripts of all seven sections ran, and those for old drives and voters also with loss of power. 149 of 160 runs behaved.
@@ -129,6 +140,9 @@ None of these tests was changed.
 | --- | --- | --- |
 | `a_guest_migrates_there_and_back_*`, `a_small_month_*`, `no_request_in_a_vhost_user_queue_*` | Each missed a bound on time once, under a load average of 130 on 32 cores. | Taken for a lack of CPU; not proved. They passed in the next run. |
 | `a_gateway_that_is_stopped_and_started_*`, and the same for `killed` | A gateway took over a second to start, so QEMU's second try came too early, and its third after 3 s. That happened in 4 of about 270 runs, all beside builds or seeds. | Most likely [`paddock dev` waited for a compiler](bugs/dev-waits-for-other-programs.md), which is fixed. |
+| `a_small_month_*`, `hostile_clients_neither_exhaust_*` | Each missed a bound on time once more, under a load average of over 200. | Taken for a lack of CPU; not proved. |
+| `a_guest_migrates_there_and_back_*` | It failed twice more under load, and both messages were lost. 61 further loaded runs passed. | Not found. Its bound of 200 ms is suspected. |
+| `an_import_that_loses_its_terminal_*` | The import outlived its `SIGHUP`, once. | That run of the tests had been started under `nohup`, so the import inherited an ignored `SIGHUP`. |
 | Any | Two clusters got the same addresses, once. | The subnet's lock ended before the nodes listened. It is now held, and has no test. |
 | `a_paused_gateway_that_wakes_*` | The paused gateway vanished, once. | Not found. `paddock dev` now logs the signal that ended a process. |
 

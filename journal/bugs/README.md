@@ -6,32 +6,26 @@ One file for each bug: how it showed, what caused it, how it was fixed, what tha
 ## Open
 
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
-- [Clients over TCP, or behind a proxy, cannot be told apart](clients-at-one-address-cannot-be-told-apart.md)
-- [A hostile destination can write while the source is absent, and the source is not barred](destination-writes-behind-an-absent-source.md)
-- [Intact drives that are put back are not trusted (open)](drives-that-are-put-back-are-not-trusted.md)
-- [A gateway that keeps opening a disk for new clients keeps its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
-- [Moves can fill a node beyond 90%](moves-fill-a-node.md)
-- [A node does not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
+- [If both drives that acknowledged a write lose it, the older data is read (open)](both-drives-lose-a-write.md)
+- [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
+- [A migration's destination that was cut off during its first write was barred, and its guest got `EIO` (open)](cut-off-destination-is-barred.md)
+- [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
+- [A replica that is too full to catch up keeps a removed snapshot from freeing space](full-replica-holds-up-a-coalesce.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
+- [An old drive passes for proven if a forced quorum gives up its node's later rejoin (open)](old-drive-matches-a-forced-log.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
-- [After a gateway's crash, reads during a reboot cause a bulk catch-up](reads-cause-a-bulk-catch-up.md)
-- [In a full cluster with a node away, reads can wait for space](reads-wait-in-a-full-cluster.md)
-- [In a full cluster, removing a snapshot can free nothing](removed-snapshot-frees-nothing-in-a-full-cluster.md)
-- [A request without `Paddock-Seen` that is held up on its way can hit newer writes](request-without-position-is-judged-late.md)
-- [A node whose file system is nearly full refuses writes again after a restart](restart-forgets-what-was-deleted.md)
-- [A take-over does not wait for a removed node that may still have a lease](retired-node-is-not-waited-for.md)
+- [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
+- [While epochs follow each other, a gateway's repeats fill its slow link](repeats-fill-a-slow-link.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
+- [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
 - [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
-- [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
-- [A snapshot can stay pending while its disk's gateway is reported gone but still serves](snapshot-pending-while-its-owner-is-reported-gone.md)
-- [A stalled read holds up its disk's release or switch-over](stalled-read-holds-up-a-release.md)
-- [A store that only recorded an epoch of an abandoned history passes for current](store-with-an-abandoned-epoch-passes-for-current.md)
+- [An ended guest's write can appear after a destination has read the block, if the migration is cancelled (open)](source-writes-after-a-cancelled-migration.md)
+- [A read that stalls in its repair holds up its disk's release (open)](stalled-repair-holds-up-a-release.md)
+- [Status says "three copies" although a write since its gateway's last heartbeat has two](status-is-a-heartbeat-behind.md)
+- [Two replicas that could not read a page of stamps need an operator, even if both pages come back (open)](two-unreadable-table-pages-need-an-operator.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
-- [A table page that cannot be read for a while is given up](unreadable-table-page-is-given-up.md)
-- [A credential whose serial the log has never seen can escape its revocation](unused-credential-escapes-revocation.md)
+- [A coalesce stalls in a full cluster while half of the reserve is gone (open)](used-reserve-stalls-a-coalesce.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
-- [`paddock wait` can succeed, and status say "three copies", while a recent write has two](wait-passes-with-two-copies.md)
-- [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
 
 ## Fixed
 
@@ -39,62 +33,97 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 
 - [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)
 - [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)
+- [`accept-loss` said that nothing was known to be lost, although blocks would stay unreadable](accept-loss-hides-blocks-without-data.md)
 - [An accepted loss in an image changed its clones and snapshots under their clients](accepted-loss-changes-running-clones.md)
 - [After `accept-loss`, a further loss was accepted silently, even that of the last whole copy](accepted-loss-covers-later-losses.md)
+- [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)
 - [The API's description lacked the bodies of 15 requests](api-description-lacks-bodies.md)
 - [The API dropped unknown fields, so a mistyped limit removed all limits](api-drops-unknown-fields.md)
 - [`disk apply` overwrote a VM's writes, and took a wrong snapshot](apply-overwrites-a-guests-writes.md)
+- [A disk that had been slow for long was not throttled for just as long](arrears-have-no-bound.md)
 - [`disk attach` let a replaced VM overwrite its successor's data](attaching-let-a-replaced-vm-write.md)
 - [One old drive and one absent node gave two histories](attester-is-deceived.md)
 - [After a stall, a guest's backlog grows for as long as a neighbour is in use](backlog-never-drains.md)
 - [One bad sector in the event log kept a node from starting](bad-sector-in-the-event-log-stops-the-start.md)
 - [After a blackout of 600 nodes the state grew fivefold, and one entry could hold up ordering](blackout-swells-the-state.md)
 - [After a blackout, two whole zones ordered nothing without an operator](blackout-without-a-zone-needs-an-operator.md)
+- [After a forced quorum that was called safe, a candidate counted the replaced host](candidate-counts-a-replaced-host.md)
 - [A catch-up took the square of the node's slots](catch-up-takes-the-square-of-the-slots.md)
 - [A host released its claim while its guest's last write could still land](claim-released-before-its-last-write.md)
 - [A client that ended while its gateway was down left its disk held](client-that-ended-with-its-gateway-kept-its-disk.md)
+- [A coalesce and an inspection waited for each other for ever](coalesce-and-inspection-wait-for-each-other.md)
 - [A coalesce gave up a block that no drive could read at that moment](coalesce-gives-up-a-block-that-no-drive-can-read.md)
+- [After an accepted loss, a coalesce could delete the last copy of a block](coalesce-outlasts-an-accepted-loss.md)
+- [A coalesce beside an exclusion lost an acknowledged write](coalesce-under-an-exclusion-loses-a-write.md)
+- [A voter granted leases beside a copy of its drive](copied-voter-grants-leases.md)
 - [The copies of a damaged last write differed until its generation ended](copies-of-a-damaged-last-write-differ.md)
+- [A copy of a voter's drive voted beside the original](copy-of-a-voter-votes-beside-it.md)
 - [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
 - [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)
 - [A node's service could not use a data folder under /home](data-folder-under-home-is-refused.md)
+- [Two dependencies had security advisories](dependencies-with-advisories.md)
+- [A migration's destination was barred after the source's gateway had hung up on its own guest](destination-barred-after-the-source-was-hung-up-on.md)
+- [A migration's destination kept the disk for ever, if its guest ended while its first write waited](destination-keeps-the-write-of-a-guest-that-ended.md)
 - [A guest that had moved and only read was still answered after its disk was taken](destination-reads-after-take-over.md)
 - [Until its first write, a migrated guest could read one block in two ways](destination-reads-change-their-mind.md)
+- [A hostile destination could write while the source was absent, and the source was not barred](destination-writes-behind-an-absent-source.md)
+- [A gateway could have slots compared without end, by detaching a disk or restarting](detaches-bypass-the-limit-on-hints.md)
+- [`paddock dev` waited for other programs while it restarted a process](dev-waits-for-other-programs.md)
 - [A gateway that lagged gave a dirty bitmap that called changed blocks unchanged](dirty-bitmap-from-a-stale-view.md)
+- [A late write could release the disk of a running guest](disk-released-after-a-late-write.md)
 - [`replace-drive` refused a node that had only just died](drive-of-a-dead-node-is-not-replaced.md)
+- [Intact drives that are put back were not trusted](drives-that-are-put-back-are-not-trusted.md)
 - [A write of a guest that had ended at a migration's source appeared between two reads at the destination](ended-source-writes-behind-the-destination.md)
 - [While epochs keep coming, a busy gateway completes no request](epochs-starve-a-busy-gateway.md)
 - [While epochs keep coming, a resync over a slow link never ends](epochs-starve-a-slow-resync.md)
 - [Writes were ignored after a forced quorum that gave up an earlier one](era-is-used-twice.md)
+- [A read returned older data, because an excluded orphan write hid a block's good copy](excluded-orphan-hides-a-good-copy.md)
 - [The runbook for an expired credential could not work, and nothing warned of the expiry](expired-credential-cannot-be-renewed.md)
 - [`disk export` of a disk mixed two moments](export-mixes-two-moments.md)
 - [A failed import removed whatever disk had its name by then](failed-import-removes-another-disk.md)
 - [One failed read destroys good blocks](failed-read-destroys-good-blocks.md)
+- [A first node that had once failed to save the voters' addresses never tried again](first-node-does-not-save-the-voters.md)
+- [An entry of a forced log passed for the lost one at the same position](forced-log-s-own-entry-passes-for-a-lost-one.md)
+- [A hidden block showed after a forced quorum had given up a reconciliation](forced-quorum-gives-up-a-reconciliation.md)
+- [An unanswered write appeared after a forced quorum had given up an exclusion](forced-quorum-gives-up-an-exclusion.md)
 - [After a forced quorum, new writes were acknowledged and then ignored](forced-quorum-ignores-later-writes.md)
 - [Damage that a gateway forged on its own disk hid the lost blocks of others](forged-damage-hides-real-damage.md)
+- [A founder that kept no notes founded the cluster again when it was restored](founder-without-notes-founds-again.md)
 - [A gateway forges commits of the write-ahead log, and erases other hosts' disks](gateway-forges-commits-of-the-write-ahead-log.md)
 - [A gateway could hold up `wait` for ever, and status did not name it](gateway-forges-damage-and-blocks-wait.md)
 - [A gateway forges digests, so that resyncs copy nothing](gateway-forges-digests.md)
 - [A hypervisor that could not reach the cluster never finished booting, and `dpkg` hung on it](gateway-holds-up-boot-and-dpkg.md)
+- [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
 - [A gateway that has outlived its contacts never starts again](gateway-outlives-its-contacts.md)
 - [A gateway's evidence of a rollback protected only its own reads](gateway-s-evidence-protects-too-little.md)
+- [A gateway could save up a long gap between epochs for the next rebuild](gateway-saves-up-a-long-gap.md)
+- [An unanswered write appeared once the operator had given up a verifier](giving-up-a-verifier-ends-an-exclusion.md)
 - [Hanging up on a client's last connection could release its disk](hang-up-released-a-live-client-s-disk.md)
 - [Over TLS, the gateway hung up on a healthy client with many connections](healthy-tls-client-was-hung-up-on.md)
 - [A voter whose event log hangs counts as voting](hung-event-log-goes-unnoticed.md)
 - [An idle VM lost its disk two minutes after its gateway had restarted](idle-vm-lost-its-disk.md)
+- [An inspection destroyed the last copy of an acknowledged write](inspection-outranks-an-acknowledged-write.md)
 - [An interrupted import left half a disk, or barred its own host](interrupted-import-leaves-half-a-disk-or-a-bar.md)
 - [An interrupted `paddock init` could not be repeated](interrupted-set-up-cannot-be-repeated.md)
+- [A kill while the drive recorded a rejoin left that drive unproven](kill-while-a-rejoin-is-recorded.md)
 - [The disk of a killed import or apply looked whole](killed-import-looks-whole.md)
 - [A command took effect twice, or long after it had failed](late-command-discards-newer-writes.md)
+- [A heartbeat that was held up passed for a fresh one, so `paddock wait` succeeded with two copies](late-heartbeat-passes-for-a-fresh-one.md)
 - [A closed connection's write landed after a failover to a connection that was already open](late-write-after-a-failover.md)
 - [A write that was sent ahead of its handshake could land on newer data](late-write-sent-ahead-of-the-handshake.md)
 - [Through a proxy or tunnel, a dead connection's write landed on newer data](late-write-through-a-proxy.md)
 - [A gateway that was out of descriptors let a closed connection's write land](late-write-when-out-of-descriptors.md)
+- [With damage on both other replicas, a hidden block replaced a snapshot's](left-out-copy-is-accepted-unchecked.md)
+- [Status said three copies while a replica was left out of a snapshot](left-out-replica-counts-as-a-copy.md)
 - [A lost last block could never be overwritten if the disk ended within it](lost-last-block-cannot-be-overwritten.md)
 - [`maintenance begin` approves a reboot that stalls guests](maintenance-ignores-a-replica-that-is-behind.md)
 - [A guest got EIO for blocks that had two good copies](merged-reads-fail-together.md)
 - [A node whose block device was missing stored in memory](missing-device-becomes-a-file-in-memory.md)
+- [A move deleted the last good copy of a block whose stamp could not be read](move-deletes-a-copy-behind-an-unreadable-stamp.md)
+- [Moves filled a node beyond 90%](moves-fill-a-node.md)
+- [Moves that fitted only one at a time were all called off, again and again](moves-that-fit-one-at-a-time-are-all-called-off.md)
 - [A new disk is placed on two dead nodes](new-disk-on-dead-nodes.md)
+- [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
 - [When no thread could be started, one `paddock status` aborted every node](node-aborts-when-out-of-threads.md)
 - [A node acknowledged writes after it had named its final watermark](node-acknowledges-after-its-goodbye.md)
 - [A node ended when it was out of descriptors for a moment](node-ends-when-out-of-descriptors.md)
@@ -110,18 +139,27 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [An orphan write came back with a drive, after reads had settled that it never happened](orphan-write-comes-back-with-a-drive.md)
 - [Read errors at a start made a voter erase its event log](read-errors-at-a-start-erase-the-event-log.md)
 - [Read errors at a start make a node erase its store](read-errors-at-a-start-erase-the-store.md)
+- [After a gateway's crash, reads during a reboot caused a bulk catch-up](reads-cause-a-bulk-catch-up.md)
 - [In a full cluster, reads never end after a drive is replaced](reads-hang-beside-a-wiped-node-in-a-full-cluster.md)
+- [In a full cluster with a node away, reads could wait for space](reads-wait-in-a-full-cluster.md)
 - [An epoch that a drive had recorded still counted after a forced quorum](recorded-epoch-after-a-forced-quorum.md)
 - [The record of an epoch stalled a node whose file system was full](recorded-epoch-stalls-a-full-node.md)
 - [A removed node joins again when its drive is emptied](removed-node-comes-back.md)
+- [In a full cluster, removing a snapshot freed nothing](removed-snapshot-frees-nothing-in-a-full-cluster.md)
+- [A repair at a migration's source could change a block that the destination had read](repair-undoes-what-a-destination-has-read.md)
 - [A repeated request got another answer once its disk had been removed](repeated-request-gets-another-answer.md)
+- [Over vhost-user-blk, a write that had been read and overwritten came back after the gateway was killed](repeated-vhost-write-comes-back.md)
 - [`replace-drive` does not check the other copies](replace-drive-checks-nothing.md)
+- [A replaced VM wrote again over TCP or through a proxy, and a proxy's close released its disk](replaced-guest-writes-over-tcp-or-a-proxy.md)
 - [A replaced process still voted, so two hosts of one name split the cluster](replaced-host-still-votes.md)
 - [A TCP client that reconnected before the gateway saw the break stayed awaited](replaced-tcp-connection-stayed-awaited.md)
+- [A request without `Paddock-Seen` that was held up on its way could hit newer writes](request-without-position-is-judged-late.md)
+- [A node whose file system was nearly full refused writes again after a restart](restart-forgets-what-was-deleted.md)
 - [After a failed write, a restarted node acknowledged what only its page cache had](restart-trusts-the-page-cache.md)
 - [A restored first node answered at once, and could then stop the sound majority](restored-founder-answers.md)
 - [Resuming a roll ends its wave's longer grace](resumed-roll-ends-grace.md)
 - [A resync that once took two seconds for an answer never stored anything again](resync-collapses-on-a-slow-link.md)
+- [A take-over did not wait for a removed node that might still have a lease](retired-node-is-not-waited-for.md)
 - [A process that found that it was reverted said so in one unconfirmed heartbeat](reverted-process-tells-of-it-only-once.md)
 - [A node that died while a credential was revoked was never reported gone](revocation-hides-a-death.md)
 - [A flood of commands kept a revocation out, and a late one shut a new host out](revocation-is-kept-out-or-comes-late.md)
@@ -137,26 +175,43 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [The service's user could take over any folder, and so the host](service-user-takes-over-any-folder.md)
 - [A SIGTERM in the first moment of a process was lost](sigterm-at-start-is-lost.md)
 - [A slow zone made a gateway grow by 32 MiB for each of its nodes and each worker](slow-zone-fills-gateway-memory.md)
+- [A resync whose every page is overtaken asks for no longer gaps, if it also gets small answers](small-answers-hide-a-starved-resync.md)
+- [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
+- [While one replica was away, other hosts could not read a new snapshot](snapshot-cannot-be-read-while-a-replica-is-away.md)
+- [A snapshot could stay pending while its disk's gateway was reported gone but still served](snapshot-pending-while-its-owner-is-reported-gone.md)
+- [An ended guest's write appeared between two reads at a migration's destination that had closed the disk in between](source-writes-after-the-destination-has-closed.md)
 - [A table page whose write the drive dropped is believed](stale-table-page-is-believed.md)
 - [Stalled disks block a healthy one](stalled-disks-block-a-healthy-one.md)
+- [A stalled read held up its disk's release or switch-over](stalled-read-holds-up-a-release.md)
 - [A start gave up a block of the write-ahead log that it could not read](start-gives-up-an-unreadable-block-of-the-log.md)
 - [After two lost drives, status said to start nodes, although none was absent](status-asks-to-start-running-nodes.md)
+- [A kill or a clean stop during a rejoin left an intact drive unproven](stop-during-a-rejoin-leaves-a-drive-unproven.md)
 - [A store that had deleted data under entries that were given up was trusted](store-deleted-data-in-an-abandoned-history.md)
 - [A store outgrew its file system's largest file, and its node never started again](store-outgrows-the-largest-file.md)
+- [A store that only recorded an epoch of an abandoned history passed for current](store-with-an-abandoned-epoch-passes-for-current.md)
 - [A joining host with another cluster's event log stopped or erased the whole cluster](stranger-s-event-log-erases-the-cluster.md)
 - [A client that took a disk after the hold did not always bar the idle VM on its host](successor-did-not-bar-the-idle-vm.md)
+- [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
 - [A connection that was to be hung up on waited for a stalled slot, and held up every other](superseded-connection-waits-for-a-stalled-slot.md)
+- [A voter that was behind kept slow voters from ever electing a leader](survey-ends-every-election.md)
 - [Several copies lie on one host, and status says "three copies"](three-copies-on-one-host.md)
 - [A torn write passes for a whole one, and a block reads as another guest's data](torn-write-passes-for-a-whole-one.md)
 - [Two short reboots put a node out](two-short-reboots-move-data.md)
 - [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
 - [A gateway that never said hello could write a disk that was attached to another](unlisted-gateway-writes-after-attach.md)
+- [A voter lost an unreadable event log if it crashed while setting the file aside](unreadable-event-log-is-lost-in-a-crash.md)
+- [A table page that could not be read for a while was given up](unreadable-table-page-is-given-up.md)
 - [A snapshot that was not yet reconciled could read two ways](unreconciled-snapshot-reads-two-ways.md)
+- [A credential whose serial the log had never seen could escape its revocation](unused-credential-escapes-revocation.md)
 - [A vhost-user queue stopped for good when the hypervisor mapped its memory anew](vhost-queue-stopped-when-memory-was-remapped.md)
 - [A vhost-user socket that was asked for during a shortage of descriptors never appeared](vhost-socket-never-appears.md)
 - [vhost-user-blk wrote zeroes to the disk when a hypervisor's memory was lost](vhost-wrote-zeroes-from-lost-memory.md)
+- [A voter whose event log waited for space counted as voting](voter-without-space-counts-as-voting.md)
 - [Voters at new addresses never rejoined](voters-at-new-addresses-never-rejoin.md)
+- [`paddock wait` could succeed, and status say "three copies", while a recent write had two](wait-passes-with-two-copies.md)
+- [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
 - [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)
 - [A wiped or corrupt voter took an old one's word](wiped-voter-believes-an-old-one.md)
+- [A voter that was wiped forgot the boot of a copy, and helped the original](wiped-voter-forgets-a-boot.md)
 - [After a clock had been wrong, a revocation revoked nothing, or no host could join](wrong-clock-defeats-revocation.md)

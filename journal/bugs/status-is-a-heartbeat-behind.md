@@ -2,7 +2,7 @@
 
 ## How it showed
 
-By reading, and then in a story. If the gateway dies just then, that lasts until it is reported gone, which takes up to a lease.
+By reading, and then in a story. If the gateway dies just then, that lasts until it is reported gone, which takes up to a lease. By reading, `maintenance begin` has the same gap: it waits for fresh reports from nodes, and not from standalone gateways.
 
 ## Cause
 

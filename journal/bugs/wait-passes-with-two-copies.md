@@ -36,4 +36,6 @@ The stories in `lost_hints.rs`, `wait_needs_the_nodes_reports_from_after_a_hint_
 The list [bypassed the rate limit for hints](detaches-bypass-the-limit-on-hints.md), which is fixed. The comparison after a coalesce now has a story, and the list's overflow a unit test.
 What a replica does after an overflow was only read: a story with 4,097 disks did not end in four minutes.
 
+A later check of the promises broke it once more, with [a heartbeat that was held up](late-heartbeat-passes-for-a-fresh-one.md). That is fixed.
+
 By reading, 30 hosts with 70 disks each list 2,100 disks for each time that their hints are given up. The list then takes about 70 KB, which it never exceeds, and each listing costs digests and no data.

@@ -38,5 +38,7 @@ By someone who did not write these changes, from the differences. The seeds were
 | The hung replica beside a rebuild | Narrow: that slot, one of its replicas, and another copy that is not yet rebuilt. The record's end is the cluster's own word that it trusts the copy, but a rebuild that never ends still fails the run later. |
 | The lapsed acceptance | **Wider than its row says.** A copy also counts as lost if its host is retired or has any open loss, whichever slot that concerns. It takes a run with a second loss or an early acceptance, and the cluster must report the slot as lost. Only a wait is excused. |
 | Not listed: the operator accepts a loss only if each lost slot is entitled | Stricter. One second loss anywhere used to do for all slots. |
-| The check of errors at a migration | Narrow: only a write whose connection the simulator knows to be gone. **The reviewer then widened it** to any open migration, for [a fix](../bugs/source-writes-after-the-destination-has-closed.md) and before any run had failed. Nobody else has checked that. |
+| The check of errors at a migration | Narrow: only a write whose connection the simulator knows to be gone. **The reviewer then widened it** to any open migration, for [a fix](../bugs/source-writes-after-the-destination-has-closed.md) and before any run had failed. A third person has read that: it still needs a write whose connection is gone, so no guest gets the error. |
 | The seeded tests of `steady-load` | **Weaker, and more than it needs to be.** A test that was right now tolerates failures. It allows one run in eight where about one in a hundred starves, whatever the cause, and names no seeds. So a new cause that starves a tenth of the runs would pass. Other violations still fail, and the bug has an expected failure of its own. |
+
+The seeded test of `steady-load` has since got its strict assertion back, as an expected failure. The bound of an eighth stays beside it, so it is still weaker than its first form.

@@ -1,0 +1,30 @@
+# A heartbeat that was held up passed for a fresh one, so `paddock wait` succeeded with two copies
+
+## How it showed
+
+In the check of the promises, after [the fix for `wait`](wait-passes-with-two-copies.md). A gateway was cut off from a zone, wrote, and was killed, and the network healed. `wait` succeeded in well under a lease,
+while writes had two copies. That happened in 7 of 120 runs with one seed, on a loaded machine. Their event logs showed the gateway as running, and never reported gone.
+
+## Cause
+
+`wait` needs a report from each running gateway that is younger than the call, and the leader dated a report by its arrival. So it must have heard the dead gateway after the call began.
+A dead process's kernel goes on sending what its sockets hold, which explains that; we did not capture the packets.
+
+## Fix
+
+Each reply to a heartbeat carries the voter's clock. The next heartbeat echoes that, and says how long ago the reply came. The voter so knows the earliest time at which the heartbeat can have been sent, and dates the report by that.
+A heartbeat that echoes nothing of the voter's process counts as two leases old. `maintenance begin` uses the same dates. Failure detection still goes by arrival.
+
+## Cost
+
+Heartbeats and their replies are about 15 bytes longer. A report counts as older by one round trip, and a process's first report to a voter does not count for a wait.
+
+## Test
+
+*sim* `a_heartbeat_that_arrives_after_its_gateway_has_died_does_not_pass_for_a_fresh_one`, and `an_old_heartbeat_does_not_pass_for_a_fresh_one_at_a_node_that_has_just_started`. Each fails without its part of the fix.
+The case that showed the bug held in 160 of 160 runs with the first form of the fix, and in 120 of 120 with the last.
+
+## Attack
+
+Someone else read the first form, which added the time on the way to a report's age. That made a delivered hint look too old, and hid the slowest links from the gaps between epochs, so the two are now kept apart.
+The reader also found no margin for clocks' rates, and an older fault: a node that had just started took no report for older than its own uptime. Both are mended. Nobody has read the second form.
