@@ -10,9 +10,7 @@ use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, Problem, VoterProcess, VoterState};
 use paddock_consensus::{self as consensus, QuorumStatus, fits_an_entry};
 use paddock_daemon::Handle;
-use paddock_membership::{
-    Caller, Command, Disk, Era, Event, Outcome, ProposalId, Provenance, ReceivedReport, Reports, View,
-};
+use paddock_membership::{Caller, Command, Disk, Era, Event, Outcome, ProposalId, Provenance, Reports, View};
 use paddock_types::{Generation, NodeId, Position};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
