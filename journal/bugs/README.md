@@ -96,6 +96,7 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
 - [A gateway that has outlived its contacts never starts again](gateway-outlives-its-contacts.md)
 - [A gateway's evidence of a rollback protected only its own reads](gateway-s-evidence-protects-too-little.md)
+- [A gateway saved the voters of an old view, and then followed a revoked node](gateway-saves-the-voters-of-an-old-view.md)
 - [A gateway could save up a long gap between epochs for the next rebuild](gateway-saves-up-a-long-gap.md)
 - [An unanswered write appeared once the operator had given up a verifier](giving-up-a-verifier-ends-an-exclusion.md)
 - [Hanging up on a client's last connection could release its disk](hang-up-released-a-live-client-s-disk.md)

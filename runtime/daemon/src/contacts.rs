@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_event_loop::Views;
-use paddock_types::Position;
+use paddock_types::{GatewayId, Position};
 use tokio::time::sleep;
 
 use crate::seed_peers::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, SeedPeersFile};
@@ -23,7 +23,11 @@ pub(crate) fn with_saved(configured: &[SocketAddr], file: &SeedPeersFile) -> Vec
 }
 
 /// Saves the voters' addresses whenever they change.
-pub(crate) async fn follow(views: Arc<Views>, file: SeedPeersFile) {
+///
+/// A gateway's first views can be as old as the cluster, and name a single voter. If it saved those and then stopped,
+/// its next start would believe a node that answers alone. So it waits for a view that shows it running.
+pub(crate) async fn follow(views: Arc<Views>, file: SeedPeersFile, me: GatewayId) {
+    views.until(|view| view.gateway(me).is_some_and(|gateway| gateway.live)).await;
     let (mut position, mut saved, mut retry_delay) = (Position(0), file.load(), MIN_RETRY_DELAY);
     loop {
         let view = views.reach(position).await;
