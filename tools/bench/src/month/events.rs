@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use paddock_admin_types::{EpochRecord, MaintenanceReservation, NodeState};
-use paddock_dev::Partition;
+use paddock_dev::{Cluster, Partition};
 use paddock_load::{Client, Latencies, Load, Uri};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -37,6 +37,10 @@ pub(super) enum Event {
     Crash,
     /// Every process is killed, and started again
     ColdStart,
+    /// During a wave, nodes join, others are falsely reported gone, and a stale one returns
+    AllAtOnce,
+    /// Every host loses power, and is started again
+    Blackout,
 }
 
 pub(super) struct EventRunner<'a> {
@@ -71,14 +75,18 @@ impl<'a> EventRunner<'a> {
             Event::FalseAlarm => self.false_alarm(),
             Event::OnlyWay => self.only_way(),
             Event::Crash => self.crash(),
-            Event::ColdStart => self.cold_start(),
+            Event::ColdStart => self.restart_everything("6. a cold start", |cluster, all| cluster.kill(all)),
+            Event::AllAtOnce => self.all_at_once(),
+            Event::Blackout => {
+                self.restart_everything("8. a blackout", |cluster, all| cluster.power_off(all))
+            }
         }?;
         self.await_no_stalls()?;
         self.note_latencies(matches!(event, Event::Wave | Event::Joins));
         let after = self.load.report();
         let wrong = after.errors + after.violation_count() - before.errors - before.violation_count();
         self.results.note("errors and wrong answers", wrong as f64, "", Some(0.0));
-        if event != Event::Joins {
+        if !matches!(event, Event::Joins | Event::AllAtOnce) {
             let copied = self.testbed.resynced()?.since(&resynced);
             self.results.note("caught up", copied.catch_up_bytes as f64 / MIB, "MiB", None);
             self.results.note("moved", copied.moved_bytes as f64, "B", Some(0.0));
@@ -120,10 +128,17 @@ impl<'a> EventRunner<'a> {
         let least = before.used_bytes as f64 * joiners as f64 / members as f64;
         let moved = self.testbed.resynced()?.since(&resynced).moved_bytes as f64;
         self.results.note("moved", moved / least, "x least", Some(1.1));
-        self.compare_epochs(before.epoch)
+
+        // A rebalance that began before the last join would have to be followed by another.
+        let causes = self.compare_epochs(before.epoch)?;
+        let is_join = |cause: &&String| cause.contains(" joined");
+        let late_joins = causes.iter().skip_while(is_join).filter(is_join).count();
+        self.results.count("rebalances", 1 + late_joins, Some(1));
+        Ok(())
     }
 
-    fn compare_epochs(&mut self, since: u64) -> Result<(), Error> {
+    /// Counts where the nodes' lists of epochs differ. Returns the causes of the epochs after `since`.
+    fn compare_epochs(&mut self, since: u64) -> Result<Vec<String>, Error> {
         let admin = &self.testbed.admin;
         let records = in_parallel(&admin.nodes()?, |node| Ok(admin.epochs_of(node)?))?;
         let mut epochs = BTreeMap::<u64, &EpochRecord>::new();
@@ -133,13 +148,9 @@ impl<'a> EventRunner<'a> {
             records.iter().flatten().filter(|&each| *epochs.entry(each.epoch).or_insert(each) != each);
         self.results.count("differences between nodes' epochs", behind + forked.count(), Some(0));
 
-        // A rebalance that began before the last join would have to be followed by another.
-        let causes: Vec<_> = epochs.range(since + 1..).map(|(_, record)| &record.cause).collect();
-        let is_join = |cause: &&&String| cause.contains(" joined");
-        let late_joins = causes.iter().skip_while(is_join).filter(is_join).count();
+        let causes: Vec<_> = epochs.range(since + 1..).map(|(_, record)| record.cause.clone()).collect();
         self.results.count("epochs", causes.len(), None);
-        self.results.count("rebalances", 1 + late_joins, Some(1));
-        Ok(())
+        Ok(causes)
     }
 
     fn false_alarm(&mut self) -> Result<(), Error> {
@@ -150,15 +161,7 @@ impl<'a> EventRunner<'a> {
         let mut victims = voters[..(voters.len() - 1) / 2].to_vec();
         victims.extend(self.pick((plan.nodes / 30).saturating_sub(victims.len()), &voters)?);
 
-        let manifest = cluster.manifest()?;
-        let addresses = |names: &[String]| -> Vec<_> {
-            names.iter().filter_map(|name| Some(manifest.process(name)?.address)).collect()
-        };
-        // Only root can filter packets. Anybody can freeze a process, which silences its data links too.
-        let partition = Partition::between(&addresses(&victims), &addresses(&voters)).ok();
-        if partition.is_none() {
-            cluster.pause(&victims)?;
-        }
+        let partition = self.silence(&victims, &voters)?;
         let began = Instant::now();
         self.testbed.await_status("they are reported gone", |status| status.nodes.away >= victims.len())?;
         self.results.seconds("until reported gone", began.elapsed(), None);
@@ -171,6 +174,20 @@ impl<'a> EventRunner<'a> {
         cluster.resume(&victims)?;
         self.results.seconds("back to three copies", self.testbed.settle()?, None);
         Ok(())
+    }
+
+    /// Keeps the voters from hearing the victims, until the result is dropped and the victims are resumed.
+    fn silence(&self, victims: &[String], voters: &[String]) -> Result<Option<Partition>, Error> {
+        let manifest = self.testbed.cluster.manifest()?;
+        let addresses = |names: &[String]| -> Vec<_> {
+            names.iter().filter_map(|name| Some(manifest.process(name)?.address)).collect()
+        };
+        // Only root can filter packets. Anybody can freeze a process, which silences its data links too.
+        let partition = Partition::between(&addresses(victims), &addresses(voters)).ok();
+        if partition.is_none() {
+            self.testbed.cluster.pause(victims)?;
+        }
+        Ok(partition)
     }
 
     fn only_way(&mut self) -> Result<(), Error> {
@@ -240,10 +257,45 @@ impl<'a> EventRunner<'a> {
         Ok(admin.end_maintenance(&zone)?)
     }
 
-    fn cold_start(&mut self) -> Result<(), Error> {
-        self.results.begin("6. a cold start");
+    fn all_at_once(&mut self) -> Result<(), Error> {
+        self.results.begin("7. all at once");
+        let Testbed { cluster, admin, plan, .. } = self.testbed;
+        let before = admin.status()?;
+        let zone = self.begin_wave()?;
+        let voters = self.testbed.voters()?;
+        let mut unheard = self.pick(plan.nodes.div_ceil(30) + 1, &[&zone[..], &voters[..]].concat())?;
+        let stale = unheard.split_off(unheard.len() - 1);
+
+        cluster.pause(&stale)?;
+        let partition = self.silence(&unheard, &voters)?;
+        let members = before.nodes.up + cluster.add(plan.nodes.div_ceil(10))?.len();
+        let absent = [&zone[..], &unheard[..], &stale[..]].concat();
+        interrupt::until("all have joined or are reported gone", || {
+            let nodes = admin.nodes()?;
+            let away = nodes.iter().filter(|node| node.state == NodeState::Away);
+            Ok(nodes.len() == members
+                && away.filter(|node| absent.contains(&node.name)).count() == absent.len())
+        })?;
+
+        cluster.resume(&stale)?;
+        interrupt::sleep(plan.outage)?;
+        drop(partition);
+        cluster.resume(&unheard)?;
+        self.bring_back(&zone)?;
+        admin.end_maintenance(&zone)?;
+        self.testbed.settle()?;
+        self.compare_epochs(before.epoch)?;
+        Ok(())
+    }
+
+    fn restart_everything(
+        &mut self,
+        title: &'static str,
+        end: impl FnOnce(&Cluster, &[String]) -> Result<(), paddock_dev::Error>,
+    ) -> Result<(), Error> {
+        self.results.begin(title);
         let everything = self.testbed.cluster.manifest()?.names();
-        self.testbed.cluster.kill(&everything)?;
+        end(&self.testbed.cluster, &everything)?;
         // By now every disk has an operation waiting, or soon will.
         interrupt::sleep(STALL_THRESHOLD)?;
         let began = Instant::now();

@@ -25,11 +25,11 @@ const STRIPE_WIDTH: u64 = 16;
 /// A node is not at rest until its links for guests and resyncs have closed for being idle.
 const IDLE_LINK_TIMEOUT: Duration = Duration::from_secs(45);
 
-/// Start a large cluster on this machine, and replay waves, joins, false alarms, crashes and a cold start
+/// Start a large cluster on this machine, and replay waves, joins, false alarms, crashes and a blackout
 #[derive(Debug, clap::Args)]
 #[command(after_help = "\
 Examples:
-  paddock-bench month                          600 nodes and 40,000 disks; needs 32 cores and 64 GiB
+  paddock-bench month                          600 nodes and 40,000 disks; needs 32 cores and 96 GiB
   paddock-bench month --quick                  Sized to this machine, with short absences
   paddock-bench month --nodes 60 --events      Only the costs, at a tenth of the size")]
 pub(crate) struct Args {
@@ -57,7 +57,7 @@ pub(crate) struct Args {
     /// What happens, in this order
     #[arg(
         long, num_args = 0.., value_delimiter = ',', value_name = "LIST",
-        default_value = "wave,reboots,joins,false-alarm,only-way,crash,cold-start"
+        default_value = "wave,reboots,joins,false-alarm,only-way,crash,cold-start,all-at-once,blackout"
     )]
     events: Vec<Event>,
     /// Decides which nodes are picked at random
