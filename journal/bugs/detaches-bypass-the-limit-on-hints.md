@@ -20,3 +20,10 @@ Beyond 16,384 slots of one gateway's disks on one node, the comparison goes at 1
 ## Test
 
 `a_gateway_that_keeps_detaching_with_hints_owed_has_slots_compared_no_faster_than_by_hints`.
+
+## Attack
+
+Staged in the simulator. A gateway that attaches more disks than the state lists, 4,096, overflows the list with each restart. Every replica then compared all its slots at once, outside the limit.
+Those slots now wait for the limit of the gateway that was listed last. Test: `a_gateway_that_keeps_restarting_with_thousands_of_disks_has_slots_compared_no_faster_than_by_hints`, which failed before.
+
+Removing a disk whose slots wait broke nothing, and the next disk got its third copy: `slots_that_wait_for_the_limit_on_hints_are_compared_although_a_disk_before_them_is_removed`.

@@ -33,8 +33,8 @@ impl LostHints {
 }
 
 impl State {
-    /// The disks whose hints may have been lost after this position, each with the gateway that had them. Some are
-    /// left out if [`Self::has_forgotten_lost_hints_after`] that position.
+    /// The disks whose hints may have been lost after this position, each with the gateway that had them, the
+    /// latest first. Some are left out if [`Self::has_forgotten_lost_hints_after`] that position.
     pub fn lost_hints_after(&self, position: Position) -> impl Iterator<Item = (DiskId, GatewayId)> {
         let later = self.lost_hints.latest.iter().rev().take_while(move |((at, _), _)| *at > position);
         later.map(|(&(_, disk), &gateway)| (disk, gateway))

@@ -23,6 +23,8 @@ pub(super) struct LostHints {
 #[derive(Debug, Default)]
 struct Backlog {
     disks: BTreeSet<DiskId>,
+    /// The gateway has pushed disks out of the state's list, so every slot of this node needs a repair.
+    has_all_slots: bool,
     /// What is left of the disk that was taken last.
     slots: Vec<SlotId>,
     /// That disk. The next is the one after it, so that one which is listed all the time holds up no other.
@@ -35,14 +37,18 @@ impl LostHints {
         Self { reviewed: cx.view.position(), backlogs: BTreeMap::new(), resume_at: Time::ZERO }
     }
 
-    /// Call this for each view. Returns whether the state has forgotten some disks, so that every slot needs a repair.
-    pub(super) fn install(&mut self, cx: &Context<impl BlockStore>) -> bool {
+    /// Call this for each view.
+    pub(super) fn install(&mut self, cx: &Context<impl BlockStore>) {
         let reviewed = mem::replace(&mut self.reviewed, cx.view.position());
         for (disk, gateway) in cx.view.lost_hints_after(reviewed) {
             self.backlogs.entry(gateway).or_default().disks.insert(disk);
             self.resume_at = cx.now;
         }
-        cx.view.has_forgotten_lost_hints_after(reviewed)
+        if cx.view.has_forgotten_lost_hints_after(reviewed)
+            && let Some((_, latest)) = cx.view.lost_hints_after(reviewed).next()
+        {
+            self.backlogs.entry(latest).or_default().has_all_slots = true;
+        }
     }
 
     /// The slots whose repair may begin now.
@@ -79,6 +85,11 @@ impl Backlog {
                     return false;
                 }
                 due.extend(self.slots.pop());
+            }
+            if mem::take(&mut self.has_all_slots) {
+                self.slots = cx.view.slots_of(cx.me).collect();
+                self.disks.clear();
+                continue;
             }
             let next = self.disks.iter().find(|&&disk| Some(disk) > self.last).or(self.disks.first());
             let Some(&disk) = next else { return true };
