@@ -22,3 +22,9 @@ None.
 ## Test
 
 *sim* `a_source_keeps_its_disk_although_its_gateway_has_hung_up_on_all_its_connections`, and for the bar `a_source_that_opens_the_disk_anew_takes_it_from_a_destination_only_after_its_hold`
+
+## Attack
+
+Staged in the simulator, beside a destination whose hold was over: the source's gateway killed twice under its idle guest, each time for longer than the hold; a broken connection; and a guest over TCP that is hung up on
+because its gateway has lost its attachment. The destination was never barred. It was when the source's guest [closed its only connection by itself](cut-off-destination-is-barred.md), which is right.
+Tests: `a_destination_that_was_cut_off_keeps_its_disk_however_the_source_s_idle_guest_loses_its_connection`, `a_source_that_hangs_up_on_a_guest_over_tcp_for_a_destination_s_read_keeps_its_disk`.

@@ -19,3 +19,12 @@ None.
 ## Test
 
 `a_destination_whose_guest_ends_while_its_first_write_waits_lets_the_disk_go`
+
+## Attack
+
+Staged in the simulator, with two findings. The write was dropped only if the destination had no connection, but the daemon keeps an ended one until its requests are answered, and a second client may be reading there.
+In both cases the ended guest's write took the disk from the source's running guest, and landed after the source had read or written the block.
+A destination now [gives up every write of an ended connection](source-writes-after-a-cancelled-migration.md).
+Tests: `a_destination_takes_no_disk_from_a_running_guest_for_the_write_of_one_that_has_ended`, `an_ended_guest_s_first_write_at_a_destination_does_not_appear_after_the_source_has_read`.
+
+If the switch-over was already asked for and another client stays connected at the destination, the disk still moves, without the write. The guest had run there, so the source's must not go on anyway.

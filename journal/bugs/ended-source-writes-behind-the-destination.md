@@ -33,4 +33,4 @@ Test: *sim* `a_write_that_a_fenced_source_holds_for_a_guest_over_tcp_that_has_en
 A write that the network holds back past the reads, while the source stays attached, looks just like a new one. That is the same known issue as for a snapshot.
 
 A second attack staged more cases in the simulator. A restart of the destination's gateway changed nothing, and a guest that reconnected to a restarted or cut-off source was not hung up on.
-But the write [did appear if the destination had closed the disk](source-writes-after-the-destination-has-closed.md), which is fixed, and [still does after a cancellation](source-writes-after-a-cancelled-migration.md).
+But the write [did appear if the destination had closed the disk](source-writes-after-the-destination-has-closed.md), and [after a cancellation](source-writes-after-a-cancelled-migration.md). Both are fixed, and the second fix replaces this one.

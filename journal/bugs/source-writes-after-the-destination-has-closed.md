@@ -18,4 +18,9 @@ The costs of the earlier fix now apply from the moment when a destination is nam
 
 ## Test
 
-*sim* `an_ended_guest_s_write_does_not_appear_while_the_destination_has_closed_the_disk`, with a mutant. [A cancelled migration](source-writes-after-a-cancelled-migration.md) is open.
+*sim* `an_ended_guest_s_write_does_not_appear_while_the_destination_has_closed_the_disk`, with a mutant.
+
+## Attack
+
+Staged in the simulator, which now also shows a gateway a hang-up ahead of the connection's last requests, as the daemon does. The fix, and `take_fenced` with it, broke in six ways: a cancellation, an eviction, a migration that moves on,
+a write that waits for the disk's limit, one that is still in the socket, and one on a replaced connection. [One fix](source-writes-after-a-cancelled-migration.md) cures them all, and replaces this one. Its costs again begin only when a destination opens the disk.

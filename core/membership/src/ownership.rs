@@ -104,6 +104,9 @@ pub struct Claim {
     pub writer: Option<ClientIdentity>,
     pub presence: Presence,
     pub hold: Hold,
+    /// A migration's destination has had the disk open beside this claim, and so may have read it. A gateway that
+    /// was cut off meanwhile has no other trace of a migration that has ended.
+    pub was_shared: bool,
 }
 
 /// What a gateway knew of a claim's clients when it listed them.
@@ -274,11 +277,6 @@ impl Ownership {
 
     pub fn claim_of(&self, host: GatewayId) -> Option<&Claim> {
         self.claims().find(|claim| claim.host() == host)
-    }
-
-    /// Whether this process owns a migrating disk. The destination may have read it even if it has no client now.
-    pub fn is_source(&self, process: Attachment) -> bool {
-        self.migration().is_some() && self.is_owned_by(process)
     }
 
     pub fn is_destination(&self, host: GatewayId) -> bool {

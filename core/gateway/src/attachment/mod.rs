@@ -12,7 +12,7 @@ mod stage;
 
 use std::mem;
 
-use paddock_membership::{Attachment, Disk, Event, Hold};
+use paddock_membership::{Attachment, Disk, Event};
 use paddock_types::{DiskId, Time};
 use paddock_wire::FencingToken;
 
@@ -138,28 +138,18 @@ impl DiskAttachment {
 
     /// Takes out the deferred I/O that may never start: its client was fenced, its request `is_abandoned`, or
     /// the host has lost the disk.
-    ///
-    /// The same goes for a write at a migration's source whose client `has_left`. The destination does not wait
-    /// for a source that has lost its attachment, and may have read the block since. And it goes for such a write
-    /// at a destination that has no client connected, since no switch-over will come for it.
     pub(crate) fn take_fenced(
         &mut self,
         me: Attachment,
         disk: Option<&Disk>,
         is_abandoned: impl Fn(u64) -> bool,
-        has_left: impl Fn(u64) -> bool,
     ) -> Vec<Requester> {
         let has_claim = disk.is_some_and(|disk| disk.ownership.claims().any(|claim| claim.by == me));
-        let destination = disk.and_then(|disk| disk.ownership.destination());
-        let drops_left_writes = disk.is_some_and(|disk| disk.ownership.is_source(me))
-            || destination.is_some_and(|claim| claim.hold != Hold::Unneeded);
-        let is_fenced = |(piece, requester): &mut (Piece, Requester)| {
+        let is_fenced = |(_, requester): &mut (Piece, Requester)| {
             !has_claim
-                || requester.guest_request().is_some_and(|request| {
-                    request <= self.fenced_through
-                        || is_abandoned(request)
-                        || (drops_left_writes && piece.purpose.writes() && has_left(request))
-                })
+                || requester
+                    .guest_request()
+                    .is_some_and(|request| request <= self.fenced_through || is_abandoned(request))
         };
         self.deferred.extract_if(.., is_fenced).map(|(_, requester)| requester).collect()
     }
@@ -217,10 +207,18 @@ impl DiskAttachment {
         (cx.view.oldest_writable_generation(disk) > known).then_some(seal)
     }
 
-    /// Whether this is a migration's source that has lost its attachment, or has only just got it back. The destination
-    /// does not wait for its writes meanwhile. Ask before [`observe`](Self::observe).
+    /// Whether this is or was a migration's source, and has lost its attachment or has only just got it back. The
+    /// destination does not wait for its writes meanwhile. Ask before [`observe`](Self::observe).
     pub(crate) fn is_bypassed(&self, me: Attachment, disk: &Disk) -> bool {
-        disk.ownership.is_source(me) && (disk.attachment != Some(me) || self.stage.role().is_some())
+        let was_source = disk.ownership.owner().is_some_and(|owner| owner.by == me && owner.was_shared);
+        was_source && (disk.attachment != Some(me) || self.stage.role().is_some())
+    }
+
+    /// Whether this is a migration's destination, or has only just ceased to be. The source does not wait for its
+    /// writes. Ask before [`observe`](Self::observe).
+    pub(crate) fn is_destination(&self, me: Attachment, disk: &Disk) -> bool {
+        disk.ownership.destination().is_some_and(|claim| claim.by == me)
+            || matches!(self.stage.role(), Some(Role::Destination(_)))
     }
 
     /// Takes in what the view says of the disk. Returns whether the [`IoTarget`] has changed, in which case

@@ -24,6 +24,8 @@ pub(super) struct Client {
     pub(super) admitted_in: Generation,
     /// The connection may have been given up before a snapshot or a destination's read, and so may write no more.
     pub(super) is_overtaken: bool,
+    /// A migration's destination has had this gateway drain its writes since the connection was admitted.
+    pub(super) was_drained: bool,
     /// `None` unless the client may write, and may repeat its writes on another connection.
     pub(super) guard: Option<ReconnectGuard>,
 }
@@ -52,6 +54,7 @@ impl Gateway {
                 has_left: false,
                 admitted_in: Generation::default(),
                 is_overtaken: false,
+                was_drained: false,
                 guard: None,
             },
         );
@@ -66,11 +69,14 @@ impl Gateway {
         &self.cx.view
     }
 
-    /// Says that either side has hung up, although requests may still be read from the connection. If its writes
-    /// have to wait at a migration's source, they fail.
+    /// Says that either side has hung up, although requests may still be read from the connection. During a
+    /// migration, its writes may then be given up.
     pub fn note_hang_up(&mut self, client: ClientId) {
         if let Some(client) = self.clients.get_mut(&client) {
             client.has_left = true;
+            if let Some((disk, None)) = client.target {
+                self.timers.insert((self.cx.now, disk));
+            }
             self.watch_for_stalls();
         }
     }

@@ -14,6 +14,7 @@
 //! Reads count because a guest that has crashed repeats nothing, and the next one must not see a block change.
 //!
 //! A snapshot reads the whole disk. So a connection that may have been given up before one writes nothing after it.
+//! The same goes for a read on the other side of a migration, of which this gateway does not know the bytes.
 
 use std::mem;
 
@@ -97,6 +98,7 @@ impl Gateway {
         let Some(record) = self.clients.get_mut(&client).filter(|it| it.target.is_some()) else {
             return true;
         };
+        record.is_overtaken |= record.was_drained && record.may_be_given_up(Seal::Ordinary);
         let is_overtaken = io.writes() && record.is_overtaken;
         let Some(guard) = &mut record.guard else { return !is_overtaken };
         let bytes = io.offset()..io.offset().saturating_add(io.length().into());
@@ -149,6 +151,21 @@ impl Gateway {
     pub(super) fn abandon_bypassed_writes(&mut self, disk: &Disk) {
         let is_suspect = |client: &Client| client.kind == ClientKind::Relayed;
         self.abandon_writes(&disk.name, |client| client.admitted_in < disk.generation && is_suspect(client));
+        self.abandon_left_writes(disk);
+    }
+
+    /// Gives up the writes of the connections that have ended. At a migration's destination, one of those would
+    /// otherwise take the disk from a source that has gone on with it.
+    pub(super) fn abandon_left_writes(&mut self, disk: &Disk) {
+        self.abandon_writes(&disk.name, |client| client.has_left);
+    }
+
+    /// A drain waits only for the writes that have been submitted. Others may still be in a socket or in the network,
+    /// and are refused if their connection turns out to have been given up.
+    pub(super) fn note_drain(&mut self, disk: &Disk) {
+        for client in self.clients.values_mut().filter(|it| it.export == disk.name && it.may_write) {
+            client.was_drained = true;
+        }
     }
 
     fn abandon_writes(&mut self, export: &str, is_overtaken: impl Fn(&Client) -> bool) {

@@ -64,7 +64,8 @@ impl Gateway {
 
     /// The unanswered reads whose connection has ended, with their numbers.
     fn reads_left_behind(&self) -> impl Iterator<Item = (u64, &GuestRequest)> {
-        self.requests.iter().filter(|&(number, request)| !request.writes && self.has_client_left(number))
+        let has_left = |client| self.clients.get(&client).is_none_or(|client| client.has_left);
+        self.requests.iter().filter(move |(_, request)| !request.writes && has_left(request.client))
     }
 
     /// Withdraws the stalled reads that keep a disk from its next host.

@@ -55,6 +55,7 @@ impl Change<'_> {
             writer: list.writer,
             presence: list.presence,
             hold: status.claim.map_or(Hold::Unneeded, |claim| claim.hold),
+            was_shared: status.claim.is_some_and(|claim| claim.was_shared),
         });
         if let Some(snapshot) = list.snapshot {
             let name = disk.history.snapshot(snapshot).map_or("", |snapshot| &snapshot.name);
@@ -382,13 +383,18 @@ impl Change<'_> {
     }
 
     /// The one place where a disk's ownership changes. After `change` it starts or ends each claim's hold,
-    /// and updates the index of claims and the export's version.
+    /// marks a claim that is shared, and updates the index of claims and the export's version.
     pub(super) fn change_ownership<T>(&mut self, id: DiskId, change: impl FnOnce(&mut Ownership) -> T) -> T {
         let before = self.disk(id).expect("the event was checked to name a disk").ownership.clone();
         let (mut after, position) = (before.clone(), self.state.position);
         let result = change(&mut after);
         for claim in after.claims_mut() {
             claim.hold = self.state.next_hold(claim);
+        }
+        if let Ownership::Migrating(migration) = &mut after
+            && let Some(source) = &mut migration.source
+        {
+            source.was_shared |= migration.destination.is_some();
         }
         if after != before {
             self.state.claims.replace(id, &before, &after);

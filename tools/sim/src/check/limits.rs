@@ -37,6 +37,7 @@ impl Meters {
             ToGateway::Install(_) => self.install(state),
             ToGateway::Submit(client, tag, ref io) => self.submit(now, client, tag, io),
             ToGateway::ClientExited(..)
+            | ToGateway::HangUp(_)
             | ToGateway::PrepareToStop
             | ToGateway::ForgetExited { .. }
             | ToGateway::Reply { .. }

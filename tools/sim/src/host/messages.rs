@@ -50,6 +50,8 @@ pub(crate) enum ToGateway {
     Install(Arc<View>),
     Open(ClientId, String, ClientIdentity),
     Submit(ClientId, u64, Io),
+    /// The client has hung up. The connection stays until it is closed, and may still have requests.
+    HangUp(ClientId),
     Close(ClientId, Ending),
     PrepareToStop,
     /// A process that has no connection to the export has ended.

@@ -77,6 +77,14 @@ impl World {
         }
     }
 
+    /// The client gives a connection up, and the gateway sees that ahead of the requests that it has yet to read.
+    pub(crate) fn hang_up_on_gateway(&mut self, id: ClientId) {
+        self.abandon_connection(id);
+        if let Some(&Connection { host, .. }) = self.connections.by_id.get(&id) {
+            self.enqueue(host, Input::Gateway(ToGateway::HangUp(id)));
+        }
+    }
+
     pub(crate) fn has_connection(&self, id: ClientId) -> bool {
         self.connections.by_id.contains_key(&id)
     }

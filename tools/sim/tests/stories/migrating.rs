@@ -1,9 +1,11 @@
 //! Reads at a migration's destination agree with each other before it has the disk, whatever the source does.
 
+use std::num::NonZeroU64;
+
 use paddock_gateway::{IoError, WaitReason};
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Event};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Thread, Traffic};
+use paddock_membership::{Command, Event, Limits};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Interception, Sim, Thread, Traffic};
 use paddock_wire::ReplyBody;
 
 use crate::ownership::monday_over_tcp;
@@ -15,6 +17,24 @@ fn open_at_destination(cluster: &mut Cluster, block: Block) -> Guest {
     cluster.command(Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(gateway)) });
     cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
     cluster.open(gateway, block)
+}
+
+fn cut_off(cluster: &mut Cluster, guest: Guest) -> [Interception; 3] {
+    [Traffic::Io, Traffic::Events, Traffic::Heartbeats]
+        .map(|traffic| cluster.intercept(traffic, &[guest.gateway], &cluster.nodes()))
+}
+
+/// Ends the cuts, and gives the gateway time to return. It sees none of the views in between.
+fn come_back(cluster: &mut Cluster, cuts: [Interception; 3]) {
+    for cut in cuts {
+        cluster.lose(cut);
+    }
+    cluster.run_for(cluster.lease() * 3);
+}
+
+fn cancel(cluster: &mut Cluster, block: Block) {
+    cluster.command(Command::Migrate { disk: block.disk, to: None });
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_none());
 }
 
 fn is_with_source(cluster: &Cluster, block: Block) -> bool {
@@ -128,8 +148,7 @@ fn a_guest_that_has_moved_and_only_reads_is_answered_no_more_once_its_disk_has_b
 fn a_write_that_a_fenced_source_holds_for_a_guest_that_has_ended_does_not_appear_at_the_destination() {
     let (mut cluster, source, block) = monday(Sim::new());
     let destination = open_at_destination(&mut cluster, block);
-    let cuts = [Traffic::Io, Traffic::Events, Traffic::Heartbeats]
-        .map(|traffic| cluster.intercept(traffic, &[source.gateway], &cluster.nodes()));
+    let cuts = cut_off(&mut cluster, source);
     cluster.begin_write(source, block, "tuesday");
     cluster.run_for(MOMENT);
     cluster.close(source);
@@ -146,8 +165,7 @@ fn a_write_that_a_fenced_source_holds_for_a_guest_that_has_ended_does_not_appear
 fn a_write_that_a_fenced_source_holds_for_a_guest_over_tcp_that_has_ended_unseen_does_not_appear_either() {
     let (mut cluster, source, block) = monday_over_tcp();
     let destination = open_at_destination(&mut cluster, block);
-    let cuts = [Traffic::Io, Traffic::Events, Traffic::Heartbeats]
-        .map(|traffic| cluster.intercept(traffic, &[source.gateway], &cluster.nodes()));
+    let cuts = cut_off(&mut cluster, source);
     cluster.begin_write(source, block, "tuesday");
     cluster.run_for(MOMENT);
     cluster.abandon(source);
@@ -172,8 +190,7 @@ fn read_again_after_source_has_returned(
     meanwhile: impl FnOnce(&mut Cluster, Block),
 ) -> &'static str {
     let destination = open_at_destination(&mut cluster, block);
-    let cuts = [Traffic::Io, Traffic::Events, Traffic::Heartbeats]
-        .map(|traffic| cluster.intercept(traffic, &[source.gateway], &cluster.nodes()));
+    let cuts = cut_off(&mut cluster, source);
     cluster.begin_write(source, block, "tuesday");
     cluster.run_for(MOMENT);
     end(&mut cluster, source);
@@ -182,11 +199,7 @@ fn read_again_after_source_has_returned(
     cluster.wait_until(|cluster| cluster.disk(block).ownership.destination().is_none());
     meanwhile(&mut cluster, block);
 
-    // So the source sees none of the views in between.
-    for cut in cuts {
-        cluster.lose(cut);
-    }
-    cluster.run_for(cluster.lease() * 3);
+    come_back(&mut cluster, cuts);
     let destination = open_at_destination(&mut cluster, block);
     cluster.read(destination, block)
 }
@@ -200,12 +213,110 @@ fn an_ended_guest_s_write_does_not_appear_while_the_destination_has_closed_the_d
 
 #[test]
 fn an_ended_guest_s_write_does_not_appear_after_a_migration_whose_destination_has_read_is_cancelled() {
-    let cancel = |cluster: &mut Cluster, block: Block| {
-        cluster.command(Command::Migrate { disk: block.disk, to: None });
+    for end in [Cluster::close, Cluster::hang_up_on_gateway] {
+        let read = read_again_after_source_has_returned(monday(Sim::new()), end, cancel);
+        assert_eq!(read, "monday", "the write has appeared");
+    }
+    assert_eq!(read_again_after_source_has_returned(monday_over_tcp(), Cluster::abandon, cancel), "monday");
+}
+
+#[test]
+fn an_ended_guest_s_write_does_not_appear_after_a_destination_that_has_read_is_evicted() {
+    let evict = |cluster: &mut Cluster, block: Block| {
+        let host = cluster.gateway_id(cluster.gateway(2));
+        cluster.command(Command::Evict { host, force: true });
         cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_none());
     };
-    let read = read_again_after_source_has_returned(monday(Sim::new()), Cluster::close, cancel);
-    expect_failure("the write has appeared", || assert_eq!(read, "monday", "the write has appeared"));
+    assert_eq!(read_again_after_source_has_returned(monday(Sim::new()), Cluster::close, evict), "monday");
+}
+
+/// The host in the middle never sees that it has been a source.
+#[test]
+fn an_ended_guest_s_first_write_at_a_destination_does_not_appear_after_the_next_destination_has_read() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let name_source = Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(source.gateway)) };
+    let gateway = cluster.gateway(2);
+    cluster.command(Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(gateway)) });
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
+    let moved = cluster.open_from(2, gateway, "web-1").unwrap();
+    cluster.close(source);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    let cuts = cut_off(&mut cluster, moved);
+    cluster.begin_write(moved, block, "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.abandon(moved);
+
+    cluster.command(name_source);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_some());
+    let next = cluster.open(source.gateway, block);
+    assert_eq!(cluster.read(next, block), "monday");
+    cluster.close(next);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.destination().is_none());
+    cancel(&mut cluster, block);
+
+    come_back(&mut cluster, cuts);
+    let guest = cluster.reconnect(moved, "web-1").unwrap();
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_running_guest_s_write_goes_on_after_a_migration_that_its_source_has_missed() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    let cuts = cut_off(&mut cluster, source);
+    let write = cluster.begin_write(source, block, "tuesday");
+    assert_eq!(cluster.read(destination, block), "monday");
+    cancel(&mut cluster, block);
+
+    come_back(&mut cluster, cuts);
+    assert!(cluster.finish(write).is_ok());
+    assert_eq!(cluster.read(source, block), "tuesday");
+}
+
+#[test]
+fn an_ended_guest_s_write_that_waits_for_the_disk_s_limit_does_not_appear_at_the_destination() {
+    const WRITES: u64 = 40;
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    let limits = Limits { operations_per_second: NonZeroU64::new(1), ..Limits::default() };
+    cluster.command(Command::LimitDisk { disk: block.disk, limits });
+    cluster.run_for(MOMENT);
+    let cuts = cut_off(&mut cluster, source);
+    for _ in 0..WRITES {
+        cluster.begin_write(source, block, "tuesday");
+    }
+    cluster.run_for(MOMENT);
+    cluster.hang_up_on_gateway(source);
+    assert_eq!(cluster.read(destination, block), "monday");
+
+    come_back(&mut cluster, cuts);
+    assert_eq!(cluster.read(destination, block), "monday");
+}
+
+#[test]
+fn an_ended_guest_s_write_that_was_still_in_its_socket_does_not_appear_at_the_destination() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.hang_up_on_gateway(source);
+    assert_eq!(cluster.read(destination, block), "monday");
+
+    cluster.begin_write(source, block, "tuesday");
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read(destination, block), "monday");
+}
+
+#[test]
+fn a_write_that_a_replaced_connection_delivers_after_the_destination_has_read_does_not_appear() {
+    let (mut cluster, replaced, block) = monday_over_tcp();
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.abandon(replaced);
+    let source = cluster.reconnect(replaced, "web-1").unwrap();
+    assert_eq!(cluster.read(destination, block), "monday");
+
+    cluster.begin_write(replaced, block, "tuesday");
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read(destination, block), "monday");
+    cluster.write(source, block, "wednesday");
 }
 
 #[test]
@@ -439,4 +550,121 @@ fn a_destination_whose_guest_ends_while_its_first_write_waits_lets_the_disk_go()
     let has_let_go = |cluster: &Cluster| cluster.disk(block).ownership.destination().is_none();
     assert!(cluster.comes_within(minutes(1), has_let_go), "the destination keeps its claim");
     assert_eq!(cluster.read(source, block), "monday");
+}
+
+#[test]
+fn a_destination_takes_no_disk_from_a_running_guest_for_the_write_of_one_that_has_ended() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    let cuts = cut_off(&mut cluster, destination);
+    cluster.begin_write(destination, block, "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.hang_up_on_gateway(destination);
+    cluster.write(source, block, "wednesday");
+
+    come_back(&mut cluster, cuts);
+    assert!(is_with_source(&cluster, block), "the disk has moved");
+    assert_eq!(cluster.read(source, block), "wednesday");
+}
+
+#[test]
+fn an_ended_guest_s_first_write_at_a_destination_does_not_appear_after_the_source_has_read() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    // This keeps the destination's claim connected.
+    let reader = cluster.open(destination.gateway, block);
+    let unheard = cluster.intercept(Traffic::Events, &cluster.nodes(), &[source.gateway]);
+    cluster.begin_write(destination, block, "tuesday");
+    cluster.wait_until(|cluster| cluster.state().is_switching_over(cluster.disk(block)));
+    cluster.close(destination);
+    assert_eq!(cluster.read(source, block), "monday");
+
+    cluster.release(unheard);
+    assert_eq!(cluster.read(reader, block), "monday");
+}
+
+/// No process can tell this from a run in which that guest still waits for its write.
+#[test]
+fn the_first_write_of_a_guest_over_tcp_that_has_ended_unseen_does_not_appear_after_the_source_has_read() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let reader = open_at_destination(&mut cluster, block);
+    cluster.close(reader);
+    let destination = cluster.open_from(2, reader.gateway, "web-1").unwrap();
+    let unheard = cluster.intercept(Traffic::Events, &cluster.nodes(), &[source.gateway]);
+    let write = cluster.begin_write(destination, block, "tuesday");
+    cluster.wait_until(|cluster| cluster.state().is_switching_over(cluster.disk(block)));
+    cluster.abandon(destination);
+    assert_eq!(cluster.read(source, block), "monday");
+
+    cluster.release(unheard);
+    let has_landed = !cluster.stalls(write) && cluster.finish(write).is_ok();
+    expect_failure("has landed", || assert!(!has_landed, "the write has landed"));
+}
+
+/// A destination is cut off for longer than its hold, with its first write waiting. The source's gateway restarts
+/// under its idle guest, which reconnects. Then comes `meanwhile`, and the destination returns.
+fn first_write_after_a_long_cut(meanwhile: impl FnOnce(&mut Cluster, Guest, Block)) -> Result<(), IoError> {
+    let (mut cluster, source, block) = monday(Sim::new());
+    cluster.command(Command::SetHold(cluster.lease()));
+    let destination = open_at_destination(&mut cluster, block);
+    let cuts = cut_off(&mut cluster, destination);
+    let write = cluster.begin_write(destination, block, "tuesday");
+    cluster
+        .wait_until(|cluster| cluster.disk(block).ownership.destination().is_some_and(|it| !it.protects()));
+    let source = restart_under(&mut cluster, source);
+    meanwhile(&mut cluster, source, block);
+
+    come_back(&mut cluster, cuts);
+    cluster.finish(write).map(drop)
+}
+
+/// The guest's gateway is killed, and is away for longer than a hold of one lease. Returns the new connection.
+fn restart_under(cluster: &mut Cluster, guest: Guest) -> Guest {
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.run_for(cluster.lease() * 4);
+    cluster.launch(guest.gateway);
+    cluster.reconnect(guest, "web-1").unwrap()
+}
+
+#[test]
+fn a_destination_that_was_cut_off_keeps_its_disk_however_the_source_s_idle_guest_loses_its_connection() {
+    let restart = |cluster: &mut Cluster, source, _| _ = restart_under(cluster, source);
+    let break_connection = |cluster: &mut Cluster, source, _| {
+        cluster.break_connection(source);
+        cluster.run_for(cluster.lease() * 4);
+        cluster.reconnect(source, "web-1").unwrap();
+    };
+    assert_eq!(first_write_after_a_long_cut(restart), Ok(()));
+    assert_eq!(first_write_after_a_long_cut(break_connection), Ok(()));
+}
+
+/// The source sees the same when the destination's host has died, and a new guest is started in its place.
+#[test]
+fn a_destination_that_was_cut_off_loses_its_disk_to_a_client_that_closes_it_at_the_source_and_opens_it_anew()
+{
+    let open_anew = |cluster: &mut Cluster, source, block| {
+        cluster.disconnect(source);
+        cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+        cluster.reconnect(source, "web-1").unwrap();
+    };
+    assert_eq!(first_write_after_a_long_cut(open_anew), Err(IoError::Fenced));
+}
+
+#[test]
+fn a_source_that_hangs_up_on_a_guest_over_tcp_for_a_destination_s_read_keeps_its_disk() {
+    let (mut cluster, source, block) = monday_over_tcp();
+    cluster.command(Command::SetHold(cluster.lease()));
+    let destination = open_at_destination(&mut cluster, block);
+    let cuts = cut_off(&mut cluster, source);
+    cluster.begin_write(source, block, "tuesday");
+    cluster.abandon(source);
+    assert_eq!(cluster.read(destination, block), "monday");
+    cluster.stop(destination.gateway, Ending::Kill);
+    come_back(&mut cluster, cuts);
+    cluster.run_for(cluster.lease() * 4);
+
+    let source = cluster.reconnect(source, "web-1").unwrap();
+    cluster.write(source, block, "tuesday");
+    cluster.launch(destination.gateway);
+    assert!(cluster.reconnect(destination, "web-1").is_ok(), "the destination was barred");
 }
