@@ -24,7 +24,10 @@ late one could hit a guest on another host, which the operator never meant.
 
 ## Test
 
-`a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted`, `a_readmission_calls_off_a_forced_eviction_that_is_still_on_its_way`
+`a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted_by_force`, `a_readmission_calls_off_a_forced_eviction_that_is_still_on_its_way`
+
+The two runs above are `a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted`, which is expected to fail, and
+`a_late_eviction_spares_a_guest_that_was_started_in_place_of_the_one_that_its_caller_saw`. One function makes the log of both.
 
 ## Attack
 

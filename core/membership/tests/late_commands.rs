@@ -3,6 +3,7 @@
 mod cluster;
 
 use cluster::{Cluster, GIB, id, seconds};
+use paddock_known_issue::expect_failure;
 use paddock_membership::{
     Access, Caller, Command, Entry, Event, Intent, Outcome, Proposal, Provenance, Refusal,
 };
@@ -236,8 +237,32 @@ fn a_late_copy_of_a_revocation_or_withdrawal_spares_the_token_that_was_made_afte
     }
 }
 
+/// A plain eviction is given, the host lists a new client in place of its old one, and the eviction arrives.
+fn evict_late_after_a_change_of_clients() -> Result<(), Refusal> {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let g1 = cluster.hello("g1", 1);
+    cluster.list_clients(g1, &[1]).unwrap();
+    let eviction = cluster.give(Command::Evict { host: g1.gateway, force: false });
+
+    cluster.list_clients(g1, &[2]).unwrap();
+
+    cluster.deliver(&eviction)
+}
+
+#[test]
+fn a_late_eviction_spares_a_guest_that_was_started_in_place_of_the_one_that_its_caller_saw() {
+    assert_eq!(evict_late_after_a_change_of_clients(), Err(Refusal::Overtaken));
+}
+
+/// The log is the same as in the test above, so no rule passes both.
 #[test]
 fn a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted() {
+    let outcome = evict_late_after_a_change_of_clients();
+    expect_failure("the eviction is refused", || assert!(outcome.is_ok(), "the eviction is refused"));
+}
+
+#[test]
+fn a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted_by_force() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let g1 = cluster.hello("g1", 1);
     cluster.list_clients(g1, &[1]).unwrap();
