@@ -110,7 +110,7 @@ The unchanged checker ran all 34 scenarios, and the eight with loss of power, tw
 | Commit | Seeds | Held | Did not |
 | --- | --- | --- | --- |
 | `68309b4` | 7101 and 7201 | 39 of 42 | `requests` and `full_stores`, as before. `wait_means_three_copies` broke V50, which was [new, and is fixed](bugs/late-heartbeat-passes-for-a-fresh-one.md). |
-| `281d9e9`, after the last change to a node or a gateway | 7301 and 7401 | 39 of 42 | `requests` and `minority_with_two_replicas`, as before. `mix_with_moves` with loss of power broke V6, V23, V29 and V52, which is [open](bugs/cut-off-destination-is-barred.md). |
+| `281d9e9`, after the last change to a node or a gateway | 7301 and 7401 | 39 of 42 | `requests` and `minority_with_two_replicas`, as before. `mix_with_moves` with loss of power broke V6, V23, V29 and V52, because [the checker's own guest took the disk](bugs/cut-off-destination-is-barred.md). |
 
 `minority_with_two_replicas` and `full_stores` each held in one of the two by chance: their causes remain.
 
