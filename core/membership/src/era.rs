@@ -15,6 +15,11 @@ const TERM_BITS: u32 = 32;
 /// A generation or an id has its era above this many bits.
 const NUMBER_BITS: u32 = 40;
 
+/// More quorums than this are never forced without a node's hearing of any.
+const MAX_UNSEEN_ERAS: u64 = 1 << 8;
+/// Room for the elections that one may take, for each entry up to the last revocation.
+const TERMS_PER_POSITION: u64 = 1 << 8;
+
 /// Grows with each forced quorum. A cluster begins in era 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era(u64);
@@ -56,6 +61,16 @@ pub(crate) struct EraStart {
 impl State {
     pub fn era(&self) -> Era {
         self.era_at(self.position)
+    }
+
+    /// The highest term that a node with this state takes from a message. A revoked node could otherwise use up all
+    /// terms, by way of a voter that has not heard of the revocation.
+    ///
+    /// It can still bring that voter to this very term, and the others then follow. So the limit rises with each
+    /// revocation, which leaves them room to elect a leader. That leader's first entry begins a later era.
+    pub fn highest_credible_term(&self) -> u64 {
+        let room = self.last_revocation().0.saturating_mul(TERMS_PER_POSITION);
+        Era(self.era().0 + MAX_UNSEEN_ERAS).next_term().saturating_add(room)
     }
 
     /// The era of this history's entry at `position`, which must be no later than the state's own.

@@ -168,7 +168,7 @@ impl Worker {
     fn read_links(&mut self, now: Time) {
         while let Some(event) = self.links.poll() {
             match event {
-                LinkEvent::Reply { from, frame } => match Reply::decode(frame) {
+                LinkEvent::Reply { from, frame, .. } => match Reply::decode(frame) {
                     Ok(reply) => self.core.reply(now, from, reply),
                     Err(error) => tracing::warn!(node = %from, "ignored a reply: {error}"),
                 },

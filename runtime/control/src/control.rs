@@ -121,13 +121,16 @@ impl<M: ControlMachine> ControlThread<M> {
     }
 
     fn handle_link_event(&mut self, now: Time, event: LinkEvent) {
-        let (from, frame) = match event {
-            LinkEvent::Request { from, frame, .. } => (from, frame),
-            LinkEvent::Reply { from, frame } => (Peer::Node(from), frame),
+        let (from, serial, frame) = match event {
+            LinkEvent::Request { from, serial, frame, .. } => (from, serial, frame),
+            LinkEvent::Reply { from, serial, frame } => (Peer::Node(from), serial, frame),
             LinkEvent::Lost { peer, .. } => return self.handle(now, ToControl::Disconnected(peer)),
             LinkEvent::Down(_) => return,
         };
         match Message::decode(&frame) {
+            Ok(message) if matches!(from, Peer::Node(_)) && message.claimed_serial() > serial.0 => {
+                self.links.disconnect(from, &"it claims a later credential than it has shown; restart it");
+            }
             Ok(message) => self.handle(now, ToControl::Message(from, message)),
             Err(error) => self.links.disconnect(from, &error),
         }

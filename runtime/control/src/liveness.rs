@@ -86,7 +86,7 @@ impl<M: ControlMachine> LivenessThread<M> {
         let now = self.plane.clock.now();
         let (from, frame) = match event {
             LinkEvent::Request { from, frame, .. } => (from, frame),
-            LinkEvent::Reply { from, frame } => (Peer::Node(from), frame),
+            LinkEvent::Reply { from, frame, .. } => (Peer::Node(from), frame),
             LinkEvent::Lost { peer, loss } => {
                 let loss = match loss {
                     Loss::Refused => LinkLoss::Refused,

@@ -95,6 +95,13 @@ impl RaftNode {
         self.participation = Participation::Recovering;
     }
 
+    /// Gives up an election, or the lead.
+    pub(crate) fn stop_leading(&mut self) {
+        if self.library.role() != RaftRole::Follower {
+            self.library.step_down(self.term());
+        }
+    }
+
     /// Gives up an election or a term in which the voter's word so far could still decide something.
     pub(crate) fn stop_counting_on(&mut self, voter: NodeId) {
         if self.library.counts_on(voter) {

@@ -4,9 +4,7 @@ use std::mem;
 
 use paddock_consensus::{Exit, Tuning};
 use paddock_known_issue::expect_failure;
-use paddock_learner::message::{Newcomers, RaftKind, RaftMessage, Statement};
-use paddock_membership::VoterBoot;
-use paddock_types::{GatewayId, Peer};
+use paddock_types::GatewayId;
 
 use crate::cluster::{Cluster, creation};
 use crate::{LEASE, millis, seconds};
@@ -256,40 +254,6 @@ fn a_new_host_with_a_copy_of_the_first_host_s_drive_revokes_it_before_it_votes()
     cluster.start([2]);
     cluster.wait(seconds(3), "it votes", |cluster| cluster.process(2).control.leader().is_some());
     assert!(cluster.newest.is_revoked("node/n2", 1));
-}
-
-#[test]
-fn a_revoked_node_does_not_shut_voters_out_by_way_of_one_that_never_heard_of_the_revocation() {
-    let mut cluster = Cluster::of(4, 3);
-    cluster.run_for(seconds(1));
-    let voters = cluster.voters();
-    let (behind, revoked) = (voters[1], cluster.all().find(|host| !voters.contains(host)).unwrap());
-    cluster.cut_off(&[behind]);
-    cluster.power_off([revoked]);
-    cluster.hosts[revoked].serial = 2;
-    cluster.start([revoked]);
-    let subject = format!("node/n{revoked}");
-    cluster.wait(LEASE, "its first host is revoked", |cluster| cluster.newest.is_revoked(&subject, 1));
-
-    let boot = VoterBoot { serial: u64::MAX, number: 0 };
-    let newcomers = Newcomers::from_iter(cluster.all().map(|host| (cluster.id(host), boot)));
-    let message = RaftMessage {
-        kind: RaftKind::HeartbeatReply,
-        term: 1,
-        log_term: 0,
-        index: 0,
-        commit: 0,
-        commit_term: 0,
-        reject: false,
-        reject_hint: 0,
-        is_leadership_transfer: false,
-        entries: Vec::new(),
-    };
-    let (from, lie) = (Peer::Node(cluster.id(revoked)), Statement::Raft { message, boot, newcomers });
-    cluster.tell(behind, |process, now| process.control.receive(now, from, lie.into()));
-    cluster.cuts.clear();
-    cluster.run_for(LEASE * 2);
-    expect_failure("the event is ordered", move || cluster.create_disk(voters[0], "later"));
 }
 
 /// Voter 1 is cut off just after the quorum is forced, and so misses the revocation.

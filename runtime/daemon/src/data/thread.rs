@@ -134,13 +134,13 @@ impl DataThread<'_> {
 
     fn handle_link_event(&mut self, event: LinkEvent) {
         match event {
-            LinkEvent::Request { link, from, frame } => match Request::decode(frame) {
+            LinkEvent::Request { link, from, frame, .. } => match Request::decode(frame) {
                 Ok(request) => {
                     self.inputs.push(ToReplica::Request(Caller { link: link.0, peer: from }, request))
                 }
                 Err(error) => self.links.disconnect(from, &error),
             },
-            LinkEvent::Reply { from, frame } => match Reply::decode(frame) {
+            LinkEvent::Reply { from, frame, .. } => match Reply::decode(frame) {
                 Ok(reply) => self.inputs.push(ToReplica::Reply(from, reply)),
                 Err(error) => self.links.disconnect(Peer::Node(from), &error),
             },

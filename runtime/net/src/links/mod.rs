@@ -22,6 +22,7 @@ use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
+use paddock_credentials::Serial;
 use paddock_types::{NodeId, Peer};
 use tracing::{debug, warn};
 
@@ -69,10 +70,10 @@ pub struct LinkId(pub u64);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum LinkEvent {
-    /// A frame on a link that the peer dialed.
-    Request { link: LinkId, from: Peer, frame: Bytes },
+    /// A frame on a link that the peer dialed. `serial` is that of the credential which it showed.
+    Request { link: LinkId, from: Peer, serial: Serial, frame: Bytes },
     /// A frame on a link that this thread dialed.
-    Reply { from: NodeId, frame: Bytes },
+    Reply { from: NodeId, serial: Serial, frame: Bytes },
     /// A link to the node failed or could not be made. Frames sent before this event may be lost.
     Down(NodeId),
     /// The link on which the peer was last heard is gone, whichever side dialed it, or a dial failed. This is
@@ -247,15 +248,16 @@ impl Links {
         let (link, from) = match &mut entry.phase {
             Phase::Waiting | Phase::Connecting(_) => return Ok(()),
             Phase::Handshaking(link) => (link, None),
-            Phase::Open { link, peer, .. } => (link, Some(*peer)),
+            Phase::Open { link, peer, identity } => (link, Some((*peer, identity.serial))),
         };
         let earlier = self.events.len();
         let more = link.read(&mut self.buffers, |frame| {
             // A frame before the handshake's end is an error: nothing has been sent to the peer yet, and its
             // identity has not been checked.
-            self.events.push_back(match (entry.side, from.ok_or(LinkError::Malformed)?) {
-                (Side::Dialed(_), Peer::Node(from)) => LinkEvent::Reply { from, frame },
-                (_, from) => LinkEvent::Request { link: id, from, frame },
+            let (from, serial) = from.ok_or(LinkError::Malformed)?;
+            self.events.push_back(match (entry.side, from) {
+                (Side::Dialed(_), Peer::Node(from)) => LinkEvent::Reply { from, serial, frame },
+                (_, from) => LinkEvent::Request { link: id, from, serial, frame },
             });
             Ok(())
         })?;
@@ -264,7 +266,7 @@ impl Links {
         }
         entry.readable = more || entry.hung_up;
         entry.schedule_read(id, &mut self.to_read);
-        let Some(from) = from else { return self.finish_handshake(id) };
+        let Some((from, _)) = from else { return self.finish_handshake(id) };
         if self.events.len() > earlier {
             entry.count_received(self.events.len() - earlier);
             self.last_heard_on.insert(from, id);

@@ -37,8 +37,10 @@ impl Links {
         }
         share.reads -= 1;
         entry.in_to_read = false;
-        let Phase::Open { link, .. } = &mut entry.phase else { unreachable!("a gateway's link is open") };
-        let mut outcome = Ok(());
+        let Phase::Open { link, identity, .. } = &mut entry.phase else {
+            unreachable!("a gateway's link is open")
+        };
+        let (serial, mut outcome) = (identity.serial, Ok(()));
         if entry.waiting.is_empty() {
             let max_bytes = self.lane.max_gateway_frame_bytes();
             let read = link.read(&mut self.buffers, |frame| {
@@ -62,6 +64,7 @@ impl Links {
         self.events.extend(entry.waiting.drain(..count).map(|frame| LinkEvent::Request {
             link: id,
             from,
+            serial,
             frame,
         }));
         if count > 0 {

@@ -20,7 +20,7 @@ pub struct Released {
 impl Links {
     /// Takes over a connection from the [`Listener`](crate::Listener).
     pub fn add_accepted(&mut self, Accepted { link, identity, peer: from, mut early }: Accepted) {
-        let id = self.next_id;
+        let (id, serial) = (self.next_id, identity.serial);
         self.next_id.0 += 1;
         let mut entry = Entry::new(
             Side::Accepted,
@@ -32,7 +32,12 @@ impl Links {
         }
         self.take_over(Released { id, entry: Box::new(entry) });
         if self.has(id) {
-            self.events.extend(early.into_iter().map(|frame| LinkEvent::Request { link: id, from, frame }));
+            self.events.extend(early.into_iter().map(|frame| LinkEvent::Request {
+                link: id,
+                from,
+                serial,
+                frame,
+            }));
         }
     }
 

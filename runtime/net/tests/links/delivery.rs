@@ -117,8 +117,8 @@ fn a_contact_is_known_by_name_once_it_has_answered_and_its_link_is_used_again() 
     let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
 
     gateway.links.send_to_address(node.address, |_| Bytes::from("who is there?"));
-    let answer = LinkEvent::Reply { from: node.id, frame: Bytes::from("who is there?") };
-    wait_until("the contact answers", || gateway.turn().contains(&answer));
+    let is_answer = |event: &LinkEvent| matches!(event, LinkEvent::Reply { from, frame, .. } if *from == node.id && frame == "who is there?");
+    wait_until("the contact answers", || gateway.turn().iter().any(is_answer));
     gateway.links.send_to_peer(Peer::Node(node.id), None, |_| Bytes::from("again"));
 
     assert_eq!(gateway.replies(1).unwrap(), ["again"]);

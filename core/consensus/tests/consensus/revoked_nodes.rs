@@ -1,0 +1,200 @@
+//! A node that was revoked lies to a voter that has not heard of that.
+
+use std::sync::Arc;
+
+use paddock_known_issue::expect_failure;
+use paddock_learner::message::{Newcomers, RaftKind, RaftMessage, Statement};
+use paddock_membership::{Entry, Proposal, ProposalId, VoterBoot};
+use paddock_types::{Peer, Position};
+
+use crate::cluster::{Cluster, creation};
+use crate::{LEASE, seconds};
+
+const LAST_BOOT: VoterBoot = VoterBoot { serial: u64::MAX, number: 0 };
+
+#[test]
+fn a_revoked_node_does_not_shut_voters_out_by_way_of_one_that_never_heard_of_the_revocation() {
+    let mut scene = Scene::after_revocation();
+    let newcomers = scene.last_boots(scene.cluster.all());
+    scene.lie(Statement::Raft { message: raft(RaftKind::HeartbeatReply, 1), boot: LAST_BOOT, newcomers });
+    scene.cluster.cuts.clear();
+    scene.cluster.run_for(LEASE * 2);
+    scene.cluster.create_disk(scene.informed[0], "later");
+}
+
+#[test]
+fn false_boots_stop_no_voter_and_no_lease_and_end_once_their_receiver_has_heard_of_the_revocation() {
+    for restarts in [false, true] {
+        let mut scene = Scene::after_revocation();
+        let newcomers = scene.last_boots(scene.informed);
+        scene.lie(Statement::Raft {
+            message: raft(RaftKind::HeartbeatReply, 1),
+            boot: scene.boot,
+            newcomers,
+        });
+        let Scene { mut cluster, behind, informed, .. } = scene;
+        cluster.run_for(seconds(1));
+        if restarts {
+            cluster.kill([behind]);
+            cluster.start([behind]);
+        }
+
+        cluster.cuts.clear();
+        for _ in 0..100 {
+            cluster.run_for(LEASE / 50);
+            let works =
+                |host: usize| cluster.hosts[host].note.is_some() && cluster.process(host).lease > cluster.now;
+            assert!(informed.into_iter().all(works), "a voter was stopped");
+        }
+
+        cluster.settle(seconds(5));
+        cluster.power_off([informed[0]]);
+        cluster.create_disk(behind, "with-its-vote");
+    }
+}
+
+#[test]
+fn a_voter_is_not_elected_for_entries_that_a_revoked_node_gave_it() {
+    let mut scene = Scene::after_revocation();
+    let (last, term) = (scene.last_entry(), scene.last_entry().term + 100);
+    let message = RaftMessage {
+        index: last.position.0,
+        log_term: last.term,
+        entries: vec![forged_entry(last.position.next(), term)],
+        ..raft(RaftKind::Append, term)
+    };
+    scene.lie(Statement::Raft { message, boot: scene.boot, newcomers: Newcomers::new() });
+    let Scene { mut cluster, behind, informed, .. } = scene;
+    cluster.run_for(seconds(1));
+
+    // It asks for a vote while nobody leads, and before it can fetch anything.
+    let leader = cluster.leader();
+    let follower = informed.into_iter().find(|&host| host != leader).unwrap();
+    cluster.power_off([leader]);
+    cluster.run_for(seconds(3));
+    cluster.cuts.clear();
+    cluster.hosts[follower].loses_entries = true;
+    cluster.run_for(seconds(3));
+    cluster.hosts[follower].loses_entries = false;
+
+    cluster.create_disk(behind, "later");
+    assert!(cluster.newest.disk_named("forged").is_none());
+}
+
+#[test]
+fn a_revoked_node_does_not_use_up_the_terms_by_way_of_a_voter_that_is_behind() {
+    let mut scene = Scene::after_revocation();
+    let highest_taken = scene.cluster.process(scene.behind).control.view().unwrap().highest_credible_term();
+    for term in [highest_taken, u64::MAX] {
+        let message = raft(RaftKind::Heartbeat, term);
+        scene.lie(Statement::Raft { message, boot: scene.boot, newcomers: Newcomers::new() });
+    }
+
+    scene.cluster.cuts.clear();
+    scene.cluster.run_for(LEASE);
+    scene.cluster.settle(seconds(5));
+    scene.cluster.create_disk(scene.behind, "later");
+}
+
+#[test]
+fn a_voter_that_is_behind_installs_no_entry_that_a_revoked_node_calls_committed() {
+    let mut scene = Scene::after_revocation();
+    let entries = scene.forged_entries();
+    expect_failure("two entries were installed at one position", move || scene.lie(entries));
+}
+
+/// Why the test above cannot pass: in this run the sender is honest, and the voter must believe it.
+#[test]
+fn a_voter_that_is_behind_cannot_tell_a_revoked_node_from_the_only_one_that_it_can_reach() {
+    let (revoked, mut honest) = (Scene::after_revocation(), Scene::before_revocation());
+    honest.cluster.create_disk(honest.informed[0], "true");
+    let [one, other] = [&revoked, &honest].map(|scene| &scene.cluster.hosts[scene.behind]);
+    assert!((&one.file, one.note) == (&other.file, other.note), "the voter can tell");
+
+    let Scene { mut cluster, behind, liar, .. } = honest;
+    cluster.cuts.retain(|&(from, to)| ![from, to].contains(&liar));
+    let from = Peer::Node(cluster.id(liar));
+    let (entries, head) = (cluster.newest.entries_after(cluster.position(behind)), cluster.newest.position());
+    cluster.tell(behind, |process, now| {
+        process.control.receive(now, from, Statement::Entries { entries, head }.into())
+    });
+    assert!(cluster.process(behind).control.view().unwrap().disk_named("true").is_some());
+}
+
+/// Three voters, of which one is cut off, and one more node.
+struct Scene {
+    cluster: Cluster,
+    behind: usize,
+    informed: [usize; 2],
+    liar: usize,
+    /// The true boot of the liar's first host.
+    boot: VoterBoot,
+}
+
+impl Scene {
+    fn before_revocation() -> Self {
+        let mut cluster = Cluster::of(4, 3);
+        cluster.run_for(seconds(1));
+        let voters = cluster.voters();
+        let (behind, liar) = (voters[1], cluster.all().find(|host| !voters.contains(host)).unwrap());
+        let boot = cluster.newest.member(cluster.id(liar)).unwrap().voter_boot.0;
+        cluster.cut_off(&[behind]);
+        Self { cluster, behind, informed: [voters[0], voters[2]], liar, boot }
+    }
+
+    /// Another host has replaced the liar.
+    fn after_revocation() -> Self {
+        let mut scene = Self::before_revocation();
+        let Self { cluster, liar, .. } = &mut scene;
+        cluster.power_off([*liar]);
+        cluster.hosts[*liar].serial = 2;
+        cluster.start([*liar]);
+        let subject = format!("node/n{liar}");
+        cluster.wait(LEASE, "its first host is revoked", |cluster| cluster.newest.is_revoked(&subject, 1));
+        scene
+    }
+
+    fn lie(&mut self, lie: Statement) {
+        let from = Peer::Node(self.cluster.id(self.liar));
+        self.cluster.tell(self.behind, |process, now| process.control.receive(now, from, lie.into()));
+    }
+
+    fn last_boots(&self, hosts: impl IntoIterator<Item = usize>) -> Newcomers {
+        hosts.into_iter().map(|host| (self.cluster.id(host), LAST_BOOT)).collect()
+    }
+
+    /// The last that the voter which is behind has installed.
+    fn last_entry(&self) -> Arc<Entry> {
+        let view = self.cluster.process(self.behind).control.view().unwrap();
+        view.entries_after(Position(view.position().0 - 1))[0].clone()
+    }
+
+    fn forged_entries(&self) -> Statement {
+        let last = self.last_entry();
+        let head = last.position.next();
+        Statement::Entries { entries: vec![forged_entry(head, last.term)], head }
+    }
+}
+
+fn forged_entry(position: Position, term: u64) -> Arc<Entry> {
+    Arc::new(Entry {
+        position,
+        term,
+        proposals: vec![Proposal { id: ProposalId(7), event: creation("forged") }],
+    })
+}
+
+fn raft(kind: RaftKind, term: u64) -> RaftMessage {
+    RaftMessage {
+        kind,
+        term,
+        log_term: 0,
+        index: 0,
+        commit: 0,
+        commit_term: 0,
+        reject: false,
+        reject_hint: 0,
+        is_leadership_transfer: false,
+        entries: Vec::new(),
+    }
+}
