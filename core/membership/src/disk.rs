@@ -22,6 +22,8 @@ pub struct Disk {
     pub generation: Generation,
     /// The process that may write: the owner's gateway, or a node that runs the disk's background jobs.
     pub attachment: Option<Attachment>,
+    /// The host that last attached it for a client.
+    pub last_host: Option<GatewayId>,
     /// An attachment ended without quiescing, and no consistency check has finished since. The disk may
     /// therefore have orphan writes (unclean-disk rule).
     pub unclean: bool,

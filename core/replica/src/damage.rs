@@ -103,8 +103,8 @@ fn add_fairly(list: &mut Vec<BlockId>, block: BlockId, state: &State) {
     list.push(block);
     if list.len() > BlockId::MAX_LISTED {
         let lineage = |index: usize| state.layer(list[index].object.layer).map(|layer| layer.lineage);
-        // No host can write a detached disk, whereas any can write a free one and release it.
-        let host = |disk: &Disk| (disk.attached_to(), disk.access == Access::Nobody);
+        // A disk counts against its last writer, also once that has released it. No host can write a detached one.
+        let host = |disk: &Disk| (disk.last_host, disk.access == Access::Nobody);
         let of_host = largest_group(0..list.len(), |index| state.disk_of(lineage(index)?).map(host));
         let last = largest_group(of_host, lineage).pop().expect("no group is empty");
         list.remove(last);

@@ -11,6 +11,7 @@ impl Change<'_> {
         require(self.state.may_attach(disk, to))?;
         let completes_migration = self.state.may_switch_over(disk, to);
         self.begin_generation(id, to, replaces)?;
+        self.disk_mut(id).last_host = Some(to.gateway);
         if completes_migration {
             self.complete_migration(id);
         }

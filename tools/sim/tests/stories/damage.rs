@@ -1,7 +1,6 @@
 //! A block with no good copy reads as an error until it is overwritten, and holds up nothing else (promise 7).
 
 use paddock_gateway::IoError;
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Access, BlockId, Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BYTES};
@@ -73,11 +72,10 @@ fn damage_that_a_host_forges_on_disks_that_it_releases_does_not_hide_a_detached_
     assert!(stays_listed_among_forgeries(detach, Cluster::close), "the forged damage has hidden the real");
 }
 
-/// The host could as well open that disk, and overwrite the block.
 #[test]
 fn damage_that_a_host_forges_on_disks_that_it_releases_does_not_hide_a_free_disk_s_lost_block() {
     let stays_listed = stays_listed_among_forgeries(|cluster, guest, _| cluster.close(guest), Cluster::close);
-    expect_failure("has hidden the real", || assert!(stays_listed, "the forged damage has hidden the real"));
+    assert!(stays_listed, "the forged damage has hidden the real");
 }
 
 /// A victim's block is lost, and then a host forges damage on as many disks as a node lists blocks. The arguments say
