@@ -22,15 +22,15 @@ use std::time::{Duration, Instant};
 pub use config::AdminConfig;
 use contacts::Contacts;
 use http::Method;
-use paddock_credentials::{Credential, RevokedNodes};
+use paddock_credentials::{Credential, RevokedNodes, Serial};
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
-use transport::{Request, Transport};
+use transport::{Answers, Request, Transport};
 
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
-    Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Kind, KnownCredentials, Limits, Location, Loss,
+    Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Health, Kind, KnownCredentials, Limits, Location, Loss,
     MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem,
     Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
@@ -98,9 +98,22 @@ impl Client {
         &self.socket
     }
 
-    /// Without a quorum this is the newest that any node knows, and [`Status::quorum`] is false.
+    /// Without a quorum this is the newest that any node knows, and [`Status::quorum`] is false. So it is if
+    /// a node answers alone that should not, whatever it says.
     pub fn status(&self) -> Result<Status> {
-        self.current_or_last_known("/status", |status: &Status| (status.quorum, status.epoch))
+        let (status, is_unconfirmed) =
+            self.current_or_last_known("/status", |status: &Status| (status.quorum, status.epoch))?;
+        if !is_unconfirmed {
+            return Ok(status);
+        }
+        let verdict = "The cluster has no quorum, or cannot be reached. The rest is one node's word, which no other confirms.";
+        Ok(Status {
+            quorum: false,
+            settled: false,
+            health: Health::Stalled,
+            verdict: verdict.to_owned(),
+            ..status
+        })
     }
 
     /// Waits until the cluster is settled, judging only by heartbeats that were sent since the call began.
@@ -264,13 +277,17 @@ impl Client {
     }
 
     /// The highest serial that any node knows, if one answers. It needs no quorum.
+    ///
+    /// A node that answers alone may be revoked, and is believed only up to the clock. It could otherwise have a
+    /// credential made that no revocation covers.
     pub fn highest_serial(&self) -> Option<u64> {
         let request = Request::get("/self/credentials");
-        let answers = self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_TIMEOUT));
-        answers
+        let Answers { bodies, is_unconfirmed } = self.ask_all(&request);
+        let limit = if is_unconfirmed { Serial::now().0 } else { u64::MAX };
+        bodies
             .iter()
             .flat_map(|answer| parse::<KnownCredentials>(answer))
-            .map(|known| known.highest_serial)
+            .map(|known| known.highest_serial.min(limit))
             .max()
     }
 
@@ -292,30 +309,35 @@ impl Client {
     /// told, since without a quorum there is no knowing which can reach the voters.
     pub fn force_quorum(&self, seen: &ForceQuorum) -> Result<()> {
         let request = Request::new(Method::POST, "/self/force-quorum").with(seen);
-        let told = self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_TIMEOUT));
+        let told = self.ask_all(&request).bodies;
         if told.is_empty() { self.ask(&self.contacts, &request, NODE_TIMEOUT) } else { Ok(()) }
     }
 
     fn node_as_last_known(&self, name: &str) -> Result<Node> {
-        let nodes = self.current_or_last_known("/nodes", Vec::<Node>::len)?;
+        let (nodes, _) = self.current_or_last_known("/nodes", Vec::<Node>::len)?;
         nodes.into_iter().find(|node| node.name == name).ok_or_else(|| Problem::no_such_node(name))
     }
 
-    /// Falls back, if no node has a quorum, on the most recent of the states that the nodes last knew.
+    /// Falls back, if no node has a quorum, on the most recent of the states that the nodes last knew. Also returns
+    /// whether that [is unconfirmed](Answers::is_unconfirmed).
     fn current_or_last_known<T: DeserializeOwned, K: Ord>(
         &self,
         path: &str,
         recency: fn(&T) -> K,
-    ) -> Result<T> {
+    ) -> Result<(T, bool)> {
         match self.ask(&self.contacts, &Request::get(path), QUORUM_TIMEOUT) {
             Err(problem) if problem.kind == Kind::Unreachable => {
                 let request = Request::get(format!("{path}?last_known=true"));
-                let answers =
-                    self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_TIMEOUT));
-                answers.iter().flat_map(|answer| parse(answer)).max_by_key(recency).ok_or(problem)
+                let Answers { bodies, is_unconfirmed } = self.ask_all(&request);
+                let newest = bodies.iter().flat_map(|answer| parse(answer)).max_by_key(recency);
+                Ok((newest.ok_or(problem)?, is_unconfirmed))
             }
-            answer => answer,
+            answer => Ok((answer?, false)),
         }
+    }
+
+    fn ask_all(&self, request: &Request) -> Answers {
+        self.runtime.block_on(self.transport.ask_all(&self.contacts, request, NODE_TIMEOUT))
     }
 
     fn ask_node<T: DeserializeOwned>(&self, node: &Node, request: &Request) -> Result<T> {

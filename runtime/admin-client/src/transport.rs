@@ -67,6 +67,13 @@ pub(crate) struct Request {
     seen: Option<u64>,
 }
 
+/// What several nodes have said, without a quorum.
+pub(crate) struct Answers {
+    pub(crate) bodies: Vec<Bytes>,
+    /// No two nodes agree on who is revoked, although there should be two. So a revoked one may have answered.
+    pub(crate) is_unconfirmed: bool,
+}
+
 /// Why one node could not answer for the cluster, so that another has to be asked.
 enum NodeFailure {
     NoResponse(String),
@@ -236,20 +243,15 @@ impl Transport {
     }
 
     /// Asks many nodes at once, and returns the answers that come in time.
-    pub(crate) async fn ask_all(
-        &self,
-        contacts: &Contacts,
-        request: &Request,
-        timeout: Duration,
-    ) -> Vec<Bytes> {
-        self.inquire_if_due().await;
+    pub(crate) async fn ask_all(&self, contacts: &Contacts, request: &Request, timeout: Duration) -> Answers {
+        let is_unconfirmed = !self.inquire_if_due().await && self.needs_two_witnesses();
         let addresses = contacts.in_order();
         let attempts = addresses
             .iter()
             .take(MAX_BROADCAST_NODES)
             .map(|address| time::timeout(timeout, self.attempt(contacts, address, request)));
         let outcomes = futures_util::future::join_all(attempts).await;
-        outcomes.into_iter().flatten().flatten().flatten().collect()
+        Answers { bodies: outcomes.into_iter().flatten().flatten().flatten().collect(), is_unconfirmed }
     }
 
     /// Asks one node. The inner result is the cluster's answer, which may be a refusal.

@@ -25,13 +25,13 @@ pub(crate) fn load(config: &Config, credential: &Credential) -> Arc<RevokedNodes
     Arc::new(RevokedNodes::load(&folder, credential.authority()))
 }
 
-/// Finds out what a gateway has missed, which has no log of its own. If the cluster had enough voters when the gateway
-/// last ran, this waits until two nodes agree: one that answers alone has no quorum, or is revoked.
-pub(crate) async fn catch_up(mut inquiry: Inquiry, known_voters: usize) {
+/// Finds out what a gateway has missed, which has no log of its own. If it knows of enough nodes, this waits until two
+/// agree: one that answers alone can serve no disk, or is revoked.
+pub(crate) async fn catch_up(mut inquiry: Inquiry, known_nodes: usize) {
     loop {
         let round = tokio::task::spawn_blocking(move || (inquiry.run_round(), inquiry));
         let (is_conclusive, rest) = round.await.expect("a panic ends the process");
-        if is_conclusive || known_voters < MIN_VOTERS_FOR_TWO_WITNESSES {
+        if is_conclusive || known_nodes < MIN_VOTERS_FOR_TWO_WITNESSES {
             return;
         }
         inquiry = rest;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use humantime::parse_duration;
-use paddock_admin_client::AdminConfig;
+use paddock_admin_client::{AdminConfig, Client};
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::{Authority, Credential, Role, Serial};
 use paddock_daemon::{Config, GatewayConfig, NodeConfig};
@@ -186,6 +186,8 @@ impl Join {
                 let nodes = contacts.iter().map(ToString::to_string).collect();
                 let config = AdminConfig::new(nodes, paddock_admin_types::DEFAULT_SOCKET.into());
                 config.save(&file).map_err(failed("cannot_write"))?;
+                // The answer names the voters. Until it knows those, an admin believes a node that answers alone.
+                _ = Client::open(&file).and_then(|client| client.status());
                 let next = format!("paddock --config {} status", file.display());
                 let text = format!("this host is set up as admin {}\n  next:  {next}", home.name);
                 context.show(&json!({ "name": home.name, "config": file }), text);

@@ -11,6 +11,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
+use paddock_admin_types::{Health, Status};
 use paddock_credentials::{Authority, Credential, Role, Serial};
 use paddock_daemon::Config;
 use paddock_known_issue::expect_failure;
@@ -68,6 +69,14 @@ struct Impostor {
 impl Impostor {
     fn of(site: &Site, node: &str) -> Self {
         Self::answering(site, node, "[]".to_owned())
+    }
+
+    /// Revokes n4 and takes its place, and pauses the other three nodes.
+    fn alone(site: &mut Site, body: String) -> Self {
+        site.stop("n4");
+        site.run("credential revoke node n4 --yes");
+        site.signal(&["n1", "n2", "n3"], Signal::STOP);
+        Self::answering(site, "n4", body)
     }
 
     /// Says that these nodes are revoked for ever.
@@ -399,6 +408,68 @@ fn a_gateway_that_knows_the_voters_does_not_follow_a_revoked_node_that_answers_a
 
         assert!(!impostor.is_followed.load(Ordering::SeqCst));
         assert_eq!(site.client("g1", "web-1").read(0, 6).unwrap(), b"monday");
+    });
+}
+
+#[test]
+fn a_gateway_that_has_never_run_does_not_follow_a_revoked_node_that_answers_alone() {
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.run_with(&site.run("token create --role gateway"), &join_gateway("g1"));
+        let impostor = Impostor::alone(&mut site, "[]".to_owned());
+
+        site.start("gateway", "g1");
+        until("g1 has made up its mind", || {
+            site.log("g1").contains("no two nodes have agreed") || impostor.is_followed.load(Ordering::SeqCst)
+        });
+
+        assert!(!impostor.is_followed.load(Ordering::SeqCst));
+    });
+}
+
+#[test]
+fn an_admin_who_has_only_joined_does_not_believe_a_revoked_node_that_answers_alone() {
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.add_admin("away");
+        let _impostor = Impostor::alone(&mut site, "[]".to_owned());
+
+        assert!(site.refusal("", "--config away/admin.toml disk list").contains("no quorum"));
+    });
+}
+
+#[test]
+fn a_revoked_node_that_answers_alone_cannot_tell_an_admin_that_all_is_well() {
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.add_admin("away");
+        let healthy = site.run("--config away/admin.toml wait --json --timeout 120s");
+        let _impostor = Impostor::alone(&mut site, healthy);
+
+        let shown: Status =
+            serde_json::from_str(&site.run("--config away/admin.toml status --json")).unwrap();
+
+        assert_eq!((shown.quorum, shown.settled, shown.health), (false, false, Health::Stalled));
+        assert!(shown.verdict.contains("one node's word"), "{}", shown.verdict);
+    });
+}
+
+#[test]
+fn a_revoked_node_that_answers_alone_cannot_have_a_credential_issued_that_escapes_revocation() {
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.add_admin("away");
+        site.run("--config away/admin.toml disk list");
+        let lie = json!({ "highest_serial": 1_u64 << 62, "revocations": [], "min_bases": {} });
+        let _impostor = Impostor::alone(&mut site, lie.to_string());
+        site.run("--config away/admin.toml credential issue admin ada ada.pem --authority n1/authority.pem");
+        site.signal(&["n1", "n2", "n3"], Signal::CONT);
+        until("there is a quorum", || site.feed("", "disk list").status.success());
+
+        site.run("credential revoke admin ada --force --yes");
+
+        let (status, _) = Api::new(&site.path("ada.pem"), site.founder).call("GET /disks", &[], "");
+        assert!(status != 200, "the credential still works");
     });
 }
 
