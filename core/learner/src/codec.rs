@@ -8,11 +8,11 @@ use serde::de::DeserializeOwned;
 /// No encoded [`Message`](crate::Message) or [`LivenessMessage`](crate::LivenessMessage) is longer.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 
-const WIRE_VERSION: u8 = 1;
+const WIRE_VERSION: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
-    #[error("format version {0} is not one that this program understands; upgrade it")]
+    #[error("it has format version {0}, and this program only version {WIRE_VERSION}; upgrade the older")]
     Version(u8),
     #[error("the bytes are malformed")]
     Malformed,
