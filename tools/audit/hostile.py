@@ -8,6 +8,7 @@ import itertools
 import multiprocessing
 import os
 import random
+import re
 import socket
 import struct
 import subprocess
@@ -127,12 +128,19 @@ def hostile_gateway(t):
         require(answered.value > 100, "hardly a message was understood, so this shows nothing")
         require(not stolen.value, "a gateway has read a disk that is attached to another")
         # The replicas compare a disk after each coalesce, and status is degraded until they have.
-        for exception in t.ask("status")["exceptions"]:
-            is_honest = exception["code"] == "WRITES_MISSED" and "g2" not in exception["message"]
-            require(is_honest, f"status believes a gateway: {exception}")
-        t.settle()
         status = t.ask("status")
-        require(status["used_bytes"] < 2 << 30 and status["health"] == "ok", f"status believes a gateway: {status}")
+        is_honest = all(
+            exception["code"] == "WRITES_MISSED" and re.search(r"slots?; reported by n\d+((, | and )n\d+)*$", exception["message"])
+            for exception in status["exceptions"]
+        )
+        is_explained = status["health"] == "ok" or status["exceptions"]
+        require(status["used_bytes"] < 2 << 30 and is_honest and is_explained, f"status believes a gateway: {status}")
+        t.settle()
+        # The wait has picked a healthy moment. These are not picked, and nothing is coalesced in them.
+        for _ in range(10):
+            t.serves(0.5)
+            status = t.ask("status")
+            require(status["used_bytes"] < 2 << 30 and status["health"] == "ok", f"status believes a gateway: {status}")
         t.run("credential", "revoke", "gateway", "g2", "--yes")
         t.serves(2)
         count = answered.value
