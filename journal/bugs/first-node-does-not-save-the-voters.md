@@ -19,3 +19,10 @@ None.
 ## Test
 
 `a_first_node_saves_the_voters_once_it_can_although_it_could_not_when_they_joined`
+
+## Attack
+
+By reading only, and nothing broke. There is one save for each start, so a repeat cannot overwrite a newer list. The file is replaced in one step.
+
+The list can be out of date, since it is taken from the first view of each start, and it is missing if the node ends before any save succeeds. A node with an empty drive then waits until the leader probes it, which it does
+once the node is `Out`. That costs time only: without its note the node never votes alone.

@@ -15,7 +15,7 @@ When the list is full, the host that has the most entries loses one, of the disk
 
 ## Cost
 
-None.
+Each disk's record has one more id.
 
 ## Test
 
@@ -29,7 +29,5 @@ The first fix shared the list among disks, and a host often has 64 of those. In 
 A host that forged damage on 64 free disks, and released them, hid that of a disk which an operator had detached. Detached disks now have a share of their own
 (*sim* `damage_that_a_host_forges_on_disks_that_it_releases_does_not_hide_a_detached_disk_s_lost_block`).
 
-## What remains
-
-It can still hide the damage of a free disk, which any host may open. No list could prevent that: the host may as well open that disk and overwrite the block, which takes it off the list too.
-Reads of the block still fail. `damage_that_a_host_forges_on_disks_that_it_releases_does_not_hide_a_free_disk_s_lost_block` is expected to fail.
+It could still hide that of a free disk, since all of those had one share. A disk now records the host that last attached it for a client, and counts against that host even once it is released
+(*sim* `damage_that_a_host_forges_on_disks_that_it_releases_does_not_hide_a_free_disk_s_lost_block`). So a host can crowd out only the damage of disks that it was the last to open, and could as well have overwritten.

@@ -11,7 +11,7 @@ its next start knew fewer than three voters, and so [believed a node that answer
 
 ## Fix
 
-A gateway saves the voters only from a view that shows it running. Such a view is no older than one of its own starts.
+A gateway saves the voters only from a view that shows this very process running. Such a view is no older than its start.
 
 ## Cost
 
@@ -19,4 +19,9 @@ None.
 
 ## Test
 
-The test above, unchanged. It meets the race only now and then, and there is no test that fails every time without the fix.
+`a_gateway_saves_no_voters_from_a_view_that_is_older_than_its_start`, which gives it the views one by one. The test above meets the race only now and then.
+
+## Attack
+
+The first fix took any view that showed the gateway running. An earlier process of it may have run when there was one voter, and that view then overwrote a saved list of three. The new test showed it, and the fix now compares the session.
+A gateway that stopped before it had saved anything [goes by its contacts](revoked-node-is-still-believed.md#fix).

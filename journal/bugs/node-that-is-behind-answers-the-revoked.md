@@ -34,3 +34,6 @@ A revocation that was never committed also keeps its subject from forcing a quor
 ## Attack
 
 The node that was behind passed `force-quorum` on to voters that knew better. They now check the caller.
+
+Someone else then checked the proof, by reading. It holds for a node that can reach no voter which knows. A node that can is not covered, and it does still show `/self/credentials`: the list of revocations, and the highest serial.
+That was left, since every command asks two nodes for that list, and would otherwise wait for the voters twice more. It gives its reader no command, token or credential.

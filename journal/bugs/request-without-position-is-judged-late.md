@@ -27,3 +27,10 @@ A TLS handshake for each request. A request without the header can get 503 `held
 ## Test
 
 `a_roll_back_that_names_no_position_and_is_held_up_spares_what_was_written_since` and `a_removal_that_names_no_position_and_arrives_late_is_refused_and_may_be_sent_again`.
+
+## Attack
+
+By reading only, and nothing broke. The position is noted after the client's hello and before the node's, the node issues no tickets, and a node without a view hangs up. One that is behind notes an earlier position, which only refuses more.
+Every command of the API is judged by that position unless the header gives one, and the position names its era.
+
+A network that holds up the handshake itself delays the sending, and so is the case that only `Paddock-Seen` covers. A program must send that header to be safe from every delay.

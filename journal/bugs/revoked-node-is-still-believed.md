@@ -15,13 +15,18 @@ Both keep the revoked nodes in a file. Since they may have been away at the revo
 With three voters or more, a quorum has two nodes. So a gateway or an admin that knows of so many waits until two agree, however long that takes. Nothing that needs a quorum could have worked
 meanwhile. An answer names the voters, so one live contact is enough to find the second.
 
-What remains has no fix. Take a client that knows one address, and a run in which that node is the whole cluster, or is cut off from the rest while the operator asks for its last status. The client must believe it there. In another run the node
-was revoked, and sends the same bytes. Likewise, two revoked nodes can say all that two of three voters would say.
+An admin learns the voters when it joins, and a gateway that has never run counts the contacts that it was given then. A status that only one node vouches for is shown as that node's word, and never as healthy or as having a quorum.
+
+What remains has no fix. Take a client that knows fewer than three nodes, and a run in which the one that answers is the whole cluster. The client must believe it there. In another run the cluster has grown, the node
+was revoked, and it sends the same bytes.
+
+Likewise, any two nodes that are revoked or behind can say all that two of three voters would say. Asking for more witnesses would not do, since the cluster may have shrunk to three nodes while the client was away.
+A gateway that is cut off while it runs is [like a node that is behind](revoked-node-lies-to-a-voter-that-is-behind.md#what-remains).
 
 ## Cost
 
 Each command opens one more connection, and waits up to 0.5 s if fewer than two nodes answer. A gateway's start waits up to 1 s for the same. With three known voters both wait without that limit, and the gateway opens no socket meanwhile. Nodes answer one more
-protocol on their port. The packaged gateway has a state folder.
+protocol on their port. The packaged gateway has a state folder. `join admin` asks for the status once.
 
 ## Test
 
@@ -33,3 +38,10 @@ protocol on their port. The packaged gateway has a state folder.
 ## Attack
 
 A revoked node [could poison the list](revoked-node-accuses-the-others.md). That is fixed.
+
+The proof was then checked by someone else. It covered less than was left open, and three parts of that are now closed, each with real processes:
+
+- An admin or a gateway that had joined a large cluster, but never used it, believed a node that answered alone: `an_admin_who_has_only_joined_does_not_believe_a_revoked_node_that_answers_alone`,
+  `a_gateway_that_has_never_run_does_not_follow_a_revoked_node_that_answers_alone`.
+- Such a node could show any admin a healthy cluster with a quorum, which no honest node that is alone does: `a_revoked_node_that_answers_alone_cannot_tell_an_admin_that_all_is_well`. Its other figures are still shown, as an outage needs.
+- It could [have a credential issued that no revocation covers](unused-credential-escapes-revocation.md#attack).

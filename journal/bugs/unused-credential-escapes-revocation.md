@@ -26,3 +26,11 @@ A credential that is issued while no node answers does not work if its subject w
 
 `a_credential_that_was_issued_under_a_fast_clock_and_never_used_is_revoked`, `an_admin_does_not_believe_a_revoked_node_that_shows_an_unused_credential_from_a_fast_clock`,
 `a_credential_that_is_issued_after_a_revocation_works_and_can_be_renewed` and `a_revocation_spares_only_credentials_whose_maker_had_heard_of_it_whatever_their_serials`.
+
+## Attack
+
+`credential issue` took the highest serial that any node named. A revoked node that answered alone named a huge one, and the credential then outlived its own revocation.
+Now a node that no second one confirms is believed only up to the clock, if the admin knows three voters (`a_revoked_node_that_answers_alone_cannot_have_a_credential_issued_that_escapes_revocation`).
+To refuse it altogether would leave the last running node of an outage unable to let a once revoked name back in. So the lie still works if the issuing host's clock is fast as well, until the credential is first used.
+
+By reading: every link, command, renewal and request of the web page checks the basis. A token's maker is checked by its serial alone, which is enough, since the log records that before it makes the token.

@@ -25,3 +25,6 @@ By someone who did not write the two changes to the audit, from their difference
 - **`stale_guests_*`** is narrow, and judged from the model's own record of where the guest is. The documents do bar such a destination. Like every other entry in that record, the excuse then lasts for that disk and gateway until the scenario ends.
 - **`hostile_gateway`** is **a little weaker.** It allows any `WRITES_MISSED` that does not name the attacker, and does not require that it names the node which coalesced. It then waits for a healthy moment, where any moment had to be healthy.
   A lie that status attributed to nobody, and that came and went, would pass. One that lasts, or that is attributed, still fails.
+
+`hostile_gateway` has since been made strict again. Just after the coalesce, the only exception allowed is a `WRITES_MISSED` that nodes alone report, and the bound on the used space holds there too.
+After the wait, the former assertion must hold at ten moments half a second apart, which nothing has picked, while the attack goes on.

@@ -1,0 +1,22 @@
+# A process of an earlier commit was not refused for its version
+
+## How it showed
+
+RESULT
+
+## Cause
+
+Control messages and heartbeats had gained fields, and kept their version.
+
+## Fix
+
+Their version is now 2, so each side logs which version the other has. A request without a provenance is still read under version 1. Only outside checks send those, which write them by hand.
+The data protocol keeps its version for the same checks. A process that gets no view and no lease never uses it.
+
+## Cost
+
+The protocol's number.
+
+## Test
+
+`whatever_a_process_of_version_1_sends_is_refused_for_its_version`
