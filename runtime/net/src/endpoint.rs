@@ -136,7 +136,7 @@ impl Tls {
             accepting: Lane::ALL
                 .map(|lane| with_protocol(lane.protocol(), admitting(&[Role::Node, Role::Gateway]))),
             admin: with_protocol(b"http/1.1", admitting(&[Role::Admin])),
-            revocations: with_protocol(revocations::PROTOCOL, admitting(&[Role::Gateway])),
+            revocations: with_protocol(revocations::PROTOCOL, admitting(&[Role::Node, Role::Gateway])),
             enrolling: with_protocol(enrolment::ENROL, credential.open_server_config()),
             renewing: with_protocol(enrolment::RENEW, admitting(&[Role::Node, Role::Gateway, Role::Admin])),
         }

@@ -1,6 +1,6 @@
-//! Asking nodes which nodes are revoked, before a gateway that has just started believes any of them.
+//! Asking nodes which nodes are revoked, before a process that has just started believes any of them.
 //!
-//! The gateway may have been down when a node was revoked. That node would not tell the truth, so several are asked.
+//! The process may have been down when a node was revoked. That node would not tell the truth, so several are asked.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Read};

@@ -523,6 +523,51 @@ fn a_gateway_that_starts_does_not_follow_a_revoked_node_even_if_it_was_down_when
     });
 }
 
+#[test]
+fn a_node_that_starts_does_not_follow_a_node_that_was_revoked_while_it_was_down() {
+    in_own_process(|| {
+        let mut site = revoke_n4_while_n3_is_down();
+        let impostor = Impostor::of(&site, "n4");
+        let file = site.path("n3/node.toml");
+        let contacts = vec![impostor.address, site.founder, site.address("n2")];
+        let config = Config { contacts, ..Config::load(&file).unwrap() };
+        config.save(&file).unwrap();
+        // Without a log, it turns to its first contact.
+        fs::remove_file(config.node.unwrap().data.join("events")).unwrap();
+        until("n2 knows", || file_of(&site, "n2", "revoked-").is_some());
+        let logged = site.log("n3").len();
+
+        site.start("node", "n3");
+        until("n3 knows", || file_of(&site, "n3", "revoked-").is_some());
+        until("n3 is back", || site.status().nodes.away == 1);
+
+        let was_answered_late = site.log("n3")[logged..].contains("no two contacts have agreed");
+        assert!(was_answered_late || !impostor.is_followed.load(Ordering::SeqCst), "it has followed n4");
+    });
+}
+
+#[test]
+fn a_node_that_is_given_the_list_of_revoked_nodes_refuses_them_although_it_starts_alone() {
+    let mut site = revoke_n4_while_n3_is_down();
+    let list = file_of(&site, "n1", "revoked-").unwrap();
+    fs::copy(&list, site.path("n3").join(list.file_name().unwrap())).unwrap();
+    site.signal(&["n1", "n2"], Signal::STOP);
+
+    site.start("node", "n3");
+    site.start("node", "n4");
+
+    until("n3 has refused n4", || site.log("n4").contains("CertificateRevoked"));
+}
+
+fn revoke_n4_while_n3_is_down() -> Site {
+    let mut site = Site::with_nodes(4);
+    site.stop("n4");
+    site.stop("n3");
+    site.run("credential revoke node n4 --yes");
+    until("n1 knows", || file_of(&site, "n1", "revoked-").is_some());
+    site
+}
+
 /// The host's file whose name begins so, and ends in the cluster's fingerprint.
 fn file_of(site: &Site, host: &str, prefix: &str) -> Option<PathBuf> {
     let mut files = site.path(host).read_dir().unwrap().flatten();
