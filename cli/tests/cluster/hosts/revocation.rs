@@ -551,7 +551,7 @@ fn a_node_that_is_given_the_list_of_revoked_nodes_refuses_them_although_it_start
     let mut site = revoke_n4_while_n3_is_down();
     let list = file_of(&site, "n1", "revoked-").unwrap();
     fs::copy(&list, site.path("n3").join(list.file_name().unwrap())).unwrap();
-    site.signal(&["n1", "n2"], Signal::STOP);
+    site.signal(&["n1", "n2", "n5"], Signal::STOP);
 
     site.start("node", "n3");
     site.start("node", "n4");
@@ -560,7 +560,7 @@ fn a_node_that_is_given_the_list_of_revoked_nodes_refuses_them_although_it_start
 }
 
 fn revoke_n4_while_n3_is_down() -> Site {
-    let mut site = Site::with_nodes(4);
+    let mut site = Site::with_nodes(5);
     site.stop("n4");
     site.stop("n3");
     site.run("credential revoke node n4 --yes");

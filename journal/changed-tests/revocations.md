@@ -1,0 +1,7 @@
+# Changed tests: revocations
+
+| Test | Why it was changed | What is as strict |
+| --- | --- | --- |
+| The transcript `status` | One node of three answers in its last step. The verdict now [says that nothing confirms that node](../bugs/revoked-node-is-still-believed.md#attack). | Only that sentence differs, and it is still compared whole. |
+| `a_contact_is_known_by_name_once_it_has_answered_and_its_link_is_used_again` | It did not fail. A link's event has one more field, the peer's serial. | It compares the same sender and the same frame. |
+| `a_revoked_node_does_not_shut_voters_out_by_way_of_one_that_never_heard_of_the_revocation` | It was an expected failure, and has moved to `revoked_nodes.rs`. | Its steps and its message are the same. |
