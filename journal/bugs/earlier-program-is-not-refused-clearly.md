@@ -2,7 +2,7 @@
 
 ## How it showed
 
-RESULT
+With real processes. A node of commit cdf07e0 took the messages of a later gateway without a word, and that gateway never joined. A later node called an earlier gateway's messages malformed.
 
 ## Cause
 
@@ -10,7 +10,7 @@ Control messages and heartbeats had gained fields, and kept their version.
 
 ## Fix
 
-Their version is now 2, so each side logs which version the other has. A request without a provenance is still read under version 1. Only outside checks send those, which write them by hand.
+Their version is now 2, so the node that is dialled hangs up, and logs which version the other has. That was run both ways round. Tokens of the two programs were refused already. A request without a provenance is still read under version 1. Only outside checks send those, which write them by hand.
 The data protocol keeps its version for the same checks. A process that gets no view and no lease never uses it.
 
 ## Cost
