@@ -1,4 +1,4 @@
-# An old drive passes for proven if a forced quorum gives up its node's later rejoin (open)
+# An old drive passed for proven if a forced quorum gave up its node's later rejoin
 
 ## How it showed
 
@@ -7,21 +7,24 @@ A was trusted and proven, so that A and C could answer without the write.
 
 ## Cause
 
-The closed drive is of the latest rejoin that the forced log knows. The host's note was of the later rejoin, but a closed drive was preferred to any note, and the log ignored a note of a rejoin that it did not know.
+A closed drive, a note and a running process each prove that the drive is complete as of one rejoin. That is enough only if the log knows the node's latest rejoin, and a forced log may not.
+The later one may have been made with a later state of this drive, with another drive, or on another host.
 
-## What was tried
+## Fix
 
-It is fixed if the host still has its note. A later note of the same store now counts, and the drive is distrusted. A process uses the note that it has found for its first rejoin only.
+After a forced quorum no drive is proven until its node has rejoined once. Every node must do that before it answers anything, and both other replicas are then its verifiers.
+So a write that was acknowledged under the lost entries is read from its other replica, or the slot waits for the operator. The rule does not ask whether entries were really given up, since nobody can tell:
+in the run above, with B away, A and C are exactly as in a run in which A never started again.
 
-Without the note, A and C are exactly as in a run in which A never started again. Only B's store differs, and B may be away. So the only cure is that no clean stop proves a drive after a forced quorum.
-That was not built: a cluster that is shut down and loses a node would need `accept-loss` as well as `force-quorum`, and its operator would take the same drives as they are.
-`force-quorum` already says that it may lose writes if a node was restored from a backup.
+A later note of the same store also counts against a closed drive, which is then distrusted, and status shows a loss. A process uses the note that it has found for its first rejoin only.
 
 ## Cost
+
+After every `force-quorum` all nodes compare their slots, as after a blackout. Reads wait for each replica that is absent, and need `accept-loss` if it never returns or has lost data.
+That cuts no guest off and loses nothing, unless a second copy is gone too. It was already so for nodes that had lost power, and is new for those that were stopped cleanly, were killed, or ran throughout.
 
 If a node has run on an older copy of its own store, putting the newer one back no longer ends `DATA_LOST` while the host keeps that run's note.
 
 ## Test
 
-`a_note_exposes_an_old_drive_although_a_forced_quorum_has_given_up_the_note_s_rejoin` and `a_note_of_a_rejoin_that_was_given_up_counts_against_its_node_only_once`.
-`a_drive_from_an_earlier_clean_stop_is_not_believed_although_a_forced_quorum_has_given_up_the_next_rejoin` is expected to fail.
+`a_drive_from_an_earlier_clean_stop_is_not_believed_although_a_forced_quorum_has_given_up_the_next_rejoin`, and the other stories at the end of `forced_quorums.rs`.

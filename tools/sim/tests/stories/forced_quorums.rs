@@ -1,6 +1,5 @@
 //! A forced quorum that gives entries up, beside stores that were written under those (voter-recovery rule).
 
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, HostId, Sim, Traffic};
 
@@ -194,7 +193,8 @@ fn a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted() {
 }
 
 /// A replica is stopped cleanly, rejoins and shares a write, and gets the drive of that stop back. The operator forces
-/// a log that lacks the rejoin. Returns whether a read waits for the write's other replica, which has lost its log.
+/// a log that lacks the rejoin. A read must wait for the write's other replica, which has lost its log, and then show
+/// the write. Returns whether the old drive was noticed.
 fn awaits_partner_after(put_back: fn(&mut Cluster, HostId, Backup)) -> bool {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [stale, old, partner] = cluster.replicas(block);
@@ -207,7 +207,7 @@ fn awaits_partner_after(put_back: fn(&mut Cluster, HostId, Backup)) -> bool {
     cluster.lose_log(partner);
     put_back(&mut cluster, old, backup);
 
-    cluster.intercept(Traffic::Resyncs, &[partner], &cluster.everyone());
+    let resyncs = cluster.intercept(Traffic::Resyncs, &[partner], &cluster.everyone());
     for host in cluster.everyone() {
         cluster.launch(host);
     }
@@ -216,7 +216,14 @@ fn awaits_partner_after(put_back: fn(&mut Cluster, HostId, Backup)) -> bool {
     cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
     let guest = cluster.take_over(cluster.gateway(2), block);
     let read = cluster.begin_read(guest, block);
-    cluster.stalls(read)
+    assert!(cluster.stalls(read));
+    let is_noticed = !cluster.state().trusts(cluster.id(old), cluster.slot_id(block));
+
+    cluster.release(resyncs);
+    cluster.accept_loss();
+    let guest = cluster.take_over(cluster.gateway(1), block);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+    is_noticed
 }
 
 #[test]
@@ -228,9 +235,7 @@ fn a_note_exposes_an_old_drive_although_a_forced_quorum_has_given_up_the_note_s_
 #[test]
 fn a_drive_from_an_earlier_clean_stop_is_not_believed_although_a_forced_quorum_has_given_up_the_next_rejoin()
 {
-    expect_failure("came back with an old drive, and was trusted", || {
-        assert!(awaits_partner_after(Cluster::restore))
-    });
+    awaits_partner_after(Cluster::restore);
 }
 
 /// The epochs of the forced log have yet to reach that of the note which the process found at its start.
@@ -263,4 +268,42 @@ fn a_note_of_a_rejoin_that_was_given_up_counts_against_its_node_only_once() {
     cluster.lose(cut);
     cluster.wait_until(|cluster| cluster.member(node).rejoin_epoch > earlier);
     assert!(cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
+}
+
+/// Another host may have served under the node's name, in entries that were given up.
+#[test]
+fn after_a_forced_quorum_not_even_a_process_that_ran_throughout_proves_its_drive() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [running, rebooted, dead] = cluster.replicas(block);
+    cluster.stop_all(&[rebooted, dead], Ending::PowerLoss);
+    cluster.launch(rebooted);
+    cluster.run_for(minutes(1));
+    let before = cluster.member(running).rejoin_epoch;
+
+    cluster.force_quorum(running);
+    cluster.wait_until(|cluster| cluster.member(running).rejoin_epoch > before);
+    let mut verifiers = cluster.state().verifiers(cluster.id(running), cluster.slot_id(block));
+    assert!(verifiers.any(|verifier| verifier == cluster.id(dead)));
+}
+
+/// These two drives and logs are just as they would be if one of them had been put back, and the third had a later write.
+#[test]
+fn after_a_forced_quorum_drives_that_were_stopped_cleanly_wait_for_the_third_or_for_the_operator() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [first, second, dead] = cluster.replicas(block);
+    cluster.stop_all(&[first, second, dead], Ending::Goodbye);
+    cluster.stop_all(&[first, second], Ending::PowerLoss);
+    cluster.destroy(dead);
+    cluster.launch(first);
+    cluster.launch(second);
+    cluster.run_for(minutes(1));
+    cluster.force_quorum(first);
+    cluster.wait_until(|cluster| cluster.takes_requests(first) && cluster.takes_requests(second));
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+
+    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.id(dead)));
+    let plan = cluster.state().plan_loss(&[cluster.id(dead)]).unwrap();
+    cluster.command(plan.command());
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }
