@@ -10,18 +10,30 @@ The process keeps its lease, and found out only from the answer to its next hear
 
 ## What was tried
 
-It is fixed wherever the voters have heard from the node since the write.
+It is fixed wherever the voters have heard from the node since the write, but for [one way of ending](#what-remains).
 
 - A revert breaks the links that were in use. So a replica serves a new link only once a majority of the voters has answered a later heartbeat, which it sends at once.
 - A link that was idle survives. But its reader is owed another's writes only after an entry of the log: an attach, a drain, a seal, the end of a transfer, or the reader's own rejoin or move.
   The node can have installed that entry only after the revert. So a read or a resync query waits in the same way if what it depends on has changed since the last answered heartbeat. See `new_entries.rs`.
-- A node whose heartbeats are being lost can make up for its forgotten commits and heartbeats. So heartbeats also name their *exchange*, which ends only when a majority has answered, and say when and with how many commits it began.
-  A voter that has heard a later exchange, or another beginning of the same one, keeps saying so.
+- A node whose heartbeats are being lost can make up for its forgotten commits and heartbeats. So each heartbeat has an *id*: a number, its time and its count of commits. It carries the *trail* of the ids that no majority has answered.
+  A voter keeps one id, replaces it only from a trail that covers it, and names it in every answer. See `trail.rs`.
+- The trail is written to the note before each heartbeat. If the process ends before it finds out, the next one asks the voters for their ids of it, and reports an id that the trail lacks as a loss of everything.
 - A replica also stops if the log has a watermark of its own that it has not reached, and a gateway ignores a process whose watermark falls.
 
-One case is narrowed and not closed. If the snapshot falls between a heartbeat and its answer, and the voters hear the write but no further exchange, only the watermark and the count of heartbeats show the revert.
-The node can make up for both if its next heartbeats are lost. To close that, each voter would have to keep every heartbeat that it has heard until the node had confirmed it. That was not built.
+**The argument.** A write is admitted under a lease, so the first heartbeat after it gets a new id, and the snapshot has none of the ids from then on. A voter that hears one of those keeps one of those:
+a trail from after the revert neither has such an id, nor has dropped its number, until a majority has answered without naming one. So if every majority has such a voter, the node gets no further answer but the one that stops it.
+That holds wherever the snapshot falls, and however many heartbeats or answers are lost. Without a lease no new id is needed, which bounds the trail.
+It assumes that the heartbeat which takes a forgotten one's place does not leave in the same microsecond of the process's clock, with the same count of commits.
+
+An earlier form numbered only the stretches between two answers, and missed a snapshot that fell between a heartbeat and its answer.
+
 The node also votes until it finds out, which is [another bug](voter-reverted-with-its-memory.md).
+
+## What remains
+
+Only counts of commits outlast the memory of the host and of the voters. So a drive that has made up for its commits is trusted if its process ends before any heartbeat is answered, and either those voters restart,
+or it was stopped cleanly and its host is rebooted. A loss of power leaves it unproven. To close the second case, the trail would have to be in the commit that closes the drive, and no heartbeat could have a new id from then on. That was not built.
+Not closing a drive without an answer would leave the last nodes of every planned shutdown unproven.
 
 ## Why the rest has no fix
 
@@ -40,12 +52,12 @@ That would put the voters or the slowest replica on the path of every write. The
 
 The first request of each link waits for a round trip to the voters. So does a node's first read of a disk after a new generation, a change of its layers or, for any host but its writer's, any change of the disk.
 A node sends at most 16 such heartbeats in a burst, and then four in each heartbeat interval, so a request may wait 160 ms more.
-A node that cannot reach a majority of the voters serves none of those, although its lease may last. It keeps up to two older views in memory. Heartbeats and their replies are about 15 bytes longer.
+A node that cannot reach a majority of the voters serves none of those, although its lease may last. It keeps up to two older views in memory. Heartbeats and their replies are about 15 bytes longer, and a heartbeat grows by about 10 for each unanswered one of the last lease. Each heartbeat of a node costs one write to its note.
 
 ## Test
 
 The stories in `old_drives/reverted_hosts.rs`. `right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write` is the first run above, and is expected to fail.
-So is `a_reverted_node_finds_out_although_none_of_the_heartbeats_that_it_has_forgotten_was_answered`, for the case that is not closed.
+So is `a_reverted_node_that_has_made_up_for_its_commits_is_not_trusted_after_a_clean_stop_and_a_reboot`.
 
 ## Attack
 

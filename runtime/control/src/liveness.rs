@@ -110,6 +110,11 @@ impl<M: ControlMachine> LivenessThread<M> {
     fn carry_out_effects(&mut self, now: Time) {
         while let Some(effect) = self.task.poll(now) {
             match effect {
+                LivenessEffect::Note(note) => {
+                    if let Some(node) = &self.plane.node {
+                        node.write_heartbeat_note(&note);
+                    }
+                }
                 LivenessEffect::Send { to, message } => {
                     self.links.send_to_peer(to, self.address_of(to), |frame| {
                         message.encode(frame);

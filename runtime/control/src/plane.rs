@@ -8,7 +8,7 @@ use std::time::Duration;
 use paddock_client::{Environment, Ordered};
 use paddock_credentials::{Credential, RevokedNodes};
 use paddock_event_loop::{Clock, EventLoop, LoopHandle, Views};
-use paddock_learner::{Config, QuorumStatus};
+use paddock_learner::{Config, HeartbeatNote, QuorumStatus};
 use paddock_membership::{Attachment, Event, Format, GatewayReport, Outcome, ProposalId, Session};
 use paddock_net::{Accepted, Endpoint};
 use paddock_process::{ControlMachine, ControlRequest, ControlTask, LivenessTask, Reports, ToControl};
@@ -62,6 +62,12 @@ pub trait NodeDriver<M: ControlMachine>: Send + Sync {
     /// A majority of the voters has answered a heartbeat that was sent then.
     fn heartbeat_answered(&self, sent: Time);
 
+    /// What an earlier process left in the host's memory.
+    fn read_heartbeat_note(&self) -> Option<HeartbeatNote>;
+
+    /// If the note cannot be written, no older one may be left.
+    fn write_heartbeat_note(&self, note: &HeartbeatNote);
+
     /// How long the drive, or a data thread, has had work and completed none.
     fn store_stalled_for(&self, now: Time) -> Duration;
 }
@@ -93,7 +99,8 @@ impl<M: ControlMachine> ControlPlane<M> {
             reports: Mutex::default(),
         });
         let control = ControlThread::new(Arc::clone(&plane), task, control_loop)?;
-        let liveness = LivenessTask::new(config, format, clock.now());
+        let mut liveness = LivenessTask::new(config, format, clock.now());
+        liveness.set_note(plane.node.as_ref().and_then(|node| node.read_heartbeat_note()));
         let liveness = LivenessThread::new(Arc::clone(&plane), liveness, liveness_loop)?;
         Ok((plane, control, liveness))
     }

@@ -4,13 +4,14 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use paddock_consensus::Control;
+use paddock_consensus::{Control, HeartbeatNote};
 use paddock_control::{ControlPlane, NodeDriver};
 use paddock_process::{StorageEffect, ToNodeControl, ToReplica};
 use paddock_types::{Epoch, SlotId, Time};
 
 use crate::Clock;
 use crate::log_thread::LogJob;
+use crate::notes::TrailNote;
 use crate::seed_peers::SeedPeersFile;
 use crate::shared::{DataInput, DataPath};
 
@@ -18,6 +19,7 @@ pub(crate) struct Node {
     pub(crate) clock: Clock,
     pub(crate) data: Arc<DataPath>,
     pub(crate) log: mpsc::Sender<LogJob>,
+    pub(crate) trail: Arc<TrailNote>,
     pub(crate) seed_peers: SeedPeersFile,
     pub(crate) runtime: tokio::runtime::Handle,
 }
@@ -52,6 +54,14 @@ impl NodeDriver<Control> for Node {
 
     fn heartbeat_answered(&self, sent: Time) {
         self.data.mailbox().post(DataInput::Task(ToReplica::HeartbeatAnswered(sent)));
+    }
+
+    fn read_heartbeat_note(&self) -> Option<HeartbeatNote> {
+        self.trail.read()
+    }
+
+    fn write_heartbeat_note(&self, note: &HeartbeatNote) {
+        self.trail.write(note);
     }
 
     fn set_lease(&self, until: Time) {

@@ -18,11 +18,6 @@ pub(super) struct Answers {
 }
 
 impl Answers {
-    /// Whether a majority has answered a heartbeat that was sent then or later.
-    pub(super) fn has_reached(&self, sent: Time) -> bool {
-        self.by_majority >= sent
-    }
-
     /// Notes an answer. If a majority has now answered a later heartbeat than before, returns when that was sent.
     pub(super) fn add(&mut self, voter: NodeId, sent: Time, state: &State) -> Option<Time> {
         let latest = self.by_voter.entry(voter).or_default();

@@ -14,8 +14,9 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use paddock_consensus::{self as consensus, LogId, LogWatermark};
+use paddock_consensus::{self as consensus, HeartbeatNote, LogId, LogWatermark};
 use paddock_credentials::Credential;
 use paddock_types::{Epoch, NodeId, Position, StoreId, Watermark};
 use tracing::warn;
@@ -24,13 +25,17 @@ use self::folder::Folder;
 pub use self::folder::{give_to, is_in_memory, new_folder, paths, remove};
 use crate::DaemonError;
 
-/// Two threads write the notes, so each has a file of its own.
+/// The store's watermark, and from [`TRAIL_OFFSET`] the trail of the heartbeats that have reported it.
 const STORE: &str = "store.watermark";
+const TRAIL_OFFSET: u64 = 64;
+/// The rest of the page.
+const TRAIL_BYTES: usize = 4096 - TRAIL_OFFSET as usize;
 const VOTER: &str = "log.voter";
 const NO_NOTES: &str = "this node keeps no notes in memory, so a crash will count as a loss of power";
 
 pub(crate) struct Notes {
     pub(crate) store: StoreNote,
+    pub(crate) trail: TrailNote,
     pub(crate) voter: VoterNote,
 }
 
@@ -43,8 +48,10 @@ impl Notes {
         let identity = credential.identity();
         let cluster = u64::from_le_bytes(*credential.authority().0.first_chunk().expect("it has 32 bytes"));
         let owner = [cluster, NodeId::of(&identity.name).0.into(), identity.serial.0];
+        let store = Arc::new(open(STORE)?);
         Ok(Self {
-            store: StoreNote { note: open(STORE)?, last: None },
+            trail: TrailNote(Arc::clone(&store)),
+            store: StoreNote { note: store, last: None },
             voter: VoterNote { note: open(VOTER)?, owner },
         })
     }
@@ -52,7 +59,7 @@ impl Notes {
 
 /// The watermark of the store's last commit.
 pub(crate) struct StoreNote {
-    note: Note,
+    note: Arc<Note>,
     /// What this process last wrote.
     last: Option<Watermark>,
 }
@@ -72,6 +79,25 @@ impl StoreNote {
             let written = self.note.write([new.boot.0, new.commits, new.store.0]);
             written.expect("no reply may leave while the note is out of date");
         }
+    }
+}
+
+/// The heartbeats that the voters may have heard without answering (rejoin rule).
+pub(crate) struct TrailNote(Arc<Note>);
+
+impl TrailNote {
+    pub(crate) fn read(&self) -> Option<HeartbeatNote> {
+        let mut bytes = [0; TRAIL_BYTES];
+        let length = self.0.file.as_ref()?.0.read_at(&mut bytes, TRAIL_OFFSET).ok()?;
+        HeartbeatNote::decode(&bytes[..length]).ok()
+    }
+
+    pub(crate) fn write(&self, note: &HeartbeatNote) {
+        let mut bytes = Vec::new();
+        note.encode(&mut bytes);
+        // No encoding begins with a zero. The page holds hundreds of heartbeats, and a lease has some tens.
+        let bytes = if bytes.len() <= TRAIL_BYTES { &bytes[..] } else { &[0] };
+        self.0.write_at(bytes, TRAIL_OFFSET).expect("no heartbeat may leave while the note is out of date");
     }
 }
 
@@ -105,7 +131,7 @@ impl VoterNote {
 /// A few words in one page, so that a process that is killed has written either all of them or none.
 struct Note {
     file: Option<(File, PathBuf)>,
-    has_warned: bool,
+    has_warned: AtomicBool,
     /// Keeps the folder locked.
     _folder: Option<Arc<Folder>>,
 }
@@ -113,7 +139,7 @@ struct Note {
 impl Note {
     fn open(folder: Option<Arc<Folder>>, name: &str) -> Result<Self, DaemonError> {
         let file = folder.as_ref().map(|folder| folder.open(name)).transpose()?.flatten();
-        Ok(Self { file, has_warned: false, _folder: folder })
+        Ok(Self { file, has_warned: AtomicBool::new(false), _folder: folder })
     }
 
     fn read<const N: usize>(&self) -> Option<[u64; N]> {
@@ -122,13 +148,17 @@ impl Note {
         Some(words.map(u64::from_le_bytes))
     }
 
+    fn write<const N: usize>(&self, words: [u64; N]) -> io::Result<()> {
+        self.write_at(words.map(u64::to_le_bytes).as_flattened(), 0)
+    }
+
     /// Empties a note that cannot be written, as when the tmpfs is full.
-    fn write<const N: usize>(&mut self, words: [u64; N]) -> io::Result<()> {
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let Some((file, path)) = &self.file else { return Ok(()) };
-        let Err(error) = file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), 0) else {
+        let Err(error) = file.write_all_at(bytes, offset) else {
             return Ok(());
         };
-        if !std::mem::replace(&mut self.has_warned, true) {
+        if !self.has_warned.swap(true, Ordering::Relaxed) {
             warn!("cannot write {}: {error}; a crash may count as a loss of power", path.display());
         }
         self.empty()

@@ -158,7 +158,8 @@ fn a_note_that_cannot_be_written_is_emptied() {
     let file = File::from(rustix::fs::memfd_create("note", flags).unwrap());
     file.set_len(8).unwrap();
     rustix::fs::fcntl_add_seals(&file, rustix::fs::SealFlags::GROW).unwrap();
-    notes.store.note.file = Some((file.try_clone().unwrap(), PathBuf::new()));
+    drop(notes.trail);
+    Arc::get_mut(&mut notes.store.note).unwrap().file = Some((file.try_clone().unwrap(), PathBuf::new()));
     notes.store.write(Some(COMMITS));
     assert_eq!(file.metadata().unwrap().len(), 0);
 }

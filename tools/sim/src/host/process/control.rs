@@ -64,6 +64,10 @@ impl Process {
     pub(super) fn poll_liveness(&mut self, local_now: Time, out: &mut Vec<Effect>) -> Time {
         while let Some(effect) = self.liveness.poll(local_now) {
             out.push(match effect {
+                LivenessEffect::Note(note) => {
+                    self.heartbeat_note = Some(note);
+                    continue;
+                }
                 LivenessEffect::Send { to, message } => Effect::Send(to, Packet::Liveness(message)),
                 LivenessEffect::Probe(node) => Effect::Probe(node),
                 LivenessEffect::Lease(until) => {

@@ -162,7 +162,7 @@ fn right_although_a_reverted_host_is_asked_over_a_link_that_was_idle() {
     awaits(&mut cluster, block, |cluster| cluster.resume(partner));
 }
 
-/// No answer reaches the node from before the snapshot until after the revert, so it stays in one exchange.
+/// No answer reaches the node from before the snapshot until after the revert.
 #[test]
 fn a_reverted_node_finds_out_although_none_of_the_heartbeats_that_it_has_forgotten_was_answered() {
     let [(mut cluster, guest, block, answers), (earlier, ..)] = [(); 2].map(|()| {
@@ -186,7 +186,38 @@ fn a_reverted_node_finds_out_although_none_of_the_heartbeats_that_it_has_forgott
     cluster.lose(heartbeats);
     cluster.lose(answers);
     let has_stopped = cluster.comes_within(cluster.lease(), |cluster| cluster.control(reverted).is_none());
-    expect_failure("has missed its revert", || assert!(has_stopped, "the node has missed its revert"));
+    assert!(has_stopped, "the node has missed its revert");
+}
+
+/// The reverted node stores more than it has forgotten, and ends while all its heartbeats are being lost. `end` does that.
+fn is_trusted_after_making_up_for_a_revert(end: impl FnOnce(&mut Cluster, HostId)) -> bool {
+    let (mut cluster, guest, block, [reverted, _]) =
+        revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 8));
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
+    for _ in 0..3 {
+        cluster.write(guest, block.plus(1), "later");
+    }
+    cluster.run_for(cluster.lease() / 4);
+    assert!(cluster.control(reverted).is_some());
+    end(&mut cluster, reverted);
+    cluster.lose(heartbeats);
+    cluster.start(reverted);
+    is_trusted(&cluster, reverted, block)
+}
+
+#[test]
+fn a_reverted_node_that_ends_before_it_finds_out_is_not_trusted_although_it_has_made_up_for_its_commits() {
+    assert!(!is_trusted_after_making_up_for_a_revert(|cluster, node| cluster.stop(node, Ending::Kill)));
+}
+
+/// The closed drive outlasts the note, and has only a count of commits.
+#[test]
+fn a_reverted_node_that_has_made_up_for_its_commits_is_not_trusted_after_a_clean_stop_and_a_reboot() {
+    let is_trusted = is_trusted_after_making_up_for_a_revert(|cluster, node| {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.stop(node, Ending::PowerLoss);
+    });
+    expect_failure("is trusted", || assert!(!is_trusted, "the reverted drive is trusted"));
 }
 
 /// Promise 4: the round trip needs a majority of the voters, and no leader.
