@@ -1,4 +1,4 @@
-# Two replicas that could not read a page of stamps need an operator, even if both pages come back (open)
+# Two replicas that could not read a page of stamps need an operator, even if both pages come back (open after a restart)
 
 ## How it showed
 
@@ -6,12 +6,20 @@ In the simulator. Two replicas of a slot each failed to read a table page for te
 
 ## Cause
 
-A rejoin reports such a slot like one that has lost stamps, and only a rebuild from two trusted copies ends that.
+A rejoin reports such a slot like one that has lost stamps, and only a rebuild from two trusted copies ended that. Nor was the page tried again while the rebuild had no source.
 
-## What was tried
+## Fix
 
-No change was built. The store forgets at a restart which pages it has reported, and does not record whether it has given one up. So it cannot prove that it has lost nothing.
-A cure needs that record, and an event that returns the copy as [a drive that is put back](drives-that-are-put-back-are-not-trusted.md) does.
+A process remembers each slot that it has reported only for unreadable pages, if its copy was trusted and verified until then. See `kept_copies.rs`. It forgets the slot once the store loses or gives up any stamp of it,
+or stores stamps without data, and when the slot is assigned anew or a quorum is forced.
+
+Such a copy has everything that its node ever acknowledged. So once its pages are back, its rebuild needs only what any catch-up needs: one trusted source. The other replica is then rebuilt as usual, even if its page stays unreadable.
+A page is still given up only after both other replicas have read its blocks. A rebuild that lacks a source keeps trying its pages.
+
+## What remains
+
+Neither the store nor the log records that nothing was given up. So the operator is still needed if both processes have restarted since, or found their pages at their start, and if no replica is trusted at all.
+Closing that needs a record in the store, and a proof of the drive at each rejoin in between. That was not built: `accept-loss` loses nothing here.
 
 ## Cost
 
@@ -19,4 +27,4 @@ None.
 
 ## Test
 
-`two_replicas_whose_stamps_can_be_read_again_need_no_operator`, which is expected to fail.
+`two_replicas_whose_stamps_can_be_read_again_need_no_operator` and the stories after it. The one with `although_both_were_restarted` is expected to fail.

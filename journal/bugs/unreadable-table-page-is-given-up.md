@@ -23,7 +23,7 @@ Refusing the start was tried first. One lasting bad sector then kept all of a no
 ## Cost
 
 Such a rebuild reads up to 672 KiB more from each source, and begins two seconds later. It waits for as long as a source has damage in those blocks and the page cannot be read.
-Meanwhile the node refuses writes to them. Two replicas with an unreadable page in one slot still need `accept-loss`, even if both pages come back, but then lose nothing.
+Meanwhile the node refuses writes to them. Two replicas with an unreadable page in one slot wait until one of the pages comes back.
 The other replicas' copies are checked a moment before they are fetched, so a block is still lost if all of them fail in that moment. No format changes.
 
 ## Test
@@ -34,6 +34,6 @@ The other replicas' copies are checked a moment before they are fetched, so a bl
 
 - **A move** [deleted the last good copy](move-deletes-a-copy-behind-an-unreadable-stamp.md), and a few restarts were enough to begin one. That is fixed.
 - **Restarts, a snapshot and its removal** then kept it: `a_last_good_copy_whose_stamp_cannot_be_read_outlasts_restarts_and_the_removal_of_a_snapshot`.
-- **Two replicas with such a page** [still need an operator](two-unreadable-table-pages-need-an-operator.md).
+- **Two replicas with such a page** [needed an operator](two-unreadable-table-pages-need-an-operator.md), and still do after a restart.
 - **Checkpoints, pruning and the reuse of the page's place** were only read. A page that comes back is checked against its record's digest.
 - **A full file system** was tried. The node refused resync queries before it came to give the page up, as any node does whose commit waits for space, so that showed nothing.

@@ -15,6 +15,7 @@ mod damage;
 mod fair_shares;
 mod fencing;
 mod job;
+mod kept_copies;
 mod reclaim;
 mod rejoin;
 mod reliance;

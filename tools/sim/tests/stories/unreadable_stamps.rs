@@ -1,8 +1,10 @@
 //! A page of stamps that a drive cannot read keeps its blocks until other replicas can replace them (promise 7).
 
+use std::time::Duration;
+
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
 use crate::{minutes, monday, set_intent};
 
@@ -129,10 +131,11 @@ fn a_last_good_copy_whose_stamp_cannot_be_read_outlasts_restarts_and_the_removal
     assert_eq!(cluster.read(guest, block.plus(1)), "tuesday");
 }
 
-#[test]
-fn two_replicas_whose_stamps_can_be_read_again_need_no_operator() {
+/// Two replicas cannot read their stamps until `meanwhile` has happened. Returns whether a read is then answered.
+fn two_replicas_recover_after(meanwhile: fn(&mut Cluster, [HostId; 2], Block)) -> bool {
     let (mut cluster, guest, block, [_, failing @ ..]) = two_blocks_on_the_drives();
     find_unreadable(&mut cluster, &failing, block);
+    meanwhile(&mut cluster, failing, block);
     for node in failing {
         cluster.restore_reads(node);
     }
@@ -144,5 +147,73 @@ fn two_replicas_whose_stamps_can_be_read_again_need_no_operator() {
     }
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
+    is_answered
+}
+
+#[test]
+fn two_replicas_whose_stamps_can_be_read_again_need_no_operator() {
+    assert!(two_replicas_recover_after(|_, _, _| {}), "the slot waits for an operator");
+    assert!(two_replicas_recover_after(|cluster, _, _| cluster.run_for(minutes(1))));
+}
+
+#[test]
+fn two_replicas_whose_stamps_can_be_read_again_need_no_operator_although_both_were_restarted() {
+    let is_answered = two_replicas_recover_after(|cluster, failing, _| {
+        for node in failing {
+            cluster.stop(node, Ending::Kill);
+            cluster.start(node);
+        }
+    });
     expect_failure("waits for an operator", || assert!(is_answered, "the slot waits for an operator"));
+}
+
+/// The first replica misses a write, and stays without it. The others have its stamp on their drives and not in memory.
+fn tuesday_on_two_drives() -> (Cluster, Guest, Block, [HostId; 3], Interception) {
+    let (mut cluster, guest, block, replicas @ [behind, holders @ ..]) = two_blocks_on_the_drives();
+    let repairs = cluster.intercept(Traffic::Resyncs, &[behind], &holders);
+    cluster.write_to(&holders, guest, block, "tuesday");
+    for node in holders {
+        cluster.stop(node, Ending::Kill);
+        cluster.start(node);
+        cluster.run_for(cluster.lease());
+    }
+    (cluster, guest, block, replicas, repairs)
+}
+
+#[test]
+fn a_write_comes_back_with_the_stamps_of_both_replicas_that_have_it() {
+    let (mut cluster, guest, block, [_, holders @ ..], repairs) = tuesday_on_two_drives();
+    find_unreadable(&mut cluster, &holders, block);
+    cluster.lose(repairs);
+    cluster.run_for(minutes(1));
+
+    cluster.restore_reads(holders[0]);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn two_replicas_whose_stamps_are_corrupt_do_not_pass_for_whole_after_a_catch_up() {
+    let (mut cluster, _, block, [_, holders @ ..], repairs) = tuesday_on_two_drives();
+    for node in holders {
+        cluster.corrupt_stamps(node, block);
+        cluster.scrub(node);
+    }
+    let is_any_trusted = |cluster: &Cluster| holders.iter().any(|&node| is_trusted(cluster, node, block));
+    cluster.wait_until(|cluster| !is_any_trusted(cluster));
+    cluster.lose(repairs);
+    assert!(!cluster.comes_within(minutes(1), is_any_trusted));
+}
+
+#[test]
+fn a_replica_that_has_given_up_its_stamps_does_not_pass_for_whole_after_a_catch_up() {
+    let (mut cluster, _, block, [behind, failing, partner], repairs) = tuesday_on_two_drives();
+    find_unreadable(&mut cluster, &[failing], block);
+    cluster.intercept(Traffic::ResyncData, &[partner], &[behind]);
+    cluster.release(repairs);
+    // The probe is over by now, and the page is given up two seconds later.
+    cluster.run_for(Duration::from_millis(500));
+    cluster.stop(partner, Ending::PowerLoss);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.restore_reads(failing);
+    assert!(!cluster.comes_within(minutes(1), |cluster| is_trusted(cluster, failing, block)));
 }
