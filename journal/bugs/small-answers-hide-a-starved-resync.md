@@ -21,3 +21,11 @@ A resync whose pages take over 50 ms loses its window for pages at each epoch, a
 ## Test
 
 `a_catch_up_whose_every_page_is_overtaken_ends_although_small_queries_are_answered_promptly`, and the simulator's aim `slow-resyncs`.
+
+## Attack
+
+By somebody who did not write the fix. The story was run with links of 128 KiB/s to 4 MiB/s and epochs 25 to 200 ms apart: as it is, with the node's log held back by 60 ms so that its pages are refused promptly as stale,
+and beside a guest whose 4 KiB writes all miss the node. All 24 runs caught up, in at most 3.6 times what the link needs. They were not kept as tests.
+
+By reading, a prompt refusal or a small page does widen the window, which all sources share. But the pages that it then admits queue up, and make those answers slow too.
+That does not hold for a second source behind a fast link, which could hide a starved one for as long as it has pages to send. That was not staged, since the simulator limits only a node's whole link.
