@@ -157,3 +157,29 @@ fn a_host_that_was_replaced_while_it_hung_stops_and_says_why() {
     assert!(site.log("n3").contains("has taken this node's name"));
     assert_eq!(site.status().nodes.up, 3);
 }
+
+/// The drive and its watermark stay current, as after a reverted process that has made up for its commits.
+#[test]
+fn a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted() {
+    const WATERMARK_BYTES: usize = 24;
+    let mut site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    site.run("wait --timeout 120s");
+    let config = Config::load(&site.path("n3/node.toml")).unwrap();
+    let [note, _] = paddock_daemon::notes::paths(&config.node.unwrap().notes.unwrap());
+    let trail = || fs::read(&note).unwrap().split_off(WATERMARK_BYTES);
+    let earlier = trail();
+    for _ in 0..3 {
+        let last = trail();
+        until("n3 has sent another heartbeat", || trail() != last);
+        site.run("wait --timeout 120s");
+    }
+
+    kill_process(site.pid("n3"), Signal::KILL).unwrap();
+    site.await_exit("n3");
+    fs::write(&note, [&fs::read(&note).unwrap()[..WATERMARK_BYTES], &earlier].concat()).unwrap();
+    site.start("node", "n3");
+    until("n3 has rejoined without its data", || {
+        site.run("epochs --node n1").contains("n3 rejoined with data missing")
+    });
+}

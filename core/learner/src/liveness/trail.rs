@@ -1,7 +1,7 @@
 //! Shows whether a process remembers a heartbeat that a voter has heard from it (rejoin rule).
 //!
 //! Counts alone do not. While its heartbeats are being lost, a process that was reverted together with its host's memory
-//! can make up for the heartbeats and commits that it has forgotten. So heartbeats have [ids](HeartbeatId), and each carries its
+//! can make up for the heartbeats and commits that it has forgotten. So heartbeats have ids, and each carries its
 //! sender's [`Trail`]: the ids that no majority of the voters has answered yet.
 //!
 //! A voter keeps one id for each process, and replaces it only from a trail that covers it. The process drops an id
@@ -97,7 +97,7 @@ mod tests {
     }
 
     #[test]
-    fn a_trail_covers_its_own_marks_and_none_that_it_has_taken_the_place_of() {
+    fn a_trail_covers_its_own_ids_and_none_that_it_has_taken_the_place_of() {
         let mut snapshot = Trail::default();
         snapshot.extend(at(1), 10, Time::NEVER);
         let remembered = snapshot.last().unwrap();

@@ -28,8 +28,8 @@ use crate::DaemonError;
 /// The store's watermark, and from [`TRAIL_OFFSET`] the trail of the heartbeats that have reported it.
 const STORE: &str = "store.watermark";
 const TRAIL_OFFSET: u64 = 64;
-/// The rest of the page.
-const TRAIL_BYTES: usize = 4096 - TRAIL_OFFSET as usize;
+/// Both lie in one page.
+const TRAIL_BYTES: usize = 4000;
 const VOTER: &str = "log.voter";
 const NO_NOTES: &str = "this node keeps no notes in memory, so a crash will count as a loss of power";
 
