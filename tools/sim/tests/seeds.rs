@@ -6,10 +6,7 @@ use std::rc::Rc;
 use std::thread;
 
 use clap::ValueEnum;
-use paddock_known_issue::expect_failure;
-use paddock_sim::{
-    Aim, Detail, Failure, Fault, Feature, Features, Totals, Trace, Violation, Work, run, run_aimed,
-};
+use paddock_sim::{Aim, Detail, Fault, Feature, Features, Totals, Trace, Work, run, run_aimed};
 use strum::IntoEnumIterator;
 
 const SEEDS: u64 = 400;
@@ -32,16 +29,8 @@ fn run_all_aimed(features: &[Feature], aim: Option<Aim>, count: u64) -> Totals {
     });
     let mut totals = Totals::default();
     for outcome in outcomes {
-        match outcome {
-            Ok(outcome) => totals += outcome,
-            // A known issue fails about one such run in a hundred: a gateway's repeats fill its slow link.
-            Err(Failure { seed, aim: Some(Aim::SteadyLoad), violation: Violation::Starved { .. } }) => {
-                totals.failed_seeds.push(seed);
-            }
-            Err(failure) => panic!("{failure}"),
-        }
+        totals += outcome.unwrap_or_else(|failure| panic!("{failure}"));
     }
-    assert!(totals.failed_seeds.len() as u64 <= count / 8, "{:?} have starved", totals.failed_seeds);
     totals
 }
 
@@ -160,9 +149,6 @@ fn guests_and_resyncs_get_on_over_links_that_are_slower_than_their_load() {
         let totals = run_all_aimed(&[Feature::HotBlock], Some(aim), RUNS);
         assert!(totals.work[&Work::SlowLinkTrials] > RUNS / 2, "too few trials of {aim:?}");
         assert!(totals.work[&Work::EpochsBesideSlowLinks] > RUNS * 4, "too few epochs beside {aim:?}");
-        expect_failure("have starved", || {
-            assert!(totals.failed_seeds.is_empty(), "{:?} have starved", totals.failed_seeds);
-        });
     }
 }
 

@@ -82,8 +82,8 @@ impl QuorumCall {
         self.slot_id
     }
 
-    /// Sends `node` the request, unless the node is absent, has answered, was asked too recently, or still
-    /// has the previous request in its queue. Returns whether it sent one.
+    /// Sends `node` the request, unless the node is absent, has answered, was asked too recently, or may
+    /// still get or answer the previous request. Returns whether it sent one.
     pub(crate) fn ask(
         &mut self,
         cx: &mut Context,
@@ -106,11 +106,15 @@ impl QuorumCall {
         if !due || !cx.view.is_present(node) {
             return false;
         }
-        if let CallState::Asked { request, again_at } = &mut entry.state
-            && let Some(until) = tracker.queued_until(cx, *request)
-        {
-            *again_at = until;
-            return false;
+        if let CallState::Asked { request, again_at } = &mut entry.state {
+            if let Some(until) = tracker.queued_until(cx, *request) {
+                *again_at = until;
+                return false;
+            }
+            if tracker.may_be_in_transit(node, *request) {
+                tracker.wait_for(cx, node, operation);
+                return false;
+            }
         }
         let Some(request) = tracker.send(cx, node, operation, ask()) else {
             entry.state = CallState::Waiting;
@@ -236,7 +240,7 @@ impl QuorumCall {
 
     /// Must be called before the call is dropped, or the tracker would go on pinging replicas for its sake.
     pub(crate) fn end(&self, tracker: &mut ReplicaTracker) {
-        for entry in self.entries.iter().filter(|entry| entry.state == CallState::Waiting) {
+        for entry in &self.entries {
             tracker.stop_waiting(entry.node, self.operation);
         }
     }

@@ -128,17 +128,16 @@ fn write_beside_a_rebalance(bytes_to_move: u64, round_trip_by_lease: impl Fn(Dur
     assert!(cluster.comes_within(minutes(1), is_moving), "the rebalance ended too early to be in the way");
 }
 
-/// How many writes end in half a minute, over a link that could carry 300, while epochs follow each other.
-fn writes_over_a_slow_link() -> u64 {
-    const WRITES: u64 = 8;
+/// How many writes end in half a minute, over a link that could carry 300, while epochs follow each other. Three copies
+/// of each write take 0.1 s, and `depth` of them are under way.
+fn writes_over_a_slow_link(depth: u64) -> u64 {
     let sim = Sim::new().nodes(3).tune(|it| it.gateway.resend = Duration::from_millis(50));
     let (mut cluster, guest, block) = monday(sim.auditing_one_write_in(1000));
     let (disk, name) = (cluster.create_disk_of("busy", 4096).disk, || String::from("passing"));
-    // Three copies of the writes take 0.8 s, so each replica is silent for ten times the interval of resends.
     cluster.limit_link_of(guest.gateway, 480 << 10);
 
     let begin = |cluster: &mut Cluster, at| cluster.begin_long_write(guest, block.plus(at * 4), 4, "tuesday");
-    let mut writes = Vec::from_iter((0..WRITES).map(|at| (at, begin(&mut cluster, at))));
+    let mut writes = Vec::from_iter((0..depth).map(|at| (at, begin(&mut cluster, at))));
     let commands = [Command::Snapshot { disk, name: name() }, Command::RemoveSnapshot { disk, name: name() }];
     let mut ended = 0;
     for command in commands.into_iter().cycle().take(30 * 20) {
@@ -154,14 +153,13 @@ fn writes_over_a_slow_link() -> u64 {
 }
 
 #[test]
-fn repeats_do_not_stop_all_writes_on_a_slow_link_while_epochs_follow_each_other() {
-    assert!(writes_over_a_slow_link() > 0);
+fn repeats_leave_most_of_a_slow_link_to_the_guest_while_epochs_follow_each_other() {
+    let ended = writes_over_a_slow_link(8);
+    assert!(ended > 150, "only {ended} writes have ended");
 }
 
 #[test]
-fn repeats_leave_most_of_a_slow_link_to_the_guest_while_epochs_follow_each_other() {
-    paddock_known_issue::expect_failure("writes have ended", || {
-        let ended = writes_over_a_slow_link();
-        assert!(ended > 150, "only {ended} writes have ended");
-    });
+fn writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between_epochs() {
+    let ended = writes_over_a_slow_link(100);
+    assert!(ended > 75, "only {ended} writes have ended");
 }
