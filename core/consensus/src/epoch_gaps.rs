@@ -40,6 +40,15 @@ impl EpochGaps {
         self.for_gateways = gap(|report| report.gateway.overtaken_round_trip);
     }
 
+    /// Lets a long gap lapse once it has passed unused, or a gateway could keep it from one recovery for the next.
+    pub(crate) fn expire(&mut self, now: Time, state: &State) {
+        if self.long_gap(state).is_none_or(|gap| now > self.last_batch_at + gap + longest_ordinary(state))
+            && now > self.last_batch_at + 2 * longest_ordinary(state)
+        {
+            self.denied_since = None;
+        }
+    }
+
     /// The gap to leave before a paced event.
     pub(crate) fn before(&self, event: &Event, state: &State) -> Duration {
         let wanted = self.for_resyncs.max(self.for_gateways);
@@ -119,6 +128,23 @@ mod tests {
         }
 
         assert_eq!(gaps.before(&Event::Rebalance(Rebalance::default()), &state), longest_ordinary(&state));
+    }
+
+    #[test]
+    fn a_gateway_cannot_keep_a_long_gap_from_one_recovery_for_the_next() {
+        let state = State::genesis(Settings::default());
+        let (moves, ordinary) = (Event::Rebalance(Rebalance::default()), longest_ordinary(&state));
+        // The gateway asks for so little that it never counts as having had a long gap.
+        let mut gaps = EpochGaps { for_gateways: ordinary * 3 / 2, ..EpochGaps::default() };
+        let mut now = Time::ZERO;
+        while now < Time::ZERO + 2 * state.settings().grace {
+            now = now + gaps.before(&moves, &state);
+            gaps.batch_taken(now, &state, [&moves].into_iter());
+        }
+
+        gaps.for_gateways = Duration::MAX;
+        gaps.expire(now + 2 * state.settings().grace, &state);
+        assert_eq!(gaps.before(&moves, &state), ordinary);
     }
 
     #[test]
