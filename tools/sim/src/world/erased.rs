@@ -6,9 +6,10 @@
 //! data that the cluster dropped by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
-use paddock_membership::Disk;
-use paddock_types::{Content, NodeId, ObjectId, ObjectIndex, SlotId, Stamp};
+use paddock_membership::{Disk, State};
+use paddock_types::{Content, Epoch, NodeId, ObjectId, ObjectIndex, SlotId, Stamp};
 
 use super::World;
 use crate::host::{HostId, Media, locate};
@@ -22,8 +23,16 @@ pub(super) struct BlockVersion {
     stamp: Stamp,
 }
 
-/// Each erased version, with the first tag that was given out afterwards.
-pub(super) type Erased = BTreeMap<BlockVersion, u64>;
+/// Some versions, each with the first tag that was given out after its data was erased.
+type Versions = BTreeMap<BlockVersion, u64>;
+
+#[derive(Debug, Default)]
+pub(super) struct Erased {
+    everywhere: Versions,
+    /// The versions whose last data is on an incoming replica, by that node, its slot and its assignment. They are
+    /// erased only if that move is called off.
+    but_for_backfills: BTreeMap<(NodeId, SlotId, Epoch), Versions>,
+}
 
 impl BlockVersion {
     fn new(object: ObjectId, block: u16, stamp: Stamp) -> Self {
@@ -48,20 +57,41 @@ impl World {
         self.note_last_data(versions);
     }
 
-    /// Records those of the versions whose data no replica keeps. An incoming replica keeps nothing yet, since the
-    /// loss of a source calls its move off.
-    fn note_last_data(&mut self, mut erased: BTreeSet<BlockVersion>) {
+    /// Records those of the versions whose data no old replica keeps.
+    fn note_last_data(&mut self, versions: BTreeSet<BlockVersion>) {
+        let mut erased = Versions::from_iter(versions.into_iter().map(|it| (it, self.guests.next_tag)));
+        let mut backfilled = Vec::new();
         for (host, node) in self.nodes().filter(|(host, _)| !self.retired.contains(host)) {
-            let keeps = |slot| {
-                self.head().slot(slot).is_some_and(|slot| slot.is_old_replica(node))
-                    && (self.head().is_present(node) || !self.is_given_up(node, slot))
-            };
-            for kept in with_data(&self.host(host).media).iter().filter(|kept| keeps(kept.slot)) {
-                erased.remove(kept);
+            for kept in with_data(&self.host(host).media) {
+                let Some(slot) = self.head().slot(kept.slot) else { continue };
+                if !slot.is_old_replica(node) {
+                    backfilled.extend(slot.assignment(node).map(|since| ((node, kept.slot, since), kept)));
+                } else if self.head().is_present(node) || !self.is_given_up(node, kept.slot) {
+                    erased.remove(&kept);
+                }
             }
         }
-        let next_tag = self.guests.next_tag;
-        self.erased.extend(erased.into_iter().map(|version| (version, next_tag)));
+        for (backfill, version) in backfilled {
+            if let Some(next_tag) = erased.remove(&version) {
+                self.erased.but_for_backfills.entry(backfill).or_default().insert(version, next_tag);
+            }
+        }
+        self.erased.everywhere.extend(erased);
+    }
+
+    /// Records the versions whose last data was in a backfill that has just been called off, and is there still.
+    pub(super) fn note_moves_called_off(&mut self, head: &State) {
+        for (backfill, mut versions) in mem::take(&mut self.erased.but_for_backfills) {
+            let (node, id, since) = backfill;
+            let Some(slot) = head.slot(id) else { continue };
+            if slot.assignment(node) != Some(since) {
+                let had = with_data(&self.host(self.host_of(node)).media);
+                versions.retain(|version, _| had.contains(version));
+                self.erased.everywhere.extend(versions);
+            } else if !slot.is_old_replica(node) {
+                self.erased.but_for_backfills.insert(backfill, versions);
+            }
+        }
     }
 
     /// Whether a replica has only the stamp of an erased version of the block, no replica has its data, and the
@@ -77,7 +107,7 @@ impl World {
         hosts.iter().flat_map(|&host| self.erased_on(host)).any(|(object, version)| {
             (object.layer == disk.top || disk.history.sealed.contains(&object.layer))
                 && version == BlockVersion::new(wanted, range.start, version.stamp)
-                && tag < self.erased[&version]
+                && tag < self.erased.everywhere[&version]
                 && !has_data(&version)
         })
     }
@@ -90,14 +120,14 @@ impl World {
 
     fn erased_on(&self, host: HostId) -> Vec<(ObjectId, BlockVersion)> {
         let is_accepted = |version: &BlockVersion| self.head().loss_accepted_at(version.slot).is_some();
-        if !self.erased.keys().any(is_accepted) {
+        if !self.erased.everywhere.keys().any(is_accepted) {
             return Vec::new();
         }
         let blocks = self.host(host).media.blocks().into_iter().flatten();
         blocks
             .filter(|(_, it)| it.version.content == Content::Damaged)
             .map(|(object, it)| (object, BlockVersion::new(object, it.block, it.version.stamp)))
-            .filter(|(_, version)| self.erased.contains_key(version) && is_accepted(version))
+            .filter(|(_, version)| self.erased.everywhere.contains_key(version) && is_accepted(version))
             .collect()
     }
 }
