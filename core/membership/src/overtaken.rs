@@ -24,8 +24,8 @@ pub struct Overtaken {
     /// The most that `longest` may become in `epoch`.
     limit: Duration,
     epoch: Epoch,
-    /// The last round trip that counted, and when it ended.
-    last: (Duration, Time),
+    /// The last round trip that was not much shorter than the one before, and when it ended.
+    last: Option<(Duration, Time)>,
 }
 
 impl Overtaken {
@@ -35,20 +35,52 @@ impl Overtaken {
         if epoch != self.epoch {
             (self.epoch, self.limit) = (epoch, 2 * longest + GROWTH);
         }
-        if round_trip >= longest / 2 {
-            // Two long round trips, one after the other, are no single pause.
-            if longest > Duration::ZERO && self.last.1 + round_trip / 2 <= now {
-                self.limit = self.limit.max(self.last.0);
-            }
-            self.last = (round_trip, now);
-            self.longest = longest.max(round_trip.min(self.limit));
-            // The figure must last until the next answer, or it would never grow to a very long round trip.
-            self.until = now + (self.longest.max(round_trip) * MEMORY_FACTOR).max(MIN_MEMORY);
+        if round_trip < longest / 2 {
+            return;
         }
+        // This outlasts the figure, which would otherwise never grow to a very long round trip.
+        let last = self.last.filter(|&(took, ended)| now < ended + memory_of(took));
+        // Two long round trips, one after the other, are no single pause.
+        if let Some((took, ended)) = last
+            && ended + round_trip / 2 <= now
+        {
+            self.limit = self.limit.max(took);
+        }
+        self.last = last.filter(|&(took, _)| round_trip < took / 2).or(Some((round_trip, now)));
+        self.longest = longest.max(round_trip.min(self.limit));
+        self.until = now + memory_of(self.longest);
     }
 
     /// The figure to report to the leader.
     pub fn longest(&self, now: Time) -> Duration {
         if now < self.until { self.longest } else { Duration::ZERO }
+    }
+}
+
+fn memory_of(round_trip: Duration) -> Duration {
+    (round_trip * MEMORY_FACTOR).max(MIN_MEMORY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAUSE: Duration = Duration::from_secs(30);
+
+    #[test]
+    fn one_long_pause_does_not_slow_recovery_down_for_longer_than_its_figure_warrants() {
+        let (mut overtaken, end) = (Overtaken::default(), Time::ZERO + PAUSE);
+        overtaken.observe(end, Epoch(1), PAUSE);
+        assert_eq!(overtaken.longest(end), GROWTH);
+        assert_eq!(overtaken.longest(end + MIN_MEMORY), Duration::ZERO);
+    }
+
+    #[test]
+    fn two_long_round_trips_in_a_row_are_believed_although_short_ones_come_between() {
+        let mut overtaken = Overtaken::default();
+        overtaken.observe(Time::ZERO + PAUSE, Epoch(1), PAUSE);
+        overtaken.observe(Time::ZERO + PAUSE * 3 / 2, Epoch(2), Duration::from_millis(1));
+        overtaken.observe(Time::ZERO + PAUSE * 2, Epoch(3), PAUSE);
+        assert_eq!(overtaken.longest(Time::ZERO + PAUSE * 3), PAUSE);
     }
 }
