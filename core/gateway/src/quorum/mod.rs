@@ -17,4 +17,5 @@ pub(crate) mod resolver;
 pub(crate) mod rollbacks;
 mod spread;
 pub(crate) mod tracker;
+mod transit;
 pub(crate) mod write;
