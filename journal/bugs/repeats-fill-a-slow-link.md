@@ -7,18 +7,32 @@ The queue grew to several seconds, every request arrived stale, and no write end
 
 ## Cause
 
-A request is not repeated while its replica has lately given a slow answer, but that lasted for one interval. On a shared link each replica is silent for longer, while the others' requests pass.
-Each epoch also begins the back-off anew, so the repeats outgrow the link.
+Two things put more copies of a request on a link that still carried the first. The gateway repeated by the clock, unless the replica had just given a slow answer, and on a shared link each replica is silent for long.
+And each epoch sent the whole load again, behind the copies that it had made useless.
 
-## What was tried
+## Fix
 
-A slow refusal for being stale now holds repeats back for as long as it took. In the story, 34 writes then end in half a minute where none did, of the 300 that the link could carry.
-That is in the code, but the bug is open: 1 of 100 fresh seeds with `--aim steady-load` still starves. Not tried: repeating a request only once a later one was answered, as a resync does.
+A first attempt held repeats back for longer after a slow refusal. One run in a hundred still starved, and it is gone.
+
+- **A request is repeated only once its replica has answered a later one,** or the link has broken. Until then the gateway sends pings, whose answers are such proof. A link keeps its order, so no repeat queues behind its original.
+- **If an epoch finds a request that has been in transit for half the interval of resends, that replica gets a slow start.** Its queue drains, one request goes, and the window doubles with each round trip.
+  So no more is in transit than the link has carried in this epoch, and the oldest requests end first. Requests that the replica holds do not count, or a stalled disk would keep the others waiting.
+
+Every request still names its epoch, and a stale one is refused. Of the 300 writes that the story's link could carry:
+
+| Writes under way | Neither rule | Only the first | Only the second | Both |
+| --- | --- | --- | --- | --- |
+| 8 | 0 | 127 | 94 | 177 |
+| 100, whose queue is five times the longest gap between epochs | 0 | 0 | 0 | 85 |
+
+The middle columns are from a draft whose slow start counted held requests too.
 
 ## Cost
 
-A request that is lost just after a slow refusal of that kind is repeated up to 10 s later.
+A request that really is lost is repeated one ping later: 25 ms and a round trip. After an epoch, a replica that had been silent for 250 ms needs some round trips to regain its window,
+and gets hints for the writes that the other two acknowledge meanwhile. What is in transit at an epoch is still wasted.
 
 ## Test
 
-`repeats_do_not_stop_all_writes_on_a_slow_link_while_epochs_follow_each_other`. For the rest, `repeats_leave_most_of_a_slow_link_to_the_guest_while_epochs_follow_each_other` is expected to fail.
+`repeats_leave_most_of_a_slow_link_to_the_guest_while_epochs_follow_each_other`, `writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between_epochs`, and the simulator's aim `steady-load`,
+whose test again tolerates no starved run.

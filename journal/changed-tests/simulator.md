@@ -42,3 +42,13 @@ By someone who did not write these changes, from the differences. The seeds were
 | The seeded tests of `steady-load` | **Weaker, and more than it needs to be.** A test that was right now tolerates failures. It allows one run in eight where about one in a hundred starves, whatever the cause, and names no seeds. So a new cause that starves a tenth of the runs would pass. Other violations still fail, and the bug has an expected failure of its own. |
 
 The seeded test of `steady-load` has since got its strict assertion back, as an expected failure. The bound of an eighth stays beside it, so it is still weaker than its first form.
+
+## After that review
+
+| Check | What is as strict now |
+| --- | --- |
+| The seeded tests of `steady-load` | [The bug is fixed](../bugs/repeats-fill-a-slow-link.md). The bound of an eighth and the expected failure are gone, and any starved run fails the test, as at first. |
+| `repeats_do_not_stop_all_writes_on_a_slow_link_while_epochs_follow_each_other` | Deleted, without having failed. It asked for one write where its sibling, no longer expected to fail, asks for over 150 in the same run. |
+| The epochs of a drive that went back | The simulator notes the store's watermark when a drive has had time for an epoch. An old drive goes back to the latest epoch whose watermark it covers, and not to zero. |
+| An unfinished backfill | A version whose last data is on an incoming replica counts as erased only once that move is called off, and only if that drive still has the data then. A move that goes on excuses nothing. |
+| The lapsed acceptance | The trial allows the wait only if the slot is lost and two of its own copies began empty at an acceptance, as its row says. Retired hosts and open losses no longer count there. |
