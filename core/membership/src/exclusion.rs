@@ -24,6 +24,8 @@ pub struct Exclusion {
     pub nodes: Vec<NodeId>,
     /// The epoch in which the check began.
     pub since: Epoch,
+    /// The epoch in which the last of the nodes left. Each replica that the check has heard had recorded it.
+    pub left_at: Epoch,
     /// The generation in which it ran. The other replicas have every version of an earlier one that counts.
     pub generation: Generation,
     /// The position of its entry, which a replica records before it answers a read that may rely on it.
@@ -70,6 +72,38 @@ impl State {
         let mut replicas = self.slot(slot)?.replicas.into_iter();
         let node = replicas.find(|it| it.assignment <= *since && nodes.contains(&it.node))?.node;
         Some(ExcludedCopy { node, generations: self.oldest_writable_generation(disk)..*generation })
+    }
+
+    /// The slots in which an exclusion relies on more than the node's drive has, if that is complete only before this
+    /// epoch. Such a drive has gone back, perhaps to before a write that it shared with the excluded replica alone. It
+    /// could not verify itself against that one, whose copy would be ruled out.
+    pub(crate) fn slots_behind_exclusions(&self, node: NodeId, complete_before: Epoch) -> Vec<SlotId> {
+        let member = self.expect_member(node);
+        let mut slots = Vec::new();
+        for disk in self.disks_with_exclusions() {
+            let Some(&Exclusion { since, left_at, .. }) = disk.history.exclusion.as_ref() else { continue };
+            if complete_before < left_at && (member.state.is_present() || member.continuity.left_at > since) {
+                let was_heard = |&slot: &SlotId| {
+                    let assignment = self.slot(slot).and_then(|slot| slot.assignment(node));
+                    assignment.is_some_and(|assignment| assignment <= since)
+                        && self.excluded_copy_of(disk, slot).is_some_and(|copy| copy.node != node)
+                };
+                slots.extend(disk.slots().into_iter().filter(was_heard));
+            }
+        }
+        slots
+    }
+
+    /// Whether an excluded replica may have the last copy of a write in the slot, because no other is known to be whole.
+    pub(crate) fn may_rule_out_last_copy(&self, slot: SlotId) -> bool {
+        let has_last_copy = |ExcludedCopy { node, .. }| {
+            let mut others = self.slots.nodes(slot).into_iter().flatten().filter(|&other| other != node);
+            self.has_trusted_copy(node, slot)
+                && !others.any(|other| self.has_trusted_copy(other, slot) && self.is_verified(other, slot))
+        };
+        self.disks_with_exclusions().any(|disk| {
+            self.excluded_copy_of(disk, slot).is_some_and(has_last_copy) && disk.slots().contains(&slot)
+        })
     }
 
     /// Whether the node is absent, and has been ever since that epoch if it was then.

@@ -113,10 +113,12 @@ impl State {
         Ok(LossPlan { fingerprint: hasher.digest(), ..plan })
     }
 
-    /// Whether the slot is lost even if every drive that the cluster has no evidence against is intact.
+    /// Whether the slot is lost even if every drive that the cluster has no evidence against is intact, or can get its
+    /// data only from a copy that does not count.
     pub fn lacks_trusted_copies(&self, slot: SlotId) -> bool {
         let counts = |node| !self.is_out(node) && (self.trusts(node, slot) || self.is_accepted(slot));
         self.slots.nodes(slot).is_some_and(|replicas| !ReplicaSet::new(replicas).has_enough_copies(counts))
+            || (self.is_lost(slot) && self.may_rule_out_last_copy(slot))
     }
 
     /// The disks that read from any of these slots, in order of name. A clone reads from the slots of the

@@ -7,7 +7,7 @@
 //! The same goes for a reconciliation that has left a replica out, and for what a gateway may have hidden there.
 
 use paddock_membership::{Disk, State, Writers};
-use paddock_types::{LayerId, Position, SlotId};
+use paddock_types::{Epoch, LayerId, Position, SlotId};
 
 use crate::fencing::Blocked;
 
@@ -15,6 +15,7 @@ use crate::fencing::Blocked;
 #[derive(Debug, Default)]
 pub(crate) struct Reliance {
     recorded: Position,
+    recorded_epoch: Epoch,
     wanted: Position,
 }
 
@@ -76,13 +77,25 @@ impl Reliance {
         }
     }
 
+    /// Whether a consistency check may be told the slot's digests. It may go on to exclude an absent replica, so this
+    /// store must first have recorded that one's departure. A drive without that record is then known to be old.
+    pub(crate) fn check_digests(&mut self, state: &State, slot: SlotId) -> Result<(), Blocked> {
+        let mut replicas = state.slot(slot).into_iter().flat_map(|slot| slot.old_replicas());
+        if replicas.any(|node| !state.is_present(node)) && self.recorded_epoch < state.last_departure() {
+            self.wanted = self.wanted.max(state.position());
+            return Err(Blocked::AwaitsRecord);
+        }
+        Ok(())
+    }
+
     /// Whether a read waits for a record.
     pub(crate) fn is_wanted(&self) -> bool {
         self.wanted > self.recorded
     }
 
-    /// The store has durably recorded the log up to this position.
-    pub(crate) fn recorded(&mut self, position: Position) {
+    /// The store has durably recorded the log up to this position, which is in this epoch.
+    pub(crate) fn recorded(&mut self, position: Position, epoch: Epoch) {
+        self.recorded_epoch = self.recorded_epoch.max(epoch);
         self.recorded = self.recorded.max(position);
     }
 }

@@ -2,7 +2,7 @@
 //! orphan write on that replica (unclean-disk rule).
 
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Code, Command, History, Intent};
+use paddock_membership::{Code, Command, History, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Traffic};
 use paddock_types::{BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectIndex};
 use paddock_wire::{FencingToken, RequestBody};
@@ -420,6 +420,100 @@ fn an_exclusion_outlasts_the_operator_s_giving_up_a_verifier() {
     cluster.start(replaced);
     cluster.accept_loss();
     assert_eq!(cluster.read(new, block), "monday");
+}
+
+/// Which drives go back in a blackout, after "tuesday" was acknowledged by the first replica and the excluded one.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum OldDrives {
+    /// Both go back to before the write.
+    Both,
+    /// The second goes back only to before the check that brought it the write.
+    FirstAndCheck,
+    /// The same, and the first is wiped.
+    WipedAndCheck,
+    /// The second is intact.
+    First,
+}
+
+#[test]
+fn a_write_that_only_the_excluded_replica_still_has_is_not_ruled_out() {
+    for old_drives in [OldDrives::Both, OldDrives::FirstAndCheck, OldDrives::WipedAndCheck, OldDrives::First] {
+        let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
+        let (mut cluster, old, block) = monday(sim);
+        let [first, second, absent] = cluster.replicas(block);
+        cluster.run_for(cluster.lease() * 2);
+        let [first_backup, mut second_backup] = [first, second].map(|node| cluster.back_up(node));
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        cluster.write_to(&[first, absent], old, block, "tuesday");
+        cluster.stop(old.gateway, Ending::Kill);
+        cluster.stop(absent, Ending::Goodbye);
+        cluster.run_for(MOMENT);
+        if old_drives != OldDrives::Both {
+            second_backup = cluster.back_up(second);
+        }
+        let new = cluster.take_over(cluster.gateway(2), block);
+        cluster.wait_until(|cluster| is_excluded(cluster, block));
+        cluster.run_for(MOMENT);
+        if old_drives == OldDrives::First {
+            second_backup = cluster.back_up(second);
+        }
+
+        // The voters forget the watermarks that they have only heard.
+        cluster.stop(new.gateway, Ending::PowerLoss);
+        cluster.stop_all(&cluster.nodes_but(&[absent]), Ending::PowerLoss);
+        cluster.lose(resyncs);
+        for (node, backup) in [(first, first_backup), (second, second_backup)] {
+            cluster.restore(node, cluster.back_up(node).with_store_of(backup));
+        }
+        if old_drives == OldDrives::WipedAndCheck {
+            cluster.wipe(first);
+        }
+        for host in cluster.nodes().into_iter().chain([new.gateway]) {
+            cluster.launch(host);
+        }
+        cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+        if cluster.state().is_lost(cluster.slot_id(block)) {
+            cluster.accept_loss();
+        }
+
+        let newest = cluster.take_over(new.gateway, block);
+        assert_eq!(cluster.read(newest, block), "tuesday", "{old_drives:?}");
+        cluster.settle();
+    }
+}
+
+#[test]
+fn an_exclusion_outlasts_a_blackout_that_follows_it_at_once() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let [first, second, lucky] = cluster.replicas(block);
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    assert_eq!(cluster.read(new, block), "monday");
+
+    cluster.stop_all(&cluster.nodes_but(&[lucky]), Ending::PowerLoss);
+    for node in cluster.nodes() {
+        cluster.launch(node);
+    }
+    for other in [first, second] {
+        cluster.wait_until(|cluster| cluster.member(other).state == MemberState::Up);
+        assert_eq!(cluster.read(new, block), "monday");
+    }
+    cluster.settle();
+    assert_eq!(cluster.copy_on(lucky, block), Some("monday"));
+}
+
+/// Its drive would pass for an old one after a loss of power.
+#[test]
+fn a_replica_that_cannot_record_a_departure_takes_part_in_no_exclusion() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let [slow, _, absent] = cluster.replicas(block);
+    cluster.stop(old.gateway, Ending::Kill);
+    cluster.hang_drive(slow);
+    cluster.stop(absent, Ending::Goodbye);
+    cluster.take_over(cluster.gateway(2), block);
+    assert!(!cluster.comes_within(MOMENT, |cluster| is_excluded(cluster, block)));
+
+    cluster.resume(slow);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
 }
 
 #[test]
