@@ -8,7 +8,8 @@
 //! The other two are then the only ones that count, and no write is checked against the third. So the end also logs
 //! their watermarks: a trusted drive has the whole layer, even if it is unverified.
 //!
-//! The third keeps its copy all the same, and catches up as usual. An *inspection* takes it back.
+//! The third keeps its copy all the same, and catches up as usual. The others repair damage from it if their checksums
+//! confirm its data. An *inspection* takes it back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,6 +28,8 @@ pub struct LeftOut {
     pub writers: Writers,
     /// The position of the reconciliation's end, which a replica records before it answers a read that relies on it.
     pub logged_at: Position,
+    /// A replica that has lost data in this epoch or a later one, or is assigned in one, is not as that end found it.
+    pub since: Epoch,
     /// An entry means nothing once its assignment has ended.
     pub replicas: BTreeMap<SlotId, AssignedReplica>,
 }
@@ -69,6 +72,44 @@ impl State {
         let disks = self.background_jobs.iter().filter_map(|&disk| self.disk(disk));
         disks.flat_map(|disk| &disk.history.left_out).flat_map(move |(&layer, left_out)| {
             left_out.replicas.keys().filter_map(move |&slot| Some((slot, self.left_out(layer, slot)?)))
+        })
+    }
+
+    /// Whether a gateway may have given the layer's replicas different data under one stamp, and the snapshot must not
+    /// change for that. It may once the operator has accepted the loss of the slot's data.
+    pub fn may_have_forged_data(&self, layer: LayerId, slot: SlotId) -> bool {
+        let Some(it) = self.layer(layer) else { return false };
+        let left_out = self.disk_of(it.lineage).and_then(|disk| disk.history.left_out.get(&layer));
+        it.writers != Writers::None
+            || left_out.is_some_and(|left_out| {
+                left_out.writers != Writers::None && self.data_given_up_at(slot) < Some(left_out.since)
+            })
+    }
+
+    /// Whether the node still has the very copy of the layer that the reconciliation compared, and so a checksum for
+    /// each block that had data then.
+    pub fn has_reconciled_copy(&self, node: NodeId, layer: LayerId, slot: SlotId) -> bool {
+        let disk = self.layer(layer).and_then(|layer| self.disk_of(layer.lineage));
+        let Some(&LeftOut { since, .. }) = disk.and_then(|disk| disk.history.left_out.get(&layer)) else {
+            return false;
+        };
+        self.slot(slot).and_then(|slot| slot.assignment(node)).is_some_and(|assignment| assignment < since)
+            && self.expect_member(node).continuity.lost_at < since
+    }
+
+    /// Whether a replica that is left out may have the last data in the slot, because no other has more than stamps.
+    /// Its copy could then be checked against nothing.
+    pub(crate) fn may_leave_out_last_data(&self, slot: SlotId) -> bool {
+        // A rebuild that has stored only stamps leaves its copy unverified for all epochs.
+        let has_data = |node| {
+            let is_of_stamps = self.expect_member(node).continuity.complete_before == Epoch::default();
+            self.has_trusted_copy(node, slot) && (self.is_verified(node, slot) || !is_of_stamps)
+        };
+        let replicas = || self.slots.nodes(slot).into_iter().flatten();
+        replicas().any(|node| {
+            self.has_trusted_copy(node, slot)
+                && !replicas().any(|other| other != node && has_data(other))
+                && self.is_left_out_in(node, slot)
         })
     }
 
@@ -115,8 +156,13 @@ impl State {
     /// Whether a layer with older stamps lies on this one, as after a reopening. The layer's own chain then does
     /// not show what any reader sees.
     pub fn lies_under_reopened(&self, layer: LayerId) -> bool {
-        let Some(disk) = self.layer(layer).and_then(|it| self.disk_of(it.lineage)) else { return false };
-        let mut older = disk.history.sealed.iter().chain([&disk.top]).filter(|&&other| other < layer);
-        older.any(|&other| self.layer(other).is_some_and(|other| other.parent == Some(layer)))
+        self.reopened_above(layer).is_some()
+    }
+
+    /// The layer with older stamps that lies on this one. Every reader of this one reads through it.
+    pub fn reopened_above(&self, layer: LayerId) -> Option<LayerId> {
+        let disk = self.disk_of(self.layer(layer)?.lineage)?;
+        let mut older = disk.history.sealed.iter().copied().chain([disk.top]).filter(|&other| other < layer);
+        older.find(|&other| self.layer(other).is_some_and(|other| other.parent == Some(layer)))
     }
 }

@@ -3,7 +3,8 @@
 //! A slot that [is lost](State::is_lost) waits for the operator, for one of two reasons:
 //!
 //! - Fewer than two copies are left that the cluster trusts. The other two may have been alone with some writes,
-//!   so its data [counts as lost](State::lacks_trusted_copies), and its clients must get an error.
+//!   so its data [counts as lost](State::lacks_trusted_copies), and its clients must get an error. So it does if one of
+//!   two is excluded or left out, and the other may lack what that one has.
 //! - Two trusted copies are left, but one waits for a verifier that is out or has lost its data. Nothing is
 //!   known to be lost. The operator vouches for the drives, and the clients go on.
 
@@ -118,7 +119,8 @@ impl State {
     pub fn lacks_trusted_copies(&self, slot: SlotId) -> bool {
         let counts = |node| !self.is_out(node) && (self.trusts(node, slot) || self.is_accepted(slot));
         self.slots.nodes(slot).is_some_and(|replicas| !ReplicaSet::new(replicas).has_enough_copies(counts))
-            || (self.is_lost(slot) && self.may_rule_out_last_copy(slot))
+            || (self.is_lost(slot)
+                && (self.may_rule_out_last_copy(slot) || self.may_leave_out_last_data(slot)))
     }
 
     /// The disks that read from any of these slots, in order of name. A clone reads from the slots of the

@@ -10,7 +10,7 @@
 //! A coalesce compares too, if it finds damage in a source whose inspection may be waiting for that very coalesce.
 
 use paddock_membership::{MemberState, Outsider, Transfer, TransferSource};
-use paddock_types::{Blocks, LayerId, SlotId};
+use paddock_types::{Blocks, LayerId, SlotId, Stamp};
 use paddock_wire::Target;
 
 use super::piece::{Piece, PieceResult, Purpose};
@@ -21,6 +21,13 @@ use crate::quorum::comparison::{Comparison, Suspects, outrank};
 use crate::quorum::participants::Participants;
 use crate::quorum::tracker::ReplicaTracker;
 use crate::quorum::write::WriteCause;
+
+/// The blocks that a reconciliation could not compare, and the write that it has found the others to need.
+#[derive(Debug)]
+pub(super) struct Uncompared {
+    blocks: Vec<(u16, Stamp)>,
+    repair: Option<Blocks>,
+}
 
 impl Operation {
     pub(super) fn is_comparison(&self) -> bool {
@@ -38,7 +45,7 @@ impl Operation {
         let participants = Participants::new(transfer, outsider.map(|it| it.node));
         self.phase =
             Phase::Comparing(Comparison::new(call, participants, transfer.into, *index, *range, with_data));
-        self.suspects = None;
+        (self.suspects, self.uncompared) = (None, None);
         Ok(())
     }
 
@@ -49,7 +56,7 @@ impl Operation {
         cx: &mut Context,
         tracker: &mut ReplicaTracker,
     ) -> Result<Option<PieceResult>, IoError> {
-        let (Phase::Comparing(comparison), &Purpose::Transfer { transfer, copy, .. }) =
+        let (Phase::Comparing(comparison), &Purpose::Transfer { transfer, copy, outsider }) =
             (&mut self.phase, &self.piece.purpose)
         else {
             return Ok(None);
@@ -64,6 +71,19 @@ impl Operation {
         if !copy {
             return Ok(Some(PieceResult::Blocks(comparison.blocks_to_compare(cx))));
         }
+        if let Some(Uncompared { blocks, repair }) = self.uncompared.take().map(|it| *it) {
+            return if comparison.hides(&blocks) {
+                self.write_outcome(cx, repair)
+            } else {
+                Err(IoError::Damaged)
+            };
+        }
+        let blocks = comparison.unreadable_blocks(cx);
+        if !blocks.is_empty() {
+            self.uncompared = Some(Box::new(Uncompared { blocks, repair: comparison.repair() }));
+            self.look_above(cx, transfer, outsider)?;
+            return self.advance_comparison(cx, tracker);
+        }
         let TransferSource::LeftOut(layer) = transfer.from else {
             let repair = comparison.repair();
             return self.write_outcome(cx, repair);
@@ -75,6 +95,27 @@ impl Operation {
         }
         self.suspects = Some(Box::new(suspects));
         self.read(cx, Target::Sealed(layer), layer, None).map(|()| None)
+    }
+
+    /// A reconciliation need not wait for an unreadable block that has been overwritten in a reopened layer, since no
+    /// snapshot can show it. This compares that layer's stamps. An error if there is none, or it is not sealed yet.
+    fn look_above(
+        &mut self,
+        cx: &Context,
+        transfer: Transfer,
+        outsider: Option<Outsider>,
+    ) -> Result<(), IoError> {
+        let is_sealed =
+            |&above: &LayerId| cx.view.disk(self.io_target.disk()).is_some_and(|disk| disk.top != above);
+        let (TransferSource::Replicas(_), Some(above)) =
+            (transfer.from, cx.view.reopened_above(transfer.into).filter(is_sealed))
+        else {
+            return Err(IoError::Damaged);
+        };
+        let (call, Piece { index, range, .. }) = (self.new_call(cx, above)?, &self.piece);
+        let participants = Participants::new(transfer, outsider.map(|it| it.node));
+        self.phase = Phase::Comparing(Comparison::new(call, participants, above, *index, *range, false));
+        Ok(())
     }
 
     /// Asks the replica that is left out of a coalesce's source for good copies of the `damaged` blocks, if the

@@ -59,7 +59,7 @@ impl Change<'_> {
 
     /// Replaces the replicas that are out, and lets each untrusted one rebuild from all that are not.
     fn rebuild_from_what_is_left(&mut self, slot: SlotId) {
-        // At most one copy is trusted, so every read hears a rebuilt one, which has what any verifier had.
+        // Every read hears both trusted copies, if there are two, or a rebuilt one, which has what any verifier had.
         self.state.update_verifiers(slot, |_, _, _| Role::None);
         self.call_off(slot);
         while let Some(PlannedMove { outgoing_replica, incoming_replica, .. }) = self.replacement(slot) {

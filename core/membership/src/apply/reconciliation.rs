@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_types::{DiskId, LayerId, SlotId};
+use paddock_types::{DiskId, Epoch, LayerId, SlotId};
 
 use super::{Change, Outcome, require};
 use crate::{AssignedReplica, LeftOut, Outsider, Transfer, TransferSource, Writers};
@@ -37,13 +37,27 @@ impl Change<'_> {
             && !replicas.is_empty()
         {
             let (generations, logged_at) = (since..layer.sealed_at, self.state.position);
-            let left_out = LeftOut { generations, writers: layer.writers, logged_at, replicas };
+            let since = outsiders.iter().filter_map(|it| self.first_change(it)).fold(self.epoch, Epoch::min);
+            let writers = layer.writers;
+            let left_out = LeftOut { generations, writers, logged_at, since, replicas };
             self.disk_mut(id).history.left_out.insert(transfer.into, left_out);
         }
         self.change_layer(transfer.into, |layer| {
             (layer.unreconciled_since, layer.writers) = (None, Writers::None)
         });
         Ok(())
+    }
+
+    /// The epoch in which another replica of the outsider's slot has left, or its move was opened. That replica's loss
+    /// of data, or the incoming one's assignment, will be dated so early.
+    fn first_change(&self, outsider: &Outsider) -> Option<Epoch> {
+        let slot = self.state.slot(outsider.slot)?;
+        let absent = slot
+            .old_replicas()
+            .into_iter()
+            .filter(|&node| node != outsider.node && !self.state.is_present(node));
+        let departures = absent.map(|node| self.state.expect_member(node).continuity.left_at);
+        departures.chain(slot.moving.map(|moving| moving.epoch)).min()
     }
 
     /// Takes back the replicas that are left out of the layer, and has it reconciled anew once it is sealed.

@@ -9,7 +9,8 @@ use std::ops::RangeInclusive;
 
 use paddock_store_api::BlockStore;
 use paddock_types::{
-    BlockRange, Blocks, BlocksBuilder, Digest, DigestKey, OBJECT_BLOCKS, ObjectId, Version, whole_slot,
+    BlockRange, Blocks, BlocksBuilder, Content, Digest, DigestKey, OBJECT_BLOCKS, ObjectId, Version,
+    whole_slot,
 };
 use paddock_wire::{Part, RUN_BLOCKS, RUNS, Summary};
 
@@ -82,4 +83,27 @@ pub(crate) fn missing(ours: &Blocks, theirs: &Blocks, page_blocks: u16) -> Missi
     let without_data = Some(Blocks { has_unreadable: theirs.has_unreadable, ..without_data.finish() })
         .filter(|without_data| without_data.versions().any(|version| version != Version::UNWRITTEN));
     Missing { to_fetch, without_data }
+}
+
+/// Those of the source's versions that have the data of a block which is damaged here, under the same stamp.
+pub(crate) fn good_copies_of_damage(ours: &Blocks, theirs: &Blocks) -> Blocks {
+    let mut good = BlocksBuilder::new(theirs.start);
+    for (ours, theirs) in iter::zip(ours.versions(), theirs.versions()) {
+        let is_good = theirs.has_data() && ours == Version { content: Content::Damaged, ..theirs };
+        good.push(if is_good { theirs } else { Version::UNWRITTEN }, None);
+    }
+    good.finish()
+}
+
+/// Those of the source's blocks that the store has found to be what it once stored.
+pub(crate) fn confirmed(theirs: &Blocks, verdicts: &Blocks) -> Blocks {
+    let mut confirmed = BlocksBuilder::new(theirs.start);
+    for ((_, version, data), verdict) in iter::zip(theirs.iter(), verdicts.versions()) {
+        if verdict.has_data() {
+            confirmed.push(version, data);
+        } else {
+            confirmed.push(Version::UNWRITTEN, None);
+        }
+    }
+    confirmed.finish()
 }

@@ -11,6 +11,7 @@ use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, Content, Digest, Epoch, NodeId, ObjectId, Time, Version,
 };
 use paddock_wire::{Part, Query, Refusal, Reply, ReplyBody, Summary};
+use smallvec::smallvec;
 
 use super::compare;
 use super::reason::{Reason, Scope};
@@ -154,6 +155,10 @@ impl Session {
             {
                 if self.is_probe {
                     self.saw_damage |= theirs.has_damage();
+                } else if theirs.is_complete() && with_data && self.is_left_out(cx, object) {
+                    let (ObjectId { slot, layer, index }, blocks) = (object, theirs.clone());
+                    let op = Op::Refute { slot, layers: smallvec![layer], index, blocks };
+                    self.submit(cx, Step::Confirm { object, theirs }, op);
                 } else if theirs.is_complete() && with_data {
                     self.store(cx, object, theirs);
                 } else if with_data {
@@ -194,7 +199,10 @@ impl Session {
                 self.queries.push(Query::Blocks { object, range: theirs.range(), with_data: false });
             }
             (Step::CompareVersions { object, theirs, .. }, Done::Blocks(ours)) => {
-                let theirs = self.without_excluded(cx, object, &ours, theirs);
+                let mut theirs = self.without_excluded(cx, object, &ours, theirs);
+                if self.is_left_out(cx, object) {
+                    theirs = compare::good_copies_of_damage(&ours, &theirs);
+                }
                 if self.is_stamps_only {
                     self.store(cx, object, theirs);
                     return Ok(());
@@ -205,6 +213,9 @@ impl Session {
                 if let Some(without_data) = missing.without_data {
                     self.store(cx, object, without_data);
                 }
+            }
+            (Step::Confirm { object, theirs }, Done::Blocks(verdicts)) => {
+                self.write(cx, object, compare::confirmed(&theirs, &verdicts))
             }
             (Step::Store { .. }, _) => {}
             (step, done) => unreachable!("the store answered {step:?} with {done:?}"),
@@ -262,9 +273,10 @@ impl Session {
             let start = first.filter(|_| range.contains(&last)).ok_or(Failure::Source)?;
             if grouped {
                 self.compare_objects(cx, start..=last, Some(digest));
-            } else if self.may_fetch(cx, last) {
+            } else if cx.view.layer(layer).is_some() {
                 match compare::digest(&cx.store, last..=last) {
                     ours if ours == digest => {}
+                    Digest::EMPTY if self.is_left_out(cx, last) => {}
                     Digest::EMPTY => {
                         self.queries.push(Query::Blocks {
                             object: last,
@@ -296,7 +308,7 @@ impl Session {
     /// Writes fetched blocks to the store, leaving out the damaged stamps that the task has not chosen to
     /// copy.
     fn store(&mut self, cx: &mut Context<impl BlockStore>, object: ObjectId, mut blocks: Blocks) {
-        if !self.may_fetch(cx, object) {
+        if cx.view.layer(object.layer).is_none() || self.is_left_out(cx, object) {
             return;
         }
         for span in blocks.spans.iter_mut().filter(|span| span.version.content == Content::Damaged) {
@@ -319,13 +331,20 @@ impl Session {
             }
             blocks.data.clear();
         }
-        let write = Op::Write { object, blocks, reserve_access: self.reason.reserve_access() };
-        self.submit(cx, Step::Store { since: cx.now }, write);
+        self.write(cx, object, blocks);
     }
 
-    /// Whether the object's layer exists, and the source is not left out of it (reconciliation rule).
-    fn may_fetch(&self, cx: &Context<impl BlockStore>, ObjectId { layer, slot, .. }: ObjectId) -> bool {
-        cx.view.layer(layer).is_some() && cx.view.left_out(layer, slot) != Some(self.source)
+    fn write(&mut self, cx: &mut Context<impl BlockStore>, object: ObjectId, blocks: Blocks) {
+        if cx.view.layer(object.layer).is_some() {
+            let write = Op::Write { object, blocks, reserve_access: self.reason.reserve_access() };
+            self.submit(cx, Step::Store { since: cx.now }, write);
+        }
+    }
+
+    /// Whether the source is left out of the object's layer. It then supplies only the very data that is damaged here,
+    /// as the local checksums confirm (reconciliation rule).
+    fn is_left_out(&self, cx: &Context<impl BlockStore>, ObjectId { layer, slot, .. }: ObjectId) -> bool {
+        cx.view.left_out(layer, slot) == Some(self.source)
     }
 
     fn submit(&mut self, cx: &mut Context<impl BlockStore>, step: Step, op: Op) {

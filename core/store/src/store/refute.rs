@@ -1,7 +1,7 @@
 //! Checks another replica's blocks against this store's checksums.
 
 use paddock_store_api::Done;
-use paddock_types::{Blocks, BlocksBuilder, ObjectId, Version};
+use paddock_types::{Blocks, BlocksBuilder, Content, ObjectId, Version};
 
 use super::{Attempt, Store};
 use crate::table_cache::PageState;
@@ -31,15 +31,21 @@ impl Store {
             let compared = blocks.iter().zip(self.contents.entries(record, range));
             for (((block, version, data), entry), verdict) in compared.zip(&mut verdicts) {
                 let matches = |data| entry.matches(self.contents.block_key, object, block, data);
-                if entry.has_bytes() && entry.version.stamp == version.stamp && !data.is_some_and(matches) {
+                let is_zero = entry.version.content == Content::Zero;
+                if entry.version.stamp != version.stamp || !(entry.has_bytes() || is_zero) {
+                    continue;
+                }
+                if !data.map_or(is_zero, matches) {
+                    *verdict = Version { content: Content::Damaged, ..version };
+                } else if *verdict == Version::UNWRITTEN {
                     *verdict = version;
                 }
             }
         }
-        let mut refuted = BlocksBuilder::new(range.start);
+        let mut answer = BlocksBuilder::new(range.start);
         for verdict in verdicts {
-            refuted.push(verdict, None);
+            answer.push(verdict, None);
         }
-        self.answer_when_durable(token, Done::Blocks(refuted.finish()))
+        self.answer_when_durable(token, Done::Blocks(answer.finish()))
     }
 }

@@ -437,7 +437,8 @@ enum OldDrives {
 
 #[test]
 fn a_write_that_only_the_excluded_replica_still_has_is_not_ruled_out() {
-    for old_drives in [OldDrives::Both, OldDrives::FirstAndCheck, OldDrives::WipedAndCheck, OldDrives::First] {
+    for old_drives in [OldDrives::Both, OldDrives::FirstAndCheck, OldDrives::WipedAndCheck, OldDrives::First]
+    {
         let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
         let (mut cluster, old, block) = monday(sim);
         let [first, second, absent] = cluster.replicas(block);
@@ -505,14 +506,14 @@ fn an_exclusion_outlasts_a_blackout_that_follows_it_at_once() {
 #[test]
 fn a_replica_that_cannot_record_a_departure_takes_part_in_no_exclusion() {
     let (mut cluster, old, block) = monday(seven_nodes());
-    let [slow, _, absent] = cluster.replicas(block);
+    let [full, _, absent] = cluster.replicas(block);
     cluster.stop(old.gateway, Ending::Kill);
-    cluster.hang_drive(slow);
+    cluster.exhaust_drive(full);
     cluster.stop(absent, Ending::Goodbye);
     cluster.take_over(cluster.gateway(2), block);
-    assert!(!cluster.comes_within(MOMENT, |cluster| is_excluded(cluster, block)));
+    assert!(!cluster.comes_within(cluster.lease() / 2, |cluster| is_excluded(cluster, block)));
 
-    cluster.resume(slow);
+    cluster.free_drive(full);
     cluster.wait_until(|cluster| is_excluded(cluster, block));
 }
 
@@ -672,10 +673,25 @@ fn an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_exclusi
     story.exclude();
     assert_eq!(story.cluster.read(story.guest, story.block), "monday");
 
-    let stale = story.stale;
+    story.cluster.write(story.guest, story.block.plus(1), "sunday");
+
+    let BeforeExclusion { guest, block, stale, .. } = story;
     let (mut cluster, read) = story.give_up_exclusion_and_read();
     assert!(cluster.stalls(read), "nothing is left that rules tuesday out");
     assert!(cluster.health(stale).exceptions.iter().any(|it| it.code == Code::DataLost));
+
+    // The orphan write may show now, but not to a client from before, and no acknowledged write is gone.
+    cluster.accept_loss();
+    assert!(cluster.finish(read).is_err());
+    let guest = cluster.take_over(guest.gateway, block);
+    let first = cluster.read(guest, block);
+    assert!(["monday", "tuesday"].contains(&first));
+    cluster.settle();
+    for silent in cluster.replicas(block) {
+        let quorum = cluster.nodes_but(&[silent]);
+        assert_eq!(cluster.read_from(&quorum, guest, block), first);
+        assert_eq!(cluster.read_from(&quorum, guest, block.plus(1)), "sunday");
+    }
 }
 
 #[test]

@@ -450,7 +450,7 @@ fn a_left_out_replica_s_other_data_does_not_replace_a_block_that_is_damaged_on_b
 
 #[test]
 fn a_left_out_replica_s_other_data_does_not_replace_a_block_of_which_only_stamps_are_left() {
-    expect_failure("the snapshot has changed", || stays_damaged(true));
+    stays_damaged(true);
 }
 
 /// Damages the block on both other replicas before the inspection, and perhaps replaces their drives in turn.
@@ -479,13 +479,204 @@ fn stays_damaged(are_replaced: bool) {
 }
 
 #[test]
-fn a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation() {
+fn a_repair_does_not_take_a_left_out_replica_s_other_data() {
+    let Scene { mut cluster, block, hider, others, .. } = Scene::new(Trick::SameStamp);
+    hold_transfers(&mut cluster);
+    cluster.start(hider);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    for node in others {
+        cluster.corrupt_block(node, block);
+    }
+    cluster.release(resyncs);
+
+    for node in others {
+        cluster.scrub(node);
+    }
+    cluster.run_for(minutes(1));
+
+    assert_eq!(others.map(|node| cluster.copy_on(node, block)), [None; 2]);
+}
+
+/// The inspection would find no checksum, and refuse the copy. So the damaged replicas must have used it before.
+#[test]
+fn a_left_out_replica_s_good_copy_outlasts_the_replacement_of_both_damaged_drives() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let replicas @ [hider, ..] = cluster.replicas(block);
+    let [away, others @ ..] = cluster.replicas(block);
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    let inspection = hold_transfers(&mut cluster);
+    for node in others {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(node, block);
+    }
+    for node in others {
+        cluster.start(node);
+    }
+    // Both find their damage while there is no good copy to repair it from.
+    for node in others {
+        cluster.scrub(node);
+    }
+    cluster.run_for(cluster.lease() * 2);
+    let repairs = cluster.intercept(Traffic::ResyncData, &[away], &others);
+    cluster.start(away);
+    cluster.wait_until(|cluster| cluster.member(away).state == MemberState::Up);
+    cluster.lose(repairs);
+
+    for node in others {
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+    }
+    cluster.release(inspection);
+    finish_transfers(&mut cluster);
+
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+/// No reader can have seen other data, since the block had no good copy when it was reconciled.
+#[test]
+fn a_left_out_replica_s_good_copy_is_kept_if_the_only_other_one_was_damaged_before_the_reconciliation() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, rotten, behind] = cluster.replicas(block);
+    let repairs = cluster.intercept_all(Traffic::ResyncData);
+    cluster.write_to(&[away, rotten], guest, block, "tuesday");
+    cluster.stop(away, Ending::Goodbye);
+    cluster.stop(rotten, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(rotten, block);
+    cluster.start(rotten);
+    cluster.lose(repairs);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    assert_eq!(cluster.copy_on(behind, block), None);
+
+    cluster.wipe(rotten);
+    cluster.start(rotten);
+    cluster.start(away);
+
+    finish_transfers(&mut cluster);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_left_out_replica_s_data_is_kept_if_the_operator_accepts_a_loss_that_leaves_only_stamps_beside_it() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, last, small] = cluster.replicas(block);
+    let blocks = Vec::from_iter((1..=100).map(|number| block.plus(number)));
+    for &block in &blocks {
+        cluster.write(guest, block, "tuesday");
+    }
+    cluster.settle();
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    let inspection = hold_transfers(&mut cluster);
+    cluster.start(away);
+    cluster.wipe(small);
+    cluster.launch_with_capacity(small, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.takes_requests(small));
+    cluster.run_for(MOMENT);
+    _ = cluster.read_at(small, block, cluster.state().epoch());
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(small), cluster.slot_id(block)));
+    cluster.wipe(last);
+    cluster.start(last);
+
+    cluster.accept_loss();
+
+    assert!(cluster.state().snapshot_named("web-1@daily").is_some_and(|(_, it)| it.has_lost_data));
+    cluster.release(inspection);
+    finish_transfers(&mut cluster);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    for block in blocks {
+        assert_eq!(cluster.read(guest, block), "tuesday");
+    }
+}
+
+/// The drive reads the block again before a repair has replaced it.
+#[test]
+fn other_data_that_a_drive_fails_to_read_during_the_inspection_does_not_show_later() {
+    for are_others_damaged in [false, true] {
+        let mut scene = Scene::new(Trick::SameStamp);
+        let Scene { ref mut cluster, block, hider, others, .. } = scene;
+        let inspection = hold_transfers(cluster);
+        cluster.start(hider);
+        restart(cluster, hider);
+        let repairs = cluster.intercept_all(Traffic::ResyncData);
+        for node in others.into_iter().filter(|_| are_others_damaged) {
+            cluster.corrupt_block(node, block);
+        }
+        cluster.fail_reads_of(hider, block);
+        cluster.release(inspection);
+        cluster.run_for(cluster.lease() * 2);
+
+        cluster.restore_reads(hider);
+        cluster.scrub(hider);
+        cluster.run_for(cluster.lease());
+        cluster.lose(repairs);
+
+        finish_transfers(cluster);
+        cluster.run_for(minutes(1));
+        for node in cluster.replicas(block) {
+            assert_eq!(cluster.copy_on(node, block), (!are_others_damaged).then_some("monday"));
+        }
+    }
+}
+
+#[test]
+fn other_data_that_a_drive_fails_to_read_during_the_reconciliation_does_not_show_later() {
+    for (unreadable, is_under_reopened) in [(1, false), (3, false), (3, true)] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        if is_under_reopened {
+            take_snapshot(&mut cluster, block, "older");
+            finish_transfers(&mut cluster);
+        }
+        let replicas = cluster.replicas(block);
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        cluster.write_to(&replicas[1..], guest, block, "tuesday");
+        let version = cluster.version_at(replicas[1], block);
+        let forgery = Forgery { version, ..cluster.forgery(block, "forged") };
+        assert!(cluster.forge(guest.gateway, replicas[0], forgery).is_done());
+        cluster.lose(resyncs);
+        let reconciliation = hold_transfers(&mut cluster);
+        if is_under_reopened {
+            remove_snapshot(&mut cluster, block, "older");
+            cluster.run_for(MOMENT);
+        }
+        let layer = take_snapshot(&mut cluster, block, "daily");
+        for node in replicas {
+            restart(&mut cluster, node);
+        }
+        let repairs = cluster.intercept_all(Traffic::ResyncData);
+        for &node in &replicas[..unreadable] {
+            cluster.fail_reads_of(node, block);
+        }
+        cluster.release(reconciliation);
+        cluster.run_for(cluster.lease() * 2);
+        assert_eq!(cluster.state().is_reconciled(layer), unreadable == 1);
+
+        for node in replicas {
+            cluster.restore_reads(node);
+            cluster.scrub(node);
+        }
+        cluster.run_for(cluster.lease());
+        cluster.lose(repairs);
+
+        finish_transfers(&mut cluster);
+        cluster.run_for(minutes(1));
+        let copies = replicas.map(|node| cluster.layer_at(node, layer, block).1);
+        assert_eq!(copies, [copies[0]; 3]);
+    }
+}
+
+/// Forces a quorum whose log ends before a reconciliation that has left a replica out, and opens the clone again.
+fn give_up_reconciliation(is_read_before: bool) -> Scene {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let replicas @ [hider, others @ ..] = cluster.replicas(block);
+    cluster.write_to(&others, guest, block.plus(1), "sunday");
     assert!(cluster.forge(guest.gateway, hider, cluster.forgery(block, "forged")).is_done());
     cluster.stop(hider, Ending::Goodbye);
     let transfers = hold_transfers(&mut cluster);
-    take_snapshot(&mut cluster, block, "daily");
+    let layer = take_snapshot(&mut cluster, block, "daily");
     let clone = cluster.clone_disk(block, "daily", "web-2");
     cluster.allow_forgeries(clone);
     let reader = cluster.open(cluster.gateway(2), clone);
@@ -494,7 +685,10 @@ fn a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliat
     let stale = cluster.voters().into_iter().find(is_follower).unwrap();
     let events = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]);
     cluster.release(transfers);
-    assert_eq!(cluster.read(reader, clone), "monday");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    if is_read_before {
+        assert_eq!(cluster.read(reader, clone), "monday");
+    }
 
     let running = Vec::from_iter(cluster.everyone().into_iter().filter(|&host| host != hider));
     cluster.stop_all(&running, Ending::PowerLoss);
@@ -510,9 +704,38 @@ fn a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliat
     cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
     cluster.run_for(minutes(1));
     let reader = cluster.open(reader.gateway, clone);
+    Scene { cluster, block, layer, hider, others, clone, reader }
+}
+
+#[test]
+fn a_forced_quorum_may_give_up_a_reconciliation_on_which_no_read_has_relied() {
+    let Scene { mut cluster, clone, reader, .. } = give_up_reconciliation(false);
+    assert_eq!(cluster.read(reader, clone), "forged");
+}
+
+#[test]
+fn a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation() {
+    let Scene { mut cluster, block, layer, clone, reader, .. } = give_up_reconciliation(true);
     let read = cluster.begin_read(reader, clone);
     assert!(cluster.stalls(read), "nothing is left that hides the block");
-    assert!(cluster.health(stale).exceptions.iter().any(|it| it.code == Code::DataLost));
+    assert!(cluster.health(cluster.leader().unwrap()).exceptions.iter().any(|it| it.code == Code::DataLost));
+
+    // The snapshot may change now, but nobody goes on as if it had not, and it has one content again.
+    cluster.accept_loss();
+    assert!(cluster.finish(read).is_err());
+    assert!(cluster.state().snapshot_named("web-1@daily").is_some_and(|(_, it)| it.has_lost_data));
+    let clone = cluster.clone_disk(block, "daily", "web-3");
+    cluster.allow_forgeries(clone);
+    let reader = cluster.open(reader.gateway, clone);
+    let first = cluster.read(reader, clone);
+    assert!(["monday", "forged"].contains(&first));
+    cluster
+        .wait_until(|cluster| cluster.nodes().iter().all(|&it| cluster.member(it).state == MemberState::Up));
+    finish_transfers(&mut cluster);
+    for silent in cluster.replicas(block) {
+        assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), reader, clone), first);
+        assert_eq!(cluster.layer_at(silent, layer, block.plus(1)).1, "sunday");
+    }
 }
 
 #[test]
@@ -529,7 +752,9 @@ fn a_read_waits_for_the_only_good_copy_although_its_replica_is_left_out() {
         cluster.corrupt_block(node, block);
     }
     cluster.run_for(MOMENT);
-    cluster.release(resyncs);
+    cluster.intercept(Traffic::ResyncData, &[away], &others);
+    cluster.lose(resyncs);
+    cluster.run_for(cluster.lease());
 
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
