@@ -17,6 +17,7 @@ From then on, a version on C is *ruled out* if it is in the top layer, of a gene
 2. **A and B have no orphan of their own,** since they agree, and the generations before *g* are fenced. An incoming replica is heard like the others.
 3. **C cannot pass an orphan on before everybody knows.** The event is refused unless C has been absent since the check began. C's return is a later epoch, and reads and resyncs drop the answers of other epochs.
 4. **Every replica but C stays complete.** A rebuild needs both others, and a backfill two of the three, so each has a complete source. A drive that goes back is verified from a replica that was present then.
+   One that goes back to before C left [is untrusted](bugs/exclusion-rules-out-the-last-copy.md), since it could not get back what it shared with C.
    A node that is given the slot later begins empty, and is not excluded.
 5. **So no right answer is ruled out.** Every read quorum has a complete replica, and whatever C has above that one's version was neither acknowledged nor read. C's copy still counts when it has the same stamp, as when the others are damaged.
 6. **No orphan shows.** Reads and resyncs are the only ways out of C. The exclusion ends with a check of all replicas, whose restamps outrank C's orphans on a quorum. That check too waits for writes under way.
@@ -28,7 +29,7 @@ These corners needed rules of their own:
   If their copies are damaged, it [reads the sealed layers alone](bugs/excluded-orphan-hides-a-good-copy.md).
 - **A transfer copies old stamps into the top layer.** C would acknowledge one and keep its orphan, which would leave the block with one copy. So C refuses such writes, and prunes nothing on their account.
   It may have acknowledged some before it left, so [a coalesce begins anew](bugs/coalesce-under-an-exclusion-loses-a-write.md).
-- **After an accepted loss C may have the last copy.** The exclusion then ends for that slot, unless [only a verifier was given up](bugs/giving-up-a-verifier-ends-an-exclusion.md).
+- **After an accepted loss C may have the last copy.** The exclusion then ends for that slot, unless [only a verifier was given up](bugs/giving-up-a-verifier-ends-an-exclusion.md) and the third replica is verified.
 
 The argument assumes that the log keeps what it has committed. So a replica answers a read that may rely on an exclusion only once its store has recorded that entry.
 If [a forced quorum gives it up](bugs/forced-quorum-gives-up-an-exclusion.md), both stores that answered are untrusted, and the slot waits for the operator.
@@ -42,3 +43,7 @@ If [a forced quorum gives it up](bugs/forced-quorum-gives-up-an-exclusion.md), b
 ## How it was checked
 
 Each rule above has a story in `exclusions.rs`, and a mutant that the story catches. The simulator's aim `absent-orphans` stops a replica right after it alone has stored a write.
+
+A second attack found [one way to lose a write](bugs/exclusion-rules-out-the-last-copy.md), with old drives. It also added `no_answer_is_wrong_whatever_happens_while_a_replica_is_excluded_or_left_out`, which holds the ends of
+exclusions and inspections up, among gateway crashes, reboots, losses of power, wipes, drains, snapshots and coalesces. Sixteen of its seeds run with the tests. Over a thousand more gave no wrong answer.
+Clones, roll-backs and migrations under an exclusion were only read.

@@ -20,3 +20,8 @@ The loss that the API shows has one more field, `damaged_slots`. A node lists at
 ## Test
 
 `a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block`
+
+## Attack
+
+Staged only beside a replica that is left out, where a copy of stamps alone [now makes the slot count as lost](left-out-copy-is-accepted-unchecked.md). By reading: the list of damage is capped and comes a moment late,
+as "Cost" says, so the warning can still be missing. No read is wrong for that, since those blocks give `EIO`.

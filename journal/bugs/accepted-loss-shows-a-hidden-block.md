@@ -21,3 +21,9 @@ After such a loss, other hosts wait for that reconciliation. It can adopt hidden
 ## Test
 
 *sim* `a_hidden_block_does_not_show_when_the_operator_gives_up_a_verifier`, with a mutant. `a_snapshot_has_one_content_after_an_accepted_loss_has_taken_a_replica_back` passed before the fix too.
+
+## Attack
+
+Staged: the only other trusted replica has stamps alone. The left-out replica's data was then taken with nothing to check it against, while the operator was told that nothing was known to be lost.
+Such a slot [now counts as lost](left-out-copy-is-accepted-unchecked.md). Only read, with no finding: a second loss after the acceptance, a left-out replica that is itself untrusted or out, and a loss in one of several slots.
+Not staged: the hiding drive is set aside, its successor is inspected, and the first is put back while another replica is unverified. Giving up that verifier would seem to let its blocks spread.

@@ -19,3 +19,7 @@ One more read before such a block counts as lost.
 ## Test
 
 `a_damaged_sealed_block_is_not_undone_because_an_excluded_orphan_write_hides_its_second_copy`.
+
+## Attack
+
+Only read, and nothing was found. Followed through: a sealed layer of which the first replica is left out, a clone whose base shows through, a coalesce into the top layer, and the check's own restamp.

@@ -22,3 +22,9 @@ a replica that is behind the reader in the log catches up before it answers. A f
 ## Test
 
 *sim* `a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation`. The wait of a replica that is behind has no test of its own.
+
+## Attack
+
+The story now goes on to accept the loss. The running clone gets an error, the snapshot is marked as having lost data, every quorum shows one content, and an acknowledged block is still there. The hidden block may be that content.
+A new story shows that no loss is reported if no read has relied on the entry. Nothing was found.
+Only read: a read that the left-out replica itself answers, a log that ends between the reconciliation and the inspection's end, and a coalesce or a flattening in the entries that are given up.

@@ -24,3 +24,8 @@ A forced quorum that gives up an exclusion on which a read relied distrusts thos
 
 `an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_exclusion`, `a_replica_that_has_not_heard_of_an_exclusion_answers_no_read_that_relies_on_it`
 and `a_forced_quorum_may_give_up_an_exclusion_on_which_no_read_has_relied`.
+
+## Attack
+
+The story now goes on to accept the loss. The waiting read gets an error, every quorum then shows one content, and a write that was acknowledged after the exclusion is still there. Nothing was found.
+Only read: a read that the excluded replica itself answers, a replica that was rebuilt or replaced meanwhile, and a log that keeps the exclusion but not its end.

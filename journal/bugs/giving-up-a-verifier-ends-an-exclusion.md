@@ -10,13 +10,17 @@ Every accepted loss ended the slot's exclusion, so that a last copy would count.
 
 ## Fix
 
-Only a loss that leaves fewer than two trusted copies ends an exclusion.
+Only a loss that leaves no trusted and verified copy beside the excluded one, or fewer than two trusted ones, ends an exclusion.
 
 ## Cost
 
-An epoch in the state for each slot with an accepted loss. If the third replica's drive has gone back unnoticed to before the check, the excluded copy does not make up for that.
-Promise 7 has that limit already: one drive loses a write unnoticed, and the operator gives up the other.
+An epoch in the state for each slot with an accepted loss.
 
 ## Test
 
 `an_exclusion_outlasts_the_operator_s_giving_up_a_verifier`.
+
+## Attack
+
+The fix took it for a limit of promise 7 that the third replica's drive may have gone back unnoticed. But the excluded replica can be one of the two that acknowledged the write, and it is neither old nor given up. A story [read older data in that way](exclusion-rules-out-the-last-copy.md), which is fixed:
+the exclusion outlasts the acceptance only if the third replica is verified.

@@ -20,3 +20,8 @@ Two such drives now stall the slot until `accept-loss`, which then restores the 
 ## Test
 
 *sim* `a_write_that_only_the_left_out_replica_still_has_is_not_outranked`, with two mutants
+
+## Attack
+
+The same attack on an exclusion [lost a write](exclusion-rules-out-the-last-copy.md), which is fixed. This fix held. `no_answer_is_wrong_whatever_happens_while_a_replica_is_excluded_or_left_out` mixes both with
+wipes, losses of power, drains, coalesces and gateway crashes, but has no old drives. Only read: an old drive on an incoming replica, a move that opens during the reconciliation, and a replaced drive that is put back.

@@ -19,3 +19,7 @@ After a reboot during which snapshots were taken, those commands wait for the in
 ## Test
 
 *sim* `a_replica_that_is_left_out_does_not_count_as_a_third_copy_until_its_inspection_has_ended`
+
+## Attack
+
+Only read, and nothing was found. Followed through: a left-out replica that is replaced, rebuilt or drained, and two that are left out of different layers of one slot. The commands themselves were not run.

@@ -28,3 +28,11 @@ like the story about exclusions.
 
 A second reviewer read that. **It is weaker** in the same way: it forbids the silent change, but accepts a slot that waits for the operator, and reads nothing after `accept-loss`.
 Unlike that story, this one has no counterpart in which no read has relied on the entry, so a needless loss there would pass.
+
+## After the second attack
+
+| Test | Why it changed | What is now as strict |
+| --- | --- | --- |
+| `a_read_waits_for_the_only_good_copy_although_its_replica_is_left_out` | It failed, because the damaged replicas now repair themselves from the one that is left out, so the read no longer waited. | That repair's data is held up for good. The assertions are the same, and `read_ignores_left_out_copy` is still caught. |
+| `a_left_out_replica_s_other_data_does_not_replace_a_block_of_which_only_stamps_are_left` | It is fixed. | Only `expect_failure` is gone. |
+| `a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation` | It had been judged weaker, above. | It keeps its staging and assertions, with one more write, and goes on to accept the loss and read from every quorum. It reads a new clone, because the checker forgives an accepted loss only in a disk's own slots. `a_forced_quorum_may_give_up_a_reconciliation_on_which_no_read_has_relied` is the counterpart that was missing. |

@@ -1,0 +1,31 @@
+# An exclusion ruled out the last copy of an acknowledged write
+
+## How it showed
+
+In a story. A and C acknowledged a write. C left and was [excluded](../exclusions.md). In a blackout A's drive went back to before the write, and B's to before it had been given it.
+C returned with the write, and a read returned the older data. The same happened if A was wiped instead, and the operator gave it up as a verifier.
+
+## Cause
+
+An exclusion counts on the other two replicas being complete. An unverified drive makes up for what it has lost from its verifiers, but takes nothing from an excluded one. So the two old drives verified each other.
+
+## Fix
+
+- While a replica is absent, the others answer a consistency check only once their stores have recorded its departure. An unproven drive without that record has therefore gone back, and is untrusted in the disk's slots.
+  A drive with the record has every write that it shared with the excluded replica.
+- If a slot is lost, and no replica but the excluded one is both trusted and verified, its data counts as lost. `accept-loss` then cuts the clients off and ends the exclusion, so the last copy counts.
+
+The drive that shared the write either still has it, or is known to have lost it. In the second case it is rebuilt from the third replica only if that is verified.
+
+Logging the watermarks with the exclusion, as [a reconciliation does](inspection-outranks-an-acknowledged-write.md), was rejected: they would come from a gateway, which could make any node pass for reverted.
+
+## Cost
+
+An epoch for each exclusion in the state. A check beside an absent replica waits for one commit after any node has left or rejoined, and so for space if a file system is full.
+In the second case above, `accept-loss` now cuts clients off even if the unverified drive was intact. A gateway that logs an exclusion without checking can have a replica rebuilt that lost power together with the excluded one.
+If all three did, while the voters ran on, the slot then needs `accept-loss`.
+
+## Test
+
+*sim* `a_write_that_only_the_excluded_replica_still_has_is_not_ruled_out`, with two mutants, and `a_replica_that_cannot_record_a_departure_takes_part_in_no_exclusion`, with one.
+`an_exclusion_outlasts_a_blackout_that_follows_it_at_once` shows that intact drives need no operator.
