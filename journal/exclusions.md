@@ -46,4 +46,4 @@ Each rule above has a story in `exclusions.rs`, and a mutant that the story catc
 
 A second attack found [one way to lose a write](bugs/exclusion-rules-out-the-last-copy.md), with old drives. It also added `no_answer_is_wrong_whatever_happens_while_a_replica_is_excluded_or_left_out`, which holds the ends of
 exclusions and inspections up, among gateway crashes, reboots, losses of power, wipes, drains, snapshots and coalesces. Sixteen of its seeds run with the tests. Over a thousand more gave no wrong answer.
-Clones, roll-backs and migrations under an exclusion were only read.
+Two more stories found nothing: a roll-back under an exclusion, and a clone that is flattened and migrates under one.

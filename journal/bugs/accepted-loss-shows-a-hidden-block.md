@@ -26,4 +26,4 @@ After such a loss, other hosts wait for that reconciliation. It can adopt hidden
 
 Staged: the only other trusted replica has stamps alone. The left-out replica's data was then taken with nothing to check it against, while the operator was told that nothing was known to be lost.
 Such a slot [now counts as lost](left-out-copy-is-accepted-unchecked.md). Only read, with no finding: a second loss after the acceptance, a left-out replica that is itself untrusted or out, and a loss in one of several slots.
-Not staged: the hiding drive is set aside, its successor is inspected, and the first is put back while another replica is unverified. Giving up that verifier would seem to let its blocks spread.
+Staged, with no finding: the hiding drive is set aside, its successor is inspected, and the first is put back while another replica is unverified.

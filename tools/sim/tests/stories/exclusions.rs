@@ -8,6 +8,7 @@ use paddock_types::{BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectIndex};
 use paddock_wire::{FencingToken, RequestBody};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
+use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
 use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 fn write_blocks(cluster: &mut Cluster, guest: Guest, first: Block, blocks: u64) {
@@ -420,6 +421,64 @@ fn an_exclusion_outlasts_the_operator_s_giving_up_a_verifier() {
     cluster.start(replaced);
     cluster.accept_loss();
     assert_eq!(cluster.read(new, block), "monday");
+}
+
+#[track_caller]
+fn reads_monday_from_every_quorum(cluster: &mut Cluster, guest: Guest, block: Block) {
+    for silent in cluster.replicas(block) {
+        assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), guest, block), "monday");
+    }
+}
+
+#[test]
+fn an_excluded_orphan_write_does_not_show_after_a_roll_back_or_in_a_later_snapshot() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [.., lucky] = cluster.replicas(block);
+    snapshot(&mut cluster, block);
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    assert_eq!(cluster.read(new, block), "monday");
+    cluster.close(new);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    cluster.command(Command::RollBack { disk: block.disk, snapshot: "daily".into() });
+    cluster.wait_until(|cluster| !is_excluded(cluster, block));
+    remove_snapshot(&mut cluster, block, "daily");
+    take_snapshot(&mut cluster, block, "weekly");
+
+    cluster.start(lucky);
+    let clone = cluster.clone_disk(block, "weekly", "web-2");
+    for block in [block, clone] {
+        let guest = cluster.open(new.gateway, block);
+        reads_monday_from_every_quorum(&mut cluster, guest, block);
+    }
+    finish_transfers(&mut cluster);
+    assert_eq!(cluster.copy_on(lucky, block), Some("monday"));
+}
+
+#[test]
+fn an_excluded_orphan_write_does_not_show_in_a_clone_that_is_flattened_and_migrates() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    snapshot(&mut cluster, block);
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let old = cluster.open(guest.gateway, clone);
+    let [.., lucky] = cluster.replicas(clone);
+    let source = take_over_without(lucky, &mut cluster, old, clone);
+    let checks = start_unchecked(&mut cluster, lucky, clone);
+    reads_monday_from_every_quorum(&mut cluster, source, clone);
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.wait_until(|cluster| cluster.state().base(cluster.disk(clone).top).is_none());
+    reads_monday_from_every_quorum(&mut cluster, source, clone);
+
+    let host = cluster.nodes_but(&cluster.replicas(clone))[0];
+    cluster.command(Command::Migrate { disk: clone.disk, to: Some(cluster.gateway_id(host)) });
+    cluster.wait_until(|cluster| cluster.disk(clone).ownership.migration().is_some());
+    let moved = cluster.open(host, clone);
+    cluster.close(source);
+    reads_monday_from_every_quorum(&mut cluster, moved, clone);
+    cluster.write(moved, clone.plus(1), "sunday");
+    reads_monday_from_every_quorum(&mut cluster, moved, clone);
+
+    cluster.release(checks);
+    cluster.wait_for_copy(lucky, clone, "monday");
 }
 
 /// Which drives go back in a blackout, after "tuesday" was acknowledged by the first replica and the excluded one.

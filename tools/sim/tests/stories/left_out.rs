@@ -151,6 +151,27 @@ fn an_old_drive_does_not_bring_a_hidden_block_back_after_the_inspection() {
 }
 
 #[test]
+fn a_drive_that_was_set_aside_during_the_inspection_does_not_bring_a_hidden_block_back() {
+    let mut scene = Scene::new(Trick::HigherStamp);
+    let Scene { ref mut cluster, block, hider, others: [unverified, _], .. } = scene;
+    let backup = cluster.back_up(hider);
+    cluster.wipe(hider);
+    cluster.start(hider);
+    finish_transfers(cluster);
+
+    cluster.stop(unverified, Ending::PowerLoss);
+    cluster.restore(hider, backup);
+    cluster.start(unverified);
+    cluster.start(hider);
+    if cluster.state().is_lost(cluster.slot_id(block)) {
+        cluster.accept_loss();
+    }
+
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(hider), cluster.slot_id(block)));
+    scene.reads_monday_for_ever();
+}
+
+#[test]
 fn a_hidden_block_does_not_spread_to_a_rebuilt_or_an_incoming_replica() {
     for is_moved in [false, true] {
         let mut scene = Scene::new(Trick::HigherStamp);
