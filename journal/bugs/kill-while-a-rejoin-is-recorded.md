@@ -25,7 +25,7 @@ None.
 
 By somebody who did not write the fix. Nothing was found.
 
-- **Three processes in a row** were killed or stopped at 24 moments each, over the 2.3 ms after their rejoins. None left the drive unproven. A later process then acknowledged a write, every process was killed,
+- **Three processes in a row** were killed or stopped at 40 moments each, over the 2 ms after their rejoins. None left the drive unproven. A later process then acknowledged a write, every process was killed,
   and the drive from after the first kill was put back together with its note. It never counted:
   `processes_that_end_one_after_another_around_their_rejoins_need_no_verifier_and_hide_no_old_drive`.
 - **The other ways by which a watermark reaches the log** were read. A goodbye needs the process's own rejoin, a report of silence uses what the heartbeats said, and an arrival caps the drive's boot at the rejoin before.
