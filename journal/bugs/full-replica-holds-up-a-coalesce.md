@@ -1,4 +1,4 @@
-# A replica that is too full to catch up keeps a removed snapshot from freeing space
+# A replica that was too full to catch up kept a removed snapshot from freeing space
 
 ## How it showed
 
@@ -6,20 +6,31 @@ In the simulator, a node lost power, the guest filled the other two, and the nod
 
 ## Cause
 
-Under [the pruning rule](../../docs/design.md#the-pruning-rule), nothing is pruned while a present replica is untrusted or unverified. The coalesce has no space without pruning,
-and the replica has none until the coalesce has ended.
+Nothing was pruned while a present replica was untrusted or unverified. The coalesce had no space without pruning, and the replica had none until the coalesce had ended.
 
-## What was tried
+That rule had a reason. Say that U and A acknowledged a block, that U has lost it, and that B never had it. U's resync from A can pass the destination before the copy, and the source after the pruning.
+A read that heard B before the copy, and hears U after its resync, then returns older data.
 
-No fix was built. The rule keeps a resync from missing a block that it has acknowledged and lost, so lifting it would trade a right answer for the cure of a hang.
-A cure must make the resync look at a coalesce's source before its destination, or begin again after each pruning.
+## Fix
 
-Stopping the node is a way out, which the test also takes: the other two then finish the coalesce, and the node catches up when it returns.
+The replicas prune regardless, and that read is prevented instead ([the pruning rule](../../docs/design.md#the-pruning-rule)):
+
+1. **Blocks are pruned only in the epoch in which their copy was acknowledged.** U's rejoin began an epoch. So whatever is pruned under its resync is on a write quorum that was formed after its loss.
+   To U that is a write which it has missed, and only an answer from before the copy can be misled.
+2. **Answers of different epochs do not add up,** and U becomes trusted or verified only with a new epoch. Until then an untrusted U answers no read.
+3. **An unverified U says that it has not caught up,** in reads and listings of any disk with a hidden layer. Its answer then counts only with those of its verifiers, as that of a full replica does.
+   A is one of those, and reads both layers in one step.
+
+The third asks for a hidden layer and not for a coalesce, because a flattening can put a coalesce off without a new epoch.
+
+Making the resync visit sources before destinations was rejected. The resyncs that reads start are separate for each layer, and their results are remembered.
 
 ## Cost
 
-None.
+While a replica is unverified, a read of a disk with a hidden layer that asks it needs its verifiers each time, and not only the first time for each object.
+A step that an epoch interrupts is not pruned until a later pass or the end of the coalesce.
 
 ## Test
 
-`removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too_full_to_catch_up`, which is expected to fail.
+`removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too_full_to_catch_up` and `removing_a_snapshot_frees_its_space_although_a_replica_is_too_full_to_be_rebuilt`.
+`a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken` stages the read above, and has a mutant.

@@ -89,24 +89,16 @@ fn a_full_cluster_takes_any_number_of_overwrites_ahead_of_a_coalesce() {
 }
 
 #[test]
-fn a_coalesce_frees_nothing_until_a_replica_that_lost_power_has_been_verified() {
-    let (mut cluster, _, block, _) = full_after_a_snapshot(15);
-    let [unverified, ..] = cluster.replicas(block);
-    let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    cluster.stop(unverified, Ending::PowerLoss);
-    cluster.launch(unverified);
-    cluster.wait_until(|cluster| cluster.takes_requests(unverified));
-    remove_snapshot(&mut cluster, block);
-    assert!(
-        !cluster.comes_within(cluster.lease() * 10, |cluster| !cluster.disk(block).history.is_coalescing())
-    );
-
-    cluster.release(resyncs);
-    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+fn removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too_full_to_catch_up() {
+    remove_a_snapshot_beside_a_full_replica(false);
 }
 
 #[test]
-fn removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too_full_to_catch_up() {
+fn removing_a_snapshot_frees_its_space_although_a_replica_is_too_full_to_be_rebuilt() {
+    remove_a_snapshot_beside_a_full_replica(true);
+}
+
+fn remove_a_snapshot_beside_a_full_replica(is_wiped: bool) {
     let (mut cluster, guest, block) = monday(Sim::new());
     for node in cluster.nodes() {
         cluster.set_capacity(node, SMALL_BYTES);
@@ -119,6 +111,9 @@ fn removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too
     cluster.settle();
     let [unverified, ..] = cluster.replicas(block);
     cluster.stop(unverified, Ending::PowerLoss);
+    if is_wiped {
+        cluster.wipe(unverified);
+    }
     let refused = fill(&mut cluster, guest, block.plus(14));
     cluster.launch_with_capacity(unverified, SMALL_BYTES * 7 / 8);
     cluster.wait_until(|cluster| cluster.takes_requests(unverified));
@@ -126,15 +121,8 @@ fn removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too
     remove_snapshot(&mut cluster, block);
     cluster.run_for(minutes(5));
     let write = cluster.begin_write(guest, refused, "wednesday");
-    let outcome = cluster.finish(write);
-    expect_failure("the removal freed nothing", || assert_eq!(outcome, Ok(""), "the removal freed nothing"));
-
-    // The way out that the known issue names.
-    cluster.stop(unverified, Ending::Goodbye);
-    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
-    cluster.launch_with_capacity(unverified, SMALL_BYTES * 7 / 8);
+    assert_eq!(cluster.finish(write), Ok(""), "the removal freed nothing");
     cluster.settle();
-    cluster.write(guest, refused, "wednesday");
 }
 
 #[test]

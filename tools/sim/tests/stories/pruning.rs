@@ -110,6 +110,55 @@ fn a_clone_that_is_flattened_in_the_middle_of_its_base_s_coalesce_has_what_was_p
     assert_eq!(cluster.read(reader, clone), "tuesday");
 }
 
+/// Only `old` and `partner` acknowledge "tuesday". It is sealed, and the drive of `old` then loses it unnoticed. The
+/// resync of `old` finds nothing new in the coalesce's destination, and comes to the source after the pruning.
+#[test]
+fn a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [old, partner, behind] = cluster.replicas(block);
+    take_snapshot(&mut cluster, block, "first");
+    cluster.settle();
+    cluster.run_for(cluster.lease() * 2);
+    let fetches = cluster.intercept_all(Traffic::ResyncData);
+    let backup = cluster.back_up(old);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old], &[partner, behind]);
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &[behind]);
+    cluster.write(guest, block, "tuesday");
+    let source = cluster.disk(block).top;
+    cluster.command(Command::Snapshot { disk: block.disk, name: "second".into() });
+    cluster.wait_until(|cluster| cluster.disk(block).top != source && cluster.state().is_reconciled(source));
+    cluster.stop(old, Ending::PowerLoss);
+    // The voters that have heard how far it had come forget that.
+    cluster.stop_all(&cluster.nodes_but(&[old, partner, behind]), Ending::Kill);
+    cluster.lose(heartbeats);
+    cluster.restore(old, backup);
+    let notices = cluster.intercept(Traffic::Notices, &[old], &[old]);
+    for node in cluster.nodes_but(&[partner, behind]) {
+        cluster.launch(node);
+    }
+    cluster.run_for(cluster.lease() * 3);
+    assert!(cluster.state().trusts(cluster.id(old), cluster.slot_id(block)));
+
+    let coalesce = hold_transfers(&mut cluster);
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.run_for(MOMENT);
+    let slow = cluster.intercept(Traffic::Io, &[partner], &[guest.gateway]);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(MOMENT);
+
+    let end = cluster.intercept(Traffic::Events, &[partner, behind], &cluster.nodes());
+    let copies = cluster.intercept(Traffic::Writes, &cluster.nodes(), &[old]);
+    assert!(!cluster.has_ended(read) && cluster.copy_on(behind, block) == Some("monday"));
+    cluster.release(coalesce);
+    cluster.run_for(cluster.lease() * 5);
+    assert!(cluster.disk(block).history.is_coalescing());
+    assert_eq!(cluster.objects_on(partner), 1, "the source was not pruned");
+    for held in [slow, end, copies, notices, fetches] {
+        cluster.release(held);
+    }
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
 #[test]
 fn a_gateway_can_neither_prune_nor_test_guesses_against_checksums() {
     let (mut cluster, guest, block) = with_a_snapshot_to_remove(false);
