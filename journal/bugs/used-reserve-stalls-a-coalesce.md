@@ -1,24 +1,28 @@
-# A coalesce stalls in a full cluster while half of the reserve is gone (open)
+# A coalesce stalled in a full cluster while half of the reserve was gone
 
 ## How it showed
 
-A reviewer suspected that the cap on each gateway's share of the reserve could stall a coalesce while another gateway holds three quarters of it. In the simulator, full stores were shrunk until their reserve was used up.
-Two minutes after a snapshot's removal its coalesce had not ended. It ended once they had their capacity back.
+In the simulator, full stores were shrunk until their reserve was used up. Two minutes after a snapshot's removal its coalesce had not ended. It ended once they had their capacity back.
 
 ## Cause
 
-It is not that cap: the stall is the same without it. A step of a coalesce may use only the first half of the reserve, and the cap cannot bind within that half. But if that half is gone, whoever took it, a step that copies a block
-which the destination lacks is refused, although the pruning would give the space back at once. Steps that replace a block still run. If they free too little, the coalesce waits until something else frees space.
-Overwrites of the blocks that it has yet to copy need the same half, and get `ENOSPC`.
+A step of a coalesce could use only the first half of the reserve. If that half was gone, whoever took it, a step that copies a block which the destination lacks was refused, although the pruning would give the space back at once.
 
-## What was tried
+## Fix
 
-No fix was built. The second half is kept for reads, and a step that took it could not give it back while pruning is held up. A cure would move a block between layers within a store, which needs no space.
+Such a step *borrows*, if the replica has data in the source for each block that it adds. A loan may take the whole reserve of the file system, the objects and the extents, and may pass the capacity, which is only a setting.
+The pruning repays it. A source has at most eight loans on a replica, so one that misses prunings stops lending, and its reserve stays for reads. The next pass finds those blocks in its source, and prunes them.
+Only admission has changed, and so no answer or copy can.
+
+Moving a block between layers within a store was rejected. If the move reached one replica only, the next attempt could find the block in no source that it asks, and delete the other copy.
 
 ## Cost
 
-None.
+A store can hold up to 2 MiB more than its capacity for each coalesce, or eight extents on a whole device. It forgets its loans when it restarts.
+Zeroes are not pruned, so their stamps may take the rest of the reserve until the coalesce ends, and reads that need it wait.
+
+Nothing is lent beyond what the file system has. If another program has filled it, only the steps that replace a block run, which are those that free space, and the others wait until there is some.
 
 ## Test
 
-`a_coalesce_that_needs_no_space_in_the_end_gets_on_although_over_half_of_the_reserve_is_gone`, which is expected to fail.
+`a_coalesce_that_needs_no_space_in_the_end_gets_on_although_over_half_of_the_reserve_is_gone`, with a mutant, and *store* `a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned`.

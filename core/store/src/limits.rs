@@ -176,6 +176,14 @@ impl Limits {
         })
     }
 
+    /// Whether a write may add this much for a moment. It may take the whole reserve, and pass the capacity, which is
+    /// only a setting.
+    pub(crate) fn admits_loan(&self, taken: Amount, added: Amount) -> bool {
+        [Limit::FileSystem, Limit::Objects, Limit::Extents].into_iter().all(|limit| {
+            self.level(limit, taken + added) <= self.level(limit, taken).max(self.ceiling(limit))
+        })
+    }
+
     /// How much more data fits. An object or an extent that is left counts as a whole object's data.
     pub(crate) fn free_bytes(&self, taken: Amount, reserve_access: ReserveAccess) -> u64 {
         let [capacity, file_system, objects, extents] =

@@ -4,7 +4,7 @@
 //! what each gateway has drawn from the reserve, and makes each leave a quarter of what it found there.
 
 use paddock_store_api::Requester;
-use paddock_types::ReserveAccess;
+use paddock_types::{LayerId, ReserveAccess};
 
 use super::Store;
 use crate::limits::Amount;
@@ -19,16 +19,24 @@ const MIN_SHARE_BYTES: u64 = 64 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Admission {
     Ordinary,
-    Reserve { bytes: u64 },
+    Reserve {
+        bytes: u64,
+    },
+    /// See [`loans`](super::loans).
+    Loan {
+        source: LayerId,
+    },
     Refused,
 }
 
 impl Store {
+    /// `copied_from` is the source, if the write is a coalesce's copy of data that this store has there.
     pub(super) fn admission(
-        &self,
+        &mut self,
         requester: Requester,
         added: Amount,
         reserve_access: ReserveAccess,
+        copied_from: Option<LayerId>,
     ) -> Admission {
         if added == Amount::default() {
             return Admission::Ordinary;
@@ -48,6 +56,11 @@ impl Store {
             requester == Requester::Local || bytes == 0 || reserve_used <= min.max(3 * left(taken + added));
         if is_within_share && limits.admits(taken, added, reserve_access) {
             Admission::Reserve { bytes }
+        } else if let Some(source) = copied_from
+            && limits.admits_loan(taken, added)
+            && self.loans.may_lend(&self.contents.index, source)
+        {
+            Admission::Loan { source }
         } else {
             Admission::Refused
         }

@@ -5,6 +5,7 @@ mod admission;
 mod failed_loads;
 mod interface;
 mod io;
+mod loans;
 mod open;
 mod prune;
 mod queue;
@@ -24,6 +25,7 @@ use slab::Slab;
 
 use self::failed_loads::FailedLoads;
 use self::io::Ios;
+use self::loans::Loans;
 use self::queue::Queue;
 use self::read_data::DataRead;
 use self::reservations::Reservations;
@@ -55,6 +57,7 @@ pub struct Store {
     is_checkpoint_requested: bool,
     space: Space,
     reservations: Reservations,
+    loans: Loans,
     /// The bytes that each requester has taken from the reserve, and may still have.
     reserve_used: BTreeMap<Requester, u64>,
     /// As of the operations submitted, which may still be in the queue.

@@ -63,6 +63,7 @@ impl Store {
             checkpoint: None,
             is_checkpoint_requested: false,
             reservations: Reservations::default(),
+            loans: Default::default(),
             reserve_used: BTreeMap::new(),
             queue: Queue::default(),
             chains: ChainCache::new((settings.cache_bytes / PAGE).try_into().unwrap_or(usize::MAX)),

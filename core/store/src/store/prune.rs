@@ -34,10 +34,13 @@ impl Store {
                 plan.replace(block, entry, Version::UNWRITTEN, 0, false);
             }
         }
+        self.loans.repay(object, range);
         if plan.is_empty() {
             return self.answer_when_durable(token, Done::Ok);
         }
-        if !self.can_log_more() {
+        // A removal shows at once, and a write only when it is durable. A listing in between would find neither object.
+        let is_copy_hidden = self.uncommitted.last_change(ObjectId { layer: into, ..object }, range) > 0;
+        if !self.can_log_more() || (plan.leaves_nothing() && is_copy_hidden) {
             // That wait may have no end, and reads of the slot would queue behind this operation.
             if !self.ios.waits_for_space() {
                 return Attempt::Later;

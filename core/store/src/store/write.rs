@@ -21,6 +21,14 @@ use crate::table_cache::PageState;
 /// Shorter data is copied: it waits for a checkpoint, and must not pin the large buffer it came in.
 const MIN_KEPT_BYTES: usize = 64 << 10;
 
+/// See [`Op::Reserve`](paddock_store_api::Op::Reserve).
+pub(super) struct Terms {
+    pub(super) reserve_access: ReserveAccess,
+    pub(super) pruned: Option<LayerId>,
+    pub(super) is_copy: bool,
+    pub(super) until: Time,
+}
+
 /// What a write will do to one object.
 pub(super) struct Plan {
     key: DigestKey,
@@ -106,16 +114,19 @@ impl Store {
             }
             _ => return Attempt::Later,
         };
+        let copied_from = self.reservations.copied_from(requester, object, range);
         self.reservations.end(requester, object, blocks);
-        let admission = self.admission(requester, self.added(&plan), reserve_access);
+        let admission = self.admission(requester, self.added(&plan), reserve_access, copied_from);
         if plan.is_empty() {
             // The write changes nothing, but the higher versions that are stored may not be durable yet.
             self.reply_after(self.uncommitted.last_change(object, range), token, Ok(Done::Ok));
         } else if admission == Admission::Refused {
             self.done.push_back((token, Err(self.refusal(requester, blocks))));
         } else if self.space.has(plan.needs_extent(), plan.needs_table()) {
-            if let Admission::Reserve { bytes } = admission {
-                *self.reserve_used.entry(requester).or_default() += bytes;
+            match admission {
+                Admission::Reserve { bytes } => *self.reserve_used.entry(requester).or_default() += bytes,
+                Admission::Loan { source } => self.loans.lend(ObjectId { layer: source, ..object }, range),
+                Admission::Ordinary | Admission::Refused => {}
             }
             self.apply_plan(plan, range, &blocks.data);
             self.reply_after(self.wal.next_sequence(), token, Ok(Done::Ok));
@@ -134,8 +145,7 @@ impl Store {
         token: u64,
         requester: Requester,
         (object, versions): (ObjectId, &Blocks),
-        (mut reserve_access, pruned): (ReserveAccess, Option<LayerId>),
-        until: Time,
+        Terms { mut reserve_access, pruned, is_copy, until }: Terms,
     ) -> Attempt {
         let plan = match self.fetch(object, versions.range()) {
             (old, PageState::Cached) => self.plan(object, old.unwrap_or_default(), versions),
@@ -143,11 +153,12 @@ impl Store {
             (_, PageState::Unreadable) => return self.fail_unreadable(object, Some(token)),
             (_, PageState::NotLoaded) => return Attempt::Later,
         };
-        if let Some(layer) = pruned.filter(|_| reserve_access == ReserveAccess::Ordinary) {
+        let mut copied_from = None;
+        if let Some(layer) = pruned.filter(|_| is_copy || reserve_access == ReserveAccess::Ordinary) {
             match self.fetch(ObjectId { layer, ..object }, versions.range()) {
                 (_, PageState::NotLoaded) => return Attempt::Later,
                 (Some(source), PageState::Cached) if self.only_replaces(&plan, source) => {
-                    reserve_access = ReserveAccess::HalfReserve
+                    (reserve_access, copied_from) = (ReserveAccess::HalfReserve, is_copy.then_some(layer))
                 }
                 _ => {}
             }
@@ -157,9 +168,9 @@ impl Store {
         let amount = self.added(&plan);
         let fits = has_places
             && !self.reservations.has_too_many(requester)
-            && self.admission(requester, amount, reserve_access) != Admission::Refused;
+            && self.admission(requester, amount, reserve_access, copied_from) != Admission::Refused;
         if fits {
-            self.reservations.make(object, versions, Reservation { requester, amount, until });
+            self.reservations.make(object, versions, Reservation { requester, amount, copied_from, until });
         }
         self.done
             .push_back((token, if fits { Ok(Done::Ok) } else { Err(self.refusal(requester, versions)) }));

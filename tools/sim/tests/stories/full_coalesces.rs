@@ -142,5 +142,5 @@ fn a_coalesce_that_needs_no_space_in_the_end_gets_on_although_over_half_of_the_r
         cluster.set_capacity(node, SMALL_BYTES);
     }
     cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
-    expect_failure("the coalesce is stalled", || assert!(has_ended, "the coalesce is stalled"));
+    assert!(has_ended, "the coalesce is stalled");
 }
