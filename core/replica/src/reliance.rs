@@ -5,13 +5,16 @@
 //! A store that has recorded an entry which the log has not had is untrusted (voter-recovery rule).
 //!
 //! The same goes for a reconciliation that has left a replica out, and for what a gateway may have hidden there.
+//!
+//! It also goes for the removal of a snapshot, once its layer is written again. The snapshot would come back, and show
+//! later data (sealed-layer rule).
 
-use paddock_membership::{Disk, State, Writers};
-use paddock_types::{Epoch, LayerId, Position, SlotId};
+use paddock_membership::{Disk, Era, State, Writers};
+use paddock_types::{Epoch, Generation, LayerId, Position, SlotId};
 
 use crate::fencing::Blocked;
 
-/// How far the store has recorded the log, and how far reads need it to.
+/// How far the store has recorded the log, and how far requests need it to.
 #[derive(Debug, Default)]
 pub(crate) struct Reliance {
     recorded: Position,
@@ -88,7 +91,23 @@ impl Reliance {
         Ok(())
     }
 
-    /// Whether a read waits for a record.
+    /// Whether a write may be stored in one of the disk's layers, which a snapshot may once have shown.
+    pub(crate) fn check_write(&mut self, state: &State, disk: &Disk, layer: LayerId) -> Result<(), Blocked> {
+        let coalesced = disk.history.transfer.filter(|_| disk.history.coalesced_into(layer).is_some());
+        let reopened =
+            state.layer(layer).filter(|it| layer == disk.top && it.sealed_at != Generation::default());
+        let Some(since) = reopened.map(|it| it.writable_since).or(coalesced.map(|it| it.since)) else {
+            return Ok(());
+        };
+        let (_, logged_at) = Era::and_position(since);
+        if logged_at > self.recorded {
+            self.wanted = self.wanted.max(logged_at);
+            return Err(Blocked::AwaitsRecord);
+        }
+        Ok(())
+    }
+
+    /// Whether a request waits for a record.
     pub(crate) fn is_wanted(&self) -> bool {
         self.wanted > self.recorded
     }
