@@ -19,3 +19,9 @@ Those transfers read their sources again.
 ## Test
 
 *sim* `a_coalesce_does_not_delete_the_last_copy_of_a_block_that_it_had_copied_before_a_loss`, with a mutant
+
+## Attack
+
+The same end of a coalesce, ordered after the drives were replaced but before the loss was accepted, still deleted the last copy. No coalesce or flattening now ends while one of its disk's slots is lost
+(`a_coalesce_does_not_delete_the_last_copy_of_a_block_while_its_loss_has_yet_to_be_accepted`, with a mutant). While the two nodes are only away, nothing shows that their drives are gone, and it still ends.
+By reading: a pruning from before the acceptance is refused by its token, and a survivor that has pruned has the block in the destination, from which the others are rebuilt.

@@ -191,6 +191,15 @@ fn a_rebuild_that_has_only_its_stamps_goes_on_when_a_dead_verifier_is_given_up()
 
 #[test]
 fn a_coalesce_does_not_delete_the_last_copy_of_a_block_that_it_had_copied_before_a_loss() {
+    end_a_coalesce_after_a_loss(true);
+}
+
+#[test]
+fn a_coalesce_does_not_delete_the_last_copy_of_a_block_while_its_loss_has_yet_to_be_accepted() {
+    end_a_coalesce_after_a_loss(false);
+}
+
+fn end_a_coalesce_after_a_loss(is_accepted: bool) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     take_snapshot(&mut cluster, block, "first");
     cluster.write(guest, block, "tuesday");
@@ -205,11 +214,16 @@ fn a_coalesce_does_not_delete_the_last_copy_of_a_block_that_it_had_copied_before
     let transfer = cluster.disk(block).history.transfer.unwrap();
 
     replace_drives(&mut cluster, &others);
-    cluster.accept_loss();
+    if is_accepted {
+        cluster.accept_loss();
+    }
     let (left_out, watermarks) = Default::default();
     cluster
         .propose_as_node(survivor, Event::Transferred { disk: block.disk, transfer, left_out, watermarks });
     cluster.run_for(MOMENT);
+    if !is_accepted {
+        cluster.accept_loss();
+    }
     cluster.lose(transfers);
 
     finish_transfers(&mut cluster);
