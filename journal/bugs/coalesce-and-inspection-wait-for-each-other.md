@@ -20,3 +20,8 @@ One more round of reads for a step that meets such damage. A guest's read of the
 ## Test
 
 *sim* `a_coalesce_into_a_reopened_layer_takes_the_only_good_copy_from_a_replica_that_is_left_out`
+
+## Attack
+
+Only read, and no wrong answer was found. A left-out replica cannot have pruned the good copy, since that ranks above a damaged one of the same write. An epoch during the extra round starts the step again.
+The step waits for as long as that replica is away or untrusted, also if it is too full to be rebuilt. The other steps go on and free their space, unless four wait like that.

@@ -33,4 +33,4 @@ A step that an epoch interrupts is not pruned until a later pass or the end of t
 ## Test
 
 `removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too_full_to_catch_up` and `removing_a_snapshot_frees_its_space_although_a_replica_is_too_full_to_be_rebuilt`.
-`a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken` stages the read above, and has a mutant.
+`a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken` stages the read above, and has a mutant. The first step of the argument has no test of its own.

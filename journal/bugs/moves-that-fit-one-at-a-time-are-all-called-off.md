@@ -20,3 +20,8 @@ Where none of several moves fits, calling them all off takes a few seconds longe
 ## Test
 
 `of_two_slots_that_fit_only_one_at_a_time_one_is_moved`.
+
+## Attack
+
+A slot that fits was drained beside one that never can, in both orders, to see whether the small one always gives way. It moved (`a_slot_that_fits_is_moved_although_one_beside_it_never_does`).
+That is not guaranteed, since the first to be refused gives way, but such a drain cannot end anyway. By reading: a named move is called off even while recovery is paused, and a restart of the node calls its moves off and forgets the pause.

@@ -15,7 +15,15 @@ and only when a write of theirs has failed. Giving it up as soon as the file sys
 A plain file would not have done on btrfs, because the snapshot that causes the trouble would keep its blocks.
 There it is in a subvolume, which snapshots leave out. On ZFS it is written with incompressible data; that has not been tried on ZFS itself.
 
-What remains is a known issue. A program that keeps filling takes the freed space, which a node cannot keep from it where overwriting needs new blocks. A ZFS snapshot keeps the ballast's blocks.
+## What cannot be promised
+
+A start, or a deletion, once the ballast is gone. That is a known issue.
+
+Both must write. A deletion that is not durable frees nothing, and a node that served without recording its rejoin would leave a drive that no later start could tell from a copy made before it.
+Where every write needs a new block, a node can get one only by freeing another. A block that a snapshot shares is not freed, and one that is freed belongs to whoever writes next.
+So for any ballast there is a run in which another program takes each freed block before the node does, and to the node that run is the same as one with no ballast. Only the file system can set space aside for one program, by a quota or a reservation.
+
+The process says that it has no space, and ends. systemd starts it again every two seconds, without limit, so it is back as soon as there is space. Meanwhile it is an absent node, and is replaced after its grace period.
 
 ## Cost
 

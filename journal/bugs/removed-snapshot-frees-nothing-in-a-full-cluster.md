@@ -16,8 +16,8 @@ so an overwrite of a block that had yet to be copied needed new space too.
 - A gateway's share of the reserve counts only what is still in use. It had counted every step.
 - An overwrite of blocks that the source still has may use half of the reserve, which the pruning gives back.
 
-Two things remain, as a known issue. Overwrites that get further ahead of the coalesce than that half are refused until it has passed. Freeing the source's block with the
-guest's write itself was rejected: that write may reach no quorum, and the coalesce could then miss the acknowledged version. And nothing is pruned while a replica is being rebuilt or verified.
+Overwrites that get further ahead of the coalesce than that half [are still refused](overwrites-get-ahead-of-a-coalesce.md) until it has passed.
+Two stalls were fixed later: beside [a replica that is too full to catch up](full-replica-holds-up-a-coalesce.md), and [with half of the reserve gone](used-reserve-stalls-a-coalesce.md).
 
 ## Cost
 
@@ -34,3 +34,6 @@ The store's randomised tests have further seeds, which prune.
 The stories in `pruning.rs` interrupt a coalesce at six points, with and without a reopening: by a blackout, by an old or empty drive on each replica, and by a replica that misses the copies and is drained.
 They also flatten a clone of the pruned source, and have a gateway ask for pruning. None lost anything. By reading only: a coalesce that is replaced by another or by a flattening, rollbacks, incremental exports,
 backfills, and replicas that are left out or excluded. One older bug turned up beside it: [an accepted loss did not restart a coalesce](coalesce-outlasts-an-accepted-loss.md).
+
+A second attack read the pruning against what a store shows before a commit, and against forced quorums. It staged and fixed two bugs: [a listing could miss an object](listing-misses-a-pruned-object.md),
+and [a snapshot could come back with later data](given-up-removal-changes-a-snapshot.md). It also read a copy that is acknowledged on the strength of an orphan write, two coalesces of one source, and a move's start and end, and found nothing.

@@ -13,11 +13,23 @@ Other hosts [wait until a snapshot is reconciled](unreconciled-snapshot-reads-tw
 
 A reconciliation compares whatever each replica has. It only needs each winner to be on two of them. A node that is too full to be rebuilt is [left out](snapshot-cannot-be-read-while-a-replica-is-away.md).
 
+## Why the rest must wait
+
+With one replica away, the other two must both store every block. If one of them is too full for that, the reconciliation waits for space or for the third.
+
+Say that X is away, that F can store nothing more, and that A alone shows version 2 of a block. In one run the write was acknowledged, and X has it. In another a gateway gave it to A alone, and X has version 1.
+A and F cannot tell these apart, and the first run forces a reader to be given version 2. Now let A's drive die and X return, which is one fault. In the second run no drive has version 2, and the snapshot has changed or lost a block under a clone that has read it.
+So that answer needs a second copy, just as a guest's write does (promise 4). A stamp on F, where even that fits, would only turn the change into a lost block.
+
 ## Cost
 
-With one replica away, the other two must both store every block. If one of them is too full for that, the reconciliation waits for space or for the third. That is a known issue.
-With a block on one drive that counts, the loss of that drive would lose an acknowledged write, or show what the absent replica hides.
+That wait. A coalesce of such a layer waits with it, so removing the snapshot frees nothing until then. Removing a disk does.
 
 ## Test
 
-*sim* `another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up`. For the rest, `a_snapshot_is_reconciled_although_one_replica_is_away_and_another_is_too_full_to_catch_up` is expected to fail.
+*sim* `another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up`, and for the wait `a_snapshot_waits_for_space_or_for_the_third_replica_while_one_is_away_and_another_is_too_full_to_catch_up`.
+
+## Attack
+
+In `a_forged_block_reads_one_way_although_a_replica_is_too_full_to_catch_up`, a gateway hides a block on each replica in turn, while the full one is trusted, unverified or wiped. Every pair of replicas then gave a clone the same answer.
+By reading: a hidden block that no second replica has half of its reserve left for makes the reconciliation wait too, for the reason above.

@@ -20,3 +20,8 @@ Removing a snapshot that is not reconciled, or a disk's only one, reads the newe
 ## Test
 
 `a_coalesce_that_waits_for_an_unreadable_block_keeps_no_host_from_a_new_snapshot`, `a_coalesce_waits_until_its_source_is_reconciled`
+
+## Attack
+
+Only read. A reconciliation of the destination that meets a copy in flight spreads it, which changes no read. A replica that it may leave out acknowledges no copy. A pruning with the reconciliation's token is refused.
+No reconciliation waits for a coalesce, except for the space that one would free: if a block is on one replica only and the others have no half of their reserve left, both wait, until a disk is removed.

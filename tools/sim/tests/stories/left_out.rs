@@ -869,7 +869,13 @@ fn another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up(
 }
 
 #[test]
-fn a_snapshot_is_reconciled_although_one_replica_is_away_and_another_is_too_full_to_catch_up() {
+fn a_snapshot_waits_for_space_or_for_the_third_replica_while_one_is_away_and_another_is_too_full_to_catch_up()
+{
+    reconcile_beside_a_full_replica(|cluster, away, _| cluster.start(away));
+    reconcile_beside_a_full_replica(|cluster, _, full| cluster.set_capacity(full, 64 << 20));
+}
+
+fn reconcile_beside_a_full_replica(way_out: impl Fn(&mut Cluster, HostId, HostId)) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [away, _, full] = cluster.replicas(block);
     cluster.stop(full, Ending::Goodbye);
@@ -883,10 +889,47 @@ fn a_snapshot_is_reconciled_although_one_replica_is_away_and_another_is_too_full
 
     let is_reconciled = |cluster: &Cluster| cluster.state().is_reconciled(layer);
     let has_ended = cluster.comes_within(cluster.lease() * 10, is_reconciled);
-    expect_failure("other hosts wait", || assert!(has_ended, "other hosts wait for the snapshot"));
+    assert!(!has_ended, "a block of the snapshot counts on one drive only");
 
-    cluster.start(away);
+    way_out(&mut cluster, away, full);
     cluster.wait_until(is_reconciled);
+}
+
+#[test]
+fn a_forged_block_reads_one_way_although_a_replica_is_too_full_to_catch_up() {
+    for (ending, is_wiped) in [(Ending::Goodbye, false), (Ending::PowerLoss, false), (Ending::Goodbye, true)]
+    {
+        for hiding_place in 0..3 {
+            let (mut cluster, guest, block) = monday(seven_nodes());
+            let replicas @ [.., full] = cluster.replicas(block);
+            cluster.stop(full, ending);
+            if is_wiped {
+                cluster.wipe(full);
+            }
+            for number in 1..=100 {
+                cluster.write(guest, block.plus(number), "tuesday");
+            }
+            cluster.launch_with_capacity(full, SMALL_BYTES);
+            cluster.run_for(minutes(1));
+            let resyncs = cluster.intercept_all(Traffic::Resyncs);
+            cluster.forge(guest.gateway, replicas[hiding_place], cluster.forgery(block, "forged"));
+            let layer = take_snapshot(&mut cluster, block, "daily");
+            cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+            let clone = cluster.clone_disk(block, "daily", "web-2");
+            cluster.allow_forgeries(clone);
+            let reader = cluster.open(cluster.gateway(2), clone);
+            let first = cluster.read(reader, clone);
+            cluster.lose(resyncs);
+
+            for slow in replicas {
+                let held = cluster.intercept(Traffic::Io, &[reader.gateway], &[slow]);
+                let read = cluster.begin_read(reader, clone);
+                cluster.run_for(cluster.lease());
+                cluster.release(held);
+                assert_eq!(cluster.finish(read), Ok(first));
+            }
+        }
+    }
 }
 
 /// A gateway gives each replica one of several stamps and words before each snapshot, while nodes reboot, lose their

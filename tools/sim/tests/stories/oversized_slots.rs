@@ -60,6 +60,17 @@ fn a_move_that_did_not_fit_is_made_once_its_slot_has_shrunk() {
 
 #[test]
 fn of_two_slots_that_fit_only_one_at_a_time_one_is_moved() {
+    move_two_slots_side_by_side([50, 50]);
+}
+
+#[test]
+fn a_slot_that_fits_is_moved_although_one_beside_it_never_does() {
+    move_two_slots_side_by_side([50, 100]);
+    move_two_slots_side_by_side([100, 50]);
+}
+
+/// Slots with this many blocks are drained into a node with room for 57.
+fn move_two_slots_side_by_side(sizes: [u64; 2]) {
     let block_by_block = Sim::new().nodes(4).tune(|tunings| {
         tunings.replica.page_blocks = 1;
         tunings.replica.max_steps_per_session = 1;
@@ -73,8 +84,8 @@ fn of_two_slots_that_fit_only_one_at_a_time_one_is_moved() {
     let elsewhere = objects.filter(|&block| !cluster.replicas(block).contains(&small));
     let slots = BTreeMap::from_iter(elsewhere.map(|block| (cluster.slot_id(block), block)));
     let large = Vec::from_iter(slots.into_values().take(2));
-    for &block in &large {
-        let write = cluster.begin_long_write(guest, block, 50, "tuesday");
+    for (&block, blocks) in large.iter().zip(sizes) {
+        let write = cluster.begin_long_write(guest, block, blocks, "tuesday");
         assert_eq!(cluster.finish(write), Ok(""));
     }
     cluster.settle();
