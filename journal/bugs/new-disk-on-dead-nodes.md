@@ -12,22 +12,24 @@ A new slot always started at its target, which includes nodes that are `Away`.
 
 If two nodes of its target are away, a new slot starts on the nodes that are running. The state records that, so that the balancer looks for it and moves it later.
 
-A slot that other disks use has their data, and cannot be placed anew. But a disk's id decides its slots, so a new disk or clone skips the ids that would give it a stalled one.
-It tries up to 64, with up to 65,536 slots together.
+A slot that other disks use has their data, and cannot be placed anew. So each new column of a disk, at its creation or when it grows, tries up to 16 salts for a slot that is not stalled.
+The disk's record lists those that are not zero. This replaces a search for a disk id, which could help neither a disk that grows nor a very large one.
+
+No block can be looked for in two slots. A salt is set by the event that brings its column within the disk's size, and never changes, and a disk never shrinks. A replica or gateway whose view
+lacks that event finds the object beyond the disk's end, and neither reads nor writes it. A clone reads its base in the base's own slots, and only within that disk's size.
 
 ## Cost
 
-Such a slot moves once those nodes are back. The state has a new field. Creating a disk looks at each of its slots once more, and at those of further ids only while slots are stalled.
+Such a slot moves once those nodes are back. The state has two new fields, and a few bytes for each salt. Creating or growing a disk looks at each new slot once more, and up to 16 times while slots are stalled.
+
+A column still stalls if all 16 of its slots do. With a quarter of all slots stalled, that is one column in four billion.
 
 ## Test
 
-`a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away`, `a_new_disk_shares_no_stalled_slot_with_other_disks`. For what is left,
-`a_disk_that_is_very_large_or_grows_gets_no_stalled_slot` is expected to fail.
+`a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away`, `a_new_disk_shares_no_stalled_slot_with_other_disks`, `a_disk_that_is_very_large_or_grows_gets_no_stalled_slot`,
+`a_disk_that_grows_salts_only_its_new_columns_and_every_object_is_still_in_one_slot`;
+*sim* `a_disk_that_grows_while_slots_are_stalled_is_served_throughout_and_keeps_its_data_when_they_are_back`, with a mutant.
 
 ## Attack
 
-Only read, for too few zones and for the cost of a thousand new disks in one entry, with no finding.
-
-A disk that grows keeps its id, and one with thousands of slots finds no id that avoids many stalled ones. Curing that takes a table of slots for each disk, in place of the hash, which was not built.
-
-The choice of an id was read, with no finding: it depends on the state alone, its work is bounded, and the ids that it skips are never used later.
+The start on running nodes was only read, for too few zones and for the cost of a thousand new disks in one entry, with no finding. Nobody has attacked the salts, and the seeds' disks are too small to draw one.

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use paddock_placement as placement;
+use paddock_placement::{self as placement, Salts};
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ pub struct Disk {
     pub name: String,
     pub size: u64,
     pub lineage: Lineage,
+    /// These keep the disk out of the slots that were stalled when it was created, or grew.
+    pub salts: LazyBox<Salts>,
     /// The layer that takes writes.
     pub top: LayerId,
     /// The latest generation, attached or not. Replicas refuse every earlier one.
@@ -66,22 +68,28 @@ impl StaticDefault for Limits {
     }
 }
 
+impl StaticDefault for Salts {
+    fn static_default() -> &'static Self {
+        Self::NONE
+    }
+}
+
 impl Disk {
     /// Bounds the slots that one event can bring into use, and so the time that it takes to apply.
     pub const MAX_BYTES: u64 = 64 << 40;
     pub const SECTOR_BYTES: u64 = 512;
 
     pub fn slot_of(&self, index: ObjectIndex) -> SlotId {
-        placement::slot_of(self.lineage, index)
+        placement::slot_of(self.lineage, &self.salts, index)
     }
 
     /// In order, each once.
     pub fn slots(&self) -> Vec<SlotId> {
-        placement::slots_of(self.lineage, self.size)
+        placement::slots_of(self.lineage, &self.salts, self.size)
     }
 
-    pub fn objects_in(&self, slot: SlotId) -> impl Iterator<Item = ObjectIndex> + use<> {
-        placement::objects_in(self.lineage, self.size, slot)
+    pub fn objects_in(&self, slot: SlotId) -> impl Iterator<Item = ObjectIndex> {
+        placement::objects_in(self.lineage, &self.salts, self.size, slot)
     }
 }
 

@@ -3,7 +3,6 @@
 mod cluster;
 
 use cluster::*;
-use paddock_known_issue::expect_failure;
 use paddock_membership::*;
 use paddock_types::*;
 
@@ -296,9 +295,7 @@ fn a_disk_that_is_very_large_or_grows_gets_no_stalled_slot() {
     cluster.command(Command::CreateDisk { name: "grown".into(), size: GIB }).unwrap();
     cluster.command(Command::GrowDisk { disk: cluster.disk("grown").id, size: 4096 * GIB }).unwrap();
 
-    expect_failure("stalled although", || {
-        for name in ["huge", "grown"] {
-            assert!(!has_stalled_slot(&cluster, name), "{name} is stalled although it was never written");
-        }
-    });
+    for name in ["huge", "grown"] {
+        assert!(!has_stalled_slot(&cluster, name), "{name} is stalled although it was never written");
+    }
 }

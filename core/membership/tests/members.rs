@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cluster::*;
 use paddock_membership::*;
+use paddock_placement::{Salts, slot_of};
 use paddock_types::Losses;
 use paddock_types::*;
 
@@ -186,7 +187,8 @@ fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
     );
     assert_eq!(distrusted(|it| it.drive_watermark.store = StoreId(9)), 16, "another store");
     assert_eq!(
-        distrusted(|it| it.losses = Losses::Slots(vec![slot_of(Lineage(1), ObjectIndex(0)), SlotId(1 << 30)])),
+        distrusted(|it| it.losses =
+            Losses::Slots(vec![slot_of(Lineage(1), Salts::NONE, ObjectIndex(0)), SlotId(1 << 30)])),
         1
     );
 }

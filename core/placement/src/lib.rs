@@ -9,4 +9,4 @@ mod rendezvous;
 mod stripe;
 
 pub use rendezvous::{Candidate, Placement};
-pub use stripe::{SLOT_COUNT, STRIPE_WIDTH, max_slots, objects_in, slot_of, slots_of};
+pub use stripe::{SLOT_COUNT, STRIPE_WIDTH, Salts, max_slots, objects_in, slot_of, slots_of};

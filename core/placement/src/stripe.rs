@@ -2,24 +2,57 @@
 //!
 //! A disk stalls if any one of its slots does. Using few slots for each disk therefore keeps the number of
 //! disks that one lost slot affects small.
+//!
+//! The objects of one stripe that share a slot are a *column*. Its slot is a hash of the disk's lineage, the
+//! column's number and its [salt](Salts).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use paddock_types::{Lineage, OBJECT_BYTES, ObjectIndex, SlotId};
+use serde::{Deserialize, Serialize};
 
 use crate::draw::{SLOT_BITS, mix};
 
 pub const SLOT_COUNT: u32 = 1 << SLOT_BITS;
 pub const STRIPE_WIDTH: u32 = 16;
 const STRIPE_OBJECTS: u32 = 16_384;
+/// How many slots a new column may choose from. This bounds the work of creating or growing a disk.
+const SALTS_TRIED: u8 = 16;
 
-pub fn slot_of(lineage: Lineage, index: ObjectIndex) -> SlotId {
-    let column = index.0 / STRIPE_OBJECTS * STRIPE_WIDTH + index.0 % STRIPE_WIDTH;
-    let hash = mix(mix(lineage.0) ^ u64::from(column));
-    SlotId((hash >> (u64::BITS - SLOT_BITS)).try_into().expect("shifted into range"))
+/// The salts of one disk's columns, by column. Nearly all are zero, and those are not listed.
+///
+/// A salt is chosen when its column becomes part of the disk, and never changes: the column's blocks would be lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salts(BTreeMap<u32, u8>);
+
+impl Salts {
+    /// Every salt is zero.
+    pub const NONE: &Self = &Self(BTreeMap::new());
+
+    /// Chooses the salts of the columns that a disk gains by growing from the start of `sizes` to its end. Each
+    /// gets a slot that `is_usable`, if one of those that it tries is.
+    pub fn choose(&mut self, lineage: Lineage, sizes: Range<u64>, is_usable: impl Fn(SlotId) -> bool) {
+        let old_objects = object_count(sizes.start);
+        for head in column_heads(sizes.end).filter(|&head| head >= old_objects) {
+            let column = column_of(ObjectIndex(head));
+            let salt = (0..SALTS_TRIED).find(|&salt| is_usable(slot_of_column(lineage, column, salt)));
+            if let Some(salt @ 1..) = salt {
+                self.0.insert(column, salt);
+            }
+        }
+    }
+}
+
+pub fn slot_of(lineage: Lineage, salts: &Salts, index: ObjectIndex) -> SlotId {
+    let column = column_of(index);
+    slot_of_column(lineage, column, salts.0.get(&column).copied().unwrap_or(0))
 }
 
 /// The slots that a disk of this many bytes uses, in order, each once.
-pub fn slots_of(lineage: Lineage, size: u64) -> Vec<SlotId> {
-    let mut slots: Vec<_> = column_heads(size).map(|head| slot_of(lineage, ObjectIndex(head))).collect();
+pub fn slots_of(lineage: Lineage, salts: &Salts, size: u64) -> Vec<SlotId> {
+    let mut slots: Vec<_> =
+        column_heads(size).map(|head| slot_of(lineage, salts, ObjectIndex(head))).collect();
     slots.sort_unstable();
     slots.dedup();
     slots
@@ -32,12 +65,28 @@ pub fn max_slots(size: u64) -> usize {
 }
 
 /// The objects that a disk of this many bytes has in one slot.
-pub fn objects_in(lineage: Lineage, size: u64, slot: SlotId) -> impl Iterator<Item = ObjectIndex> {
+pub fn objects_in(
+    lineage: Lineage,
+    salts: &Salts,
+    size: u64,
+    slot: SlotId,
+) -> impl Iterator<Item = ObjectIndex> {
     let column = move |head: u32| {
         let stripe_end = (head / STRIPE_OBJECTS + 1).saturating_mul(STRIPE_OBJECTS);
         (head..stripe_end.min(object_count(size))).step_by(STRIPE_WIDTH as usize).map(ObjectIndex)
     };
-    column_heads(size).filter(move |&head| slot_of(lineage, ObjectIndex(head)) == slot).flat_map(column)
+    column_heads(size)
+        .filter(move |&head| slot_of(lineage, salts, ObjectIndex(head)) == slot)
+        .flat_map(column)
+}
+
+fn column_of(index: ObjectIndex) -> u32 {
+    index.0 / STRIPE_OBJECTS * STRIPE_WIDTH + index.0 % STRIPE_WIDTH
+}
+
+fn slot_of_column(lineage: Lineage, column: u32, salt: u8) -> SlotId {
+    let hash = mix(mix(lineage.0) ^ u64::from(column) ^ (u64::from(salt) << u32::BITS));
+    SlotId((hash >> (u64::BITS - SLOT_BITS)).try_into().expect("shifted into range"))
 }
 
 /// The first object of each column of each stripe.

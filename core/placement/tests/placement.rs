@@ -1,6 +1,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_placement::{Candidate, Placement, SLOT_COUNT, objects_in, slot_of, slots_of};
+use paddock_placement::{Candidate, Placement, SLOT_COUNT, Salts, objects_in, slot_of, slots_of};
 use paddock_types::{Lineage, NodeId, OBJECT_BYTES, ObjectIndex, SlotId};
 
 /// Nodes n1, n2, ..., dealt out to the zones in turn.
@@ -32,8 +32,11 @@ fn shares(targets: &[[NodeId; 3]]) -> BTreeMap<NodeId, f64> {
 /// If this fails, the change would strand the data of every existing cluster.
 #[test]
 fn placement_never_changes() {
-    let slots = [0, 1, 16, 16_384].map(|index| slot_of(Lineage(1), ObjectIndex(index)).0);
+    let slots = [0, 1, 16, 16_384].map(|index| slot_of(Lineage(1), Salts::NONE, ObjectIndex(index)).0);
     assert_eq!(slots, [96518, 239605, 96518, 100624]);
+    let mut salts = Salts::default();
+    salts.choose(Lineage(1), 0..512, |slot| slot != SlotId(96518));
+    assert_eq!(slot_of(Lineage(1), &salts, ObjectIndex(0)), SlotId(33835));
 
     let checksum = |placement: Placement| {
         let nodes = targets(&placement, 1).concat();
@@ -119,17 +122,44 @@ fn a_lost_nodes_slots_are_shared_out_among_all_the_others() {
 fn a_disk_uses_sixteen_slots_for_each_64_gib_and_every_object_is_in_one() {
     let lineage = Lineage(7);
     assert_eq!(
-        [512, OBJECT_BYTES + 512, 50 << 30, 200 << 30].map(|size| slots_of(lineage, size).len()),
+        [512, OBJECT_BYTES + 512, 50 << 30, 200 << 30].map(|size| slots_of(lineage, Salts::NONE, size).len()),
         [1, 2, 16, 64]
     );
 
     let size = (64 << 30) + 5 * OBJECT_BYTES;
     let mut objects = Vec::new();
-    for slot in slots_of(lineage, size) {
+    for slot in slots_of(lineage, Salts::NONE, size) {
         objects.extend(
-            objects_in(lineage, size, slot).inspect(|&index| assert_eq!(slot_of(lineage, index), slot)),
+            objects_in(lineage, Salts::NONE, size, slot)
+                .inspect(|&index| assert_eq!(slot_of(lineage, Salts::NONE, index), slot)),
         );
     }
     objects.sort();
     assert!(objects.into_iter().eq((0..16_389).map(ObjectIndex)));
+}
+
+#[test]
+fn a_disk_that_grows_salts_only_its_new_columns_and_every_object_is_still_in_one_slot() {
+    let (lineage, mut salts, mut size) = (Lineage(7), Salts::default(), 0);
+    let slots = |salts: &Salts, size: u64| {
+        let indices = (0..).map(ObjectIndex).take_while(|index| index.offset() < size);
+        Vec::from_iter(indices.map(|index| slot_of(lineage, salts, index)))
+    };
+    for (step, larger) in
+        [512, 3 * OBJECT_BYTES + 512, 50 << 30, (64 << 30) + 512, 200 << 30].into_iter().enumerate()
+    {
+        let is_usable = |slot: SlotId| slot.0 as usize % 3 != step % 3;
+        let (before, used_before) = (slots(&salts, size), slots_of(lineage, &salts, size));
+        salts.choose(lineage, size..larger, is_usable);
+        assert_eq!(slots(&salts, size), before, "an object has changed its slot");
+
+        size = larger;
+        let mut objects = 0;
+        for slot in slots_of(lineage, &salts, size) {
+            assert!(is_usable(slot) || used_before.contains(&slot));
+            assert!(objects_in(lineage, &salts, size, slot).all(|it| slot_of(lineage, &salts, it) == slot));
+            objects += objects_in(lineage, &salts, size, slot).count();
+        }
+        assert_eq!(objects, slots(&salts, size).len());
+    }
 }

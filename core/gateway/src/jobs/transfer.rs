@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use std::{iter, mem};
 
-use paddock_membership::{Disk, Event, Outsider, State, Transfer, TransferSource, slot_of};
+use paddock_membership::{Disk, Event, Outsider, State, Transfer, TransferSource};
 use paddock_types::{BlockRange, DiskId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
 
 use crate::IoError;
@@ -221,10 +221,12 @@ impl Copier {
 
     /// Where a step of a reconciliation or an inspection works. `None` for other transfers.
     fn place(&self, state: &State, step: Step) -> Option<(Lineage, SlotId)> {
-        let lineage = state.layer(self.transfer.into).filter(|_| self.transfer.from.is_comparison())?.lineage;
+        let disk = state.disk_of_layer(self.transfer.into).filter(|_| self.transfer.from.is_comparison())?;
         match step {
-            Step::List { slot, .. } => Some((lineage, slot)),
-            Step::FindBlocks { index } | Step::Copy { index, .. } => Some((lineage, slot_of(lineage, index))),
+            Step::List { slot, .. } => Some((disk.lineage, slot)),
+            Step::FindBlocks { index } | Step::Copy { index, .. } => {
+                Some((disk.lineage, disk.slot_of(index)))
+            }
         }
     }
 

@@ -5,7 +5,7 @@
 //! leave out: slot by slot, the replica that has the most left to serve.
 
 use paddock_membership::{MemberState, State};
-use paddock_placement::{STRIPE_WIDTH, slot_of};
+use paddock_placement::STRIPE_WIDTH;
 use paddock_types::{BlockRange, LayerId, NodeId, ObjectIndex};
 use smallvec::SmallVec;
 
@@ -19,9 +19,9 @@ pub(crate) fn left_out(
     index: ObjectIndex,
     range: BlockRange,
 ) -> Option<NodeId> {
-    let (lineage, column) = (state.layer(layer)?.lineage, index.0 % STRIPE_WIDTH);
+    let (disk, column) = (state.disk_of_layer(layer)?, index.0 % STRIPE_WIDTH);
     let replicas = |column: u32| {
-        let slot = state.slot(slot_of(lineage, ObjectIndex(index.0 / STRIPE_WIDTH * STRIPE_WIDTH + column)));
+        let slot = state.slot(disk.slot_of(ObjectIndex(index.0 / STRIPE_WIDTH * STRIPE_WIDTH + column)));
         // In a move there is no choice: only the two replicas that stay are a quorum by themselves.
         slot.filter(|slot| slot.moving.is_none()).map(|slot| slot.old_replicas())
     };

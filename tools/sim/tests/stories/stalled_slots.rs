@@ -3,8 +3,9 @@
 use paddock_gateway::{Need, WaitReason};
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
+use paddock_placement::{Salts, slot_of};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
-use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
+use paddock_types::{BLOCK_BYTES, OBJECT_BYTES, ObjectIndex};
 
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
@@ -166,4 +167,52 @@ fn a_read_that_stalls_in_its_repair_does_not_keep_its_disk_attached_once_the_gue
     cluster.lose(cut);
     cluster.wait_until(is_detached);
     expect_failure("holds up the release", || assert!(is_released, "the repair holds up the release"));
+}
+
+#[test]
+fn a_disk_that_grows_while_slots_are_stalled_is_served_throughout_and_keeps_its_data_when_they_are_back() {
+    const SIZE: u64 = 8 << 40;
+    let (mut cluster, guest, first) = monday(seven_nodes());
+    cluster.create_disk_of("large", SIZE);
+    let away = cluster.nodes_but(&cluster.replicas(first))[..2].to_vec();
+    cluster.stop_all(&away, Ending::Goodbye);
+    cluster.command(Command::GrowDisk { disk: first.disk, size: SIZE });
+    cluster.wait_until(|cluster| cluster.disk(first).size == SIZE);
+    cluster.run_for(MOMENT);
+
+    let lineage = cluster.disk(first).lineage;
+    let would_stall = |index: &ObjectIndex| cluster.state().is_stalled(slot_of(lineage, Salts::NONE, *index));
+    let mut objects = (0..).map(ObjectIndex).take_while(|index| index.offset() < SIZE);
+    let object = objects.find(would_stall).expect("the two disks meet in a stalled slot");
+    let block = first.plus(object.offset() / BLOCK_BYTES as u64);
+    cluster.write(guest, block, "monday");
+
+    // A consistency check, a snapshot, a clone and a coalesce must all look in the same slot.
+    for &node in &away {
+        cluster.start(node);
+    }
+    cluster.settle();
+    let [reached, ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    orphan_tuesday(&mut cluster, guest, block, &[reached]);
+    cluster.stop(guest.gateway, Ending::PowerLoss);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    let word = cluster.read_from(&cluster.nodes_but(&[reached]), guest, block);
+    assert_eq!(cluster.copy_on(reached, block), Some(word));
+    cluster.release(resyncs);
+
+    cluster.write(guest, block, "wednesday");
+    let (disk, name) = (block.disk, "daily".to_owned());
+    cluster.command(Command::Snapshot { disk, name: name.clone() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    let cloned = cluster.clone_disk(block, &name, "web-2");
+    let clone_s_guest = cluster.open(guest.gateway, cloned);
+    assert_eq!(cluster.read(clone_s_guest, cloned), "wednesday");
+    cluster.close(clone_s_guest);
+    cluster.command(Command::RemoveDisk { disk: cloned.disk, force: true });
+    cluster.wait_until(|cluster| cluster.state().disk(cloned.disk).is_none());
+    cluster.command(Command::RemoveSnapshot { disk, name });
+    cluster.wait_until(|cluster| cluster.disk(block).history.sealed.is_empty());
+    assert_eq!(cluster.read(guest, block), "wednesday");
 }
