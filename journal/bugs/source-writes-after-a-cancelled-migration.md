@@ -47,5 +47,6 @@ No process can tell that from a client which still waits, and hanging up on ever
 `an_ended_guest_s_first_write_at_a_destination_does_not_appear_after_the_next_destination_has_read`, `an_ended_guest_s_write_that_waits_for_the_disk_s_limit_does_not_appear_at_the_destination`,
 `an_ended_guest_s_write_that_was_still_in_its_socket_does_not_appear_at_the_destination`, `a_write_that_a_replaced_connection_delivers_after_the_destination_has_read_does_not_appear`,
 `an_ended_guest_s_first_write_at_a_destination_does_not_appear_after_the_source_has_read`, `a_destination_takes_no_disk_from_a_running_guest_for_the_write_of_one_that_has_ended`.
+*cluster* `a_write_of_a_guest_that_ended_at_a_destination_that_was_cut_off_does_not_take_the_disk`.
 
 `a_running_guest_s_write_goes_on_after_a_migration_that_its_source_has_missed` checks that a live guest loses nothing.

@@ -194,3 +194,24 @@ fn a_write_of_a_guest_that_ended_while_its_host_was_cut_off_does_not_appear_at_t
     });
     assert!(destination.read(0, 4096).unwrap() == OLD, "the block has changed between two reads");
 }
+
+#[test]
+fn a_write_of_a_guest_that_ended_at_a_destination_that_was_cut_off_does_not_take_the_disk() {
+    let rig = Rig::with(&paddock_dev::Options { gateways: 2, ..rig::options() });
+    rig.run("disk create vm 4M");
+    let mut source = rig.client("vm");
+    rig.run("disk migrate vm --to g2");
+    let open_at_destination = || Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT);
+    let mut destination = open_at_destination().unwrap();
+
+    let partition = rig.cut_off(&["g2".to_owned()]);
+    destination.timeout = Duration::from_millis(200);
+    assert!(destination.write(0, &NEW).is_err());
+    drop(destination);
+    source.write(0, &OLD).unwrap();
+
+    drop(partition);
+    let read = open_at_destination().unwrap().read(0, 4096).unwrap();
+    assert!(read == OLD, "the ended guest's write has landed on the running guest's");
+    source.write(0, &OLD).expect("the running guest has its disk");
+}
