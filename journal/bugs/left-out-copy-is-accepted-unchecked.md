@@ -20,7 +20,7 @@ Instead the honest case no longer gets that far, and what does get there is refu
 1. **A damaged replica repairs itself from the one that is left out,** if its own checksum confirms the data.
 2. **It shows its damage to a rebuild or a backfill only after it has tried that.** So an honest copy has been used before the last checksum is gone.
 3. **Once neither replica that was reconciled is left, a copy that nobody confirms counts as other data,** and the block reads as `EIO`. While one is left and has no checksum, the block had no data at the reconciliation,
-   so the copy contradicts no read, and is accepted.
+   so the copy contradicts no read. It is then accepted, by the inspection and by that replica's repair.
 4. **After an accepted loss of the slot's data the copy is accepted too.** The snapshot then counts as having lost data. A slot in which only the left-out replica has more than stamps now counts as such a loss.
 
 Making the rebuild wait for the inspection was rejected on paper. A disk's layers are inspected one at a time, so two replicas that are left out of different layers could wait for each other.

@@ -157,7 +157,9 @@ impl Session {
                     self.saw_damage |= theirs.has_damage();
                 } else if theirs.is_complete() && with_data && self.is_left_out(cx, object) {
                     let (ObjectId { slot, layer, index }, blocks) = (object, theirs.clone());
-                    let op = Op::Refute { slot, layers: smallvec![layer], index, blocks };
+                    // Such a copy lacks a checksum only where the reconciliation found no data, so no read has seen any.
+                    let stamps_suffice = cx.view.has_reconciled_copy(cx.me, layer, slot);
+                    let op = Op::Refute { slot, layers: smallvec![layer], index, blocks, stamps_suffice };
                     self.submit(cx, Step::Confirm { object, theirs }, op);
                 } else if theirs.is_complete() && with_data {
                     self.store(cx, object, theirs);

@@ -13,6 +13,7 @@ impl Store {
         token: u64,
         objects: impl Iterator<Item = ObjectId>,
         blocks: &Blocks,
+        stamps_suffice: bool,
     ) -> Attempt {
         let (range, mut records, mut is_loading) = (blocks.range(), Vec::new(), false);
         for object in objects {
@@ -32,10 +33,11 @@ impl Store {
             for (((block, version, data), entry), verdict) in compared.zip(&mut verdicts) {
                 let matches = |data| entry.matches(self.contents.block_key, object, block, data);
                 let is_zero = entry.version.content == Content::Zero;
-                if entry.version.stamp != version.stamp || !(entry.has_bytes() || is_zero) {
+                let is_comparable = entry.has_bytes() || is_zero;
+                if entry.version.stamp != version.stamp || !(is_comparable || stamps_suffice) {
                     continue;
                 }
-                if !data.map_or(is_zero, matches) {
+                if is_comparable && !data.map_or(is_zero, matches) {
                     *verdict = Version { content: Content::Damaged, ..version };
                 } else if *verdict == Version::UNWRITTEN {
                     *verdict = version;

@@ -558,25 +558,41 @@ fn a_left_out_replica_s_good_copy_outlasts_the_replacement_of_both_damaged_drive
 /// No reader can have seen other data, since the block had no good copy when it was reconciled.
 #[test]
 fn a_left_out_replica_s_good_copy_is_kept_if_the_only_other_one_was_damaged_before_the_reconciliation() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    let [away, rotten, behind] = cluster.replicas(block);
-    let repairs = cluster.intercept_all(Traffic::ResyncData);
-    cluster.write_to(&[away, rotten], guest, block, "tuesday");
-    cluster.stop(away, Ending::Goodbye);
-    cluster.stop(rotten, Ending::Goodbye);
-    cluster.corrupt_block_unnoticed(rotten, block);
-    cluster.start(rotten);
-    cluster.lose(repairs);
-    let layer = take_snapshot(&mut cluster, block, "daily");
-    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
-    assert_eq!(cluster.copy_on(behind, block), None);
+    for is_inspected_first in [true, false] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let [away, rotten, behind] = cluster.replicas(block);
+        let repairs = cluster.intercept_all(Traffic::ResyncData);
+        cluster.write_to(&[away, rotten], guest, block, "tuesday");
+        cluster.stop(away, Ending::Goodbye);
+        cluster.stop(rotten, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(rotten, block);
+        cluster.start(rotten);
+        cluster.lose(repairs);
+        let layer = take_snapshot(&mut cluster, block, "daily");
+        cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+        assert_eq!(cluster.copy_on(behind, block), None);
 
-    cluster.wipe(rotten);
-    cluster.start(rotten);
-    cluster.start(away);
+        let inspection = hold_transfers(&mut cluster);
+        cluster.wipe(rotten);
+        cluster.start(rotten);
+        if is_inspected_first {
+            let repairs = cluster.intercept(Traffic::ResyncData, &[away], &[behind]);
+            cluster.start(away);
+            cluster.release(inspection);
+            cluster.run_for(cluster.lease());
+            cluster.release(repairs);
+        } else {
+            cluster.start(away);
+            cluster.wait_until(|cluster| cluster.member(rotten).state == MemberState::Up);
+            cluster.wipe(behind);
+            cluster.start(behind);
+            cluster.wait_until(|cluster| cluster.member(behind).state == MemberState::Up);
+            cluster.release(inspection);
+        }
 
-    finish_transfers(&mut cluster);
-    assert_eq!(cluster.read(guest, block), "tuesday");
+        finish_transfers(&mut cluster);
+        assert_eq!(cluster.read(guest, block), "tuesday");
+    }
 }
 
 #[test]
