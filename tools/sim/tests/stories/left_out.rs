@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Code, Command, Event, Intent, MemberState, Reports, reason_not_to_stop};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, HostId, Sim, Traffic};
 use paddock_types::{Content, LayerId, Version};
