@@ -37,4 +37,4 @@ the event log has format 3, and the note has one more word. After a crash that f
 - The fix had brought in [a hang after a blackout](survey-ends-every-election.md), which is fixed too.
 - A copy that is forced [can still fork beside its original](unreached-voters-elect-a-replaced-host.md), and a revoked node can [name false boots to a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md).
 - Every row of [the table of waits](../voter-recovery.md#what-it-costs) was run 30 times for 9 and for 30 nodes. Only the last row waited, 4 times and twice.
-- By reading: no gateway may propose a boot. Two copies that outbid each other stay safe, since each bid stops the other's votes. Two copies of one drive draw the same boot once in 65,536 times, and are then like a copy with its memory.
+- By reading: no gateway may propose a boot. Two copies that outbid each other stay safe, since each bid stops the other's votes. Two copies of one drive could [draw the same boot](random-boots-and-terms-collide.md), which is fixed.

@@ -24,4 +24,4 @@ One more rejoin for nodes that ran throughout. A refused store's data cannot be 
 
 ## Attack
 
-By reading: if a store opens too late for its era to be skipped, it is refused like any other. Two uses of an era pass for one only if they begin with the same term, about once in 65,536 times. Nothing else was found.
+By reading: if a store opens too late for its era to be skipped, it is refused like any other. Two uses of an era pass for one only if they [begin with the same term](random-boots-and-terms-collide.md), which was too likely. Nothing else was found.

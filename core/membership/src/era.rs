@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::State;
 
 /// A term has its era above this many bits.
-const TERM_BITS: u32 = 32;
+const TERM_BITS: u32 = 44;
 /// A generation or an id has its era above this many bits.
 const NUMBER_BITS: u32 = 40;
 
@@ -25,6 +25,9 @@ const TERMS_PER_POSITION: u64 = 1 << 8;
 pub struct Era(u64);
 
 impl Era {
+    /// How many terms each era has.
+    pub const TERMS: u64 = 1 << TERM_BITS;
+
     /// The era to which a term of Raft belongs.
     pub fn of_term(term: u64) -> Self {
         Self(term >> TERM_BITS)
@@ -32,7 +35,7 @@ impl Era {
 
     /// The lowest term that begins a later era.
     pub fn next_term(self) -> u64 {
-        (self.0 + 1) << TERM_BITS
+        (self.0 + 1) * Self::TERMS
     }
 
     /// Splits what [`State::latest_generation`] was at some moment into that moment's era and position.

@@ -13,7 +13,8 @@ use crate::{Continuity, Session};
 pub struct VoterBoot {
     /// The serial of the host's credential. A new host outranks every boot of the one that it replaces.
     pub serial: u64,
-    pub number: u64,
+    /// A count of boots in the upper half. The lower half is random, and tells two copies of one drive apart.
+    pub number: u128,
 }
 
 /// A storage node, as the cluster knows it.

@@ -443,7 +443,7 @@ fn a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started
 #[test]
 fn a_store_is_refused_if_it_has_served_in_an_era_that_this_history_has_neither_shared_nor_skipped() {
     let mut cluster = Cluster::new(3, 3);
-    let term_of = |era: u64, skipped: u64| (era << 32) + skipped;
+    let term_of = |era: u64, skipped: u64| era * Era::TERMS + skipped;
     let position = cluster.state.position().next();
     cluster.state.apply(&Entry { position, term: term_of(2, 7), proposals: Vec::new() });
 

@@ -20,9 +20,6 @@ use paddock_learner::message::Newcomers;
 use paddock_membership::{Event, Session, State, VoterBoot};
 use paddock_types::{NodeId, Position};
 
-/// A boot's number counts above this many random bits, which tell two copies of one drive apart.
-const RANDOM_BITS: u32 = 16;
-
 /// This node's own boot, and the latest ones of the others.
 pub(crate) struct Boots {
     own: VoterBoot,
@@ -68,9 +65,8 @@ impl Boots {
             .map(|(node, boot)| Event::Boot { node, boot })
     }
 
-    pub(super) fn begin_after(&mut self, number: u64) {
-        self.own.number =
-            (((number >> RANDOM_BITS) + 1) << RANDOM_BITS) | (self.session.0 >> (u64::BITS - RANDOM_BITS));
+    pub(super) fn begin_after(&mut self, number: u128) {
+        self.own.number = (((number >> u64::BITS) + 1) << u64::BITS) | u128::from(self.session.0);
     }
 
     /// `boot` must be no earlier than the node's latest.

@@ -4,6 +4,7 @@ use std::mem;
 
 use paddock_consensus::{Exit, Tuning};
 use paddock_known_issue::expect_failure;
+use paddock_membership::Session;
 use paddock_types::GatewayId;
 
 use crate::cluster::{Cluster, creation};
@@ -150,6 +151,33 @@ fn a_voter_does_not_vote_by_its_note_once_a_copy_of_its_drive_has_voted() {
     cluster.start([0]);
     cluster.settle(seconds(5));
     assert!(cluster.newest.disk_named("committed").is_some());
+}
+
+/// Both start from one drive and without a note, so only their random sessions tell them apart.
+#[test]
+fn two_copies_of_one_drive_do_not_share_a_boot_however_alike_their_sessions_are() {
+    for bit in 0..u64::BITS {
+        let mut cluster = Cluster::of(3, 3);
+        cluster.run_for(seconds(1));
+        cluster.power_off([2]);
+        let drive = cluster.hosts[2].file.clone();
+        cluster.start_as(2, Session(0));
+        cluster.settle(seconds(3));
+        cluster.kill([2]);
+        let first_copy = (mem::replace(&mut cluster.hosts[2].file, drive), cluster.hosts[2].note.take());
+        cluster.start_as(2, Session(1 << bit));
+        cluster.settle(seconds(3));
+        cluster.cut_off(&[1]);
+        cluster.create_disk(0, "committed");
+        cluster.power_off([0, 2]);
+        cluster.run_for(seconds(1));
+
+        (cluster.hosts[2].file, cluster.hosts[2].note) = first_copy;
+        cluster.cuts.clear();
+        cluster.start([2]);
+        cluster.run_for(seconds(3));
+        assert_eq!(cluster.quorum_status(1).leader, None, "bit {bit}");
+    }
 }
 
 /// Voter 3 never hears of the newcomer, and voter 2 only answers its survey. The command calls this safe.

@@ -111,7 +111,8 @@ pub(crate) struct VoterNote {
 
 impl VoterNote {
     pub(crate) fn read(&self) -> Option<consensus::Note> {
-        let [cluster, node, serial, term, last_term, position, boot] = self.note.read()?;
+        let [cluster, node, serial, term, last_term, position, boot_high, boot_low] = self.note.read()?;
+        let boot = join(boot_high, boot_low);
         let watermark = LogWatermark { term, last: LogId { term: last_term, position: Position(position) } };
         ([cluster, node, serial] == self.owner).then_some(consensus::Note { watermark, boot })
     }
@@ -121,11 +122,29 @@ impl VoterNote {
         let [cluster, node, serial] = self.owner;
         match note {
             Some(consensus::Note { watermark: LogWatermark { term, last }, boot }) => {
-                self.note.write([cluster, node, serial, term, last.term, last.position.0, boot])
+                let [boot_high, boot_low] = split(boot);
+                self.note.write([
+                    cluster,
+                    node,
+                    serial,
+                    term,
+                    last.term,
+                    last.position.0,
+                    boot_high,
+                    boot_low,
+                ])
             }
             None => self.note.empty(),
         }
     }
+}
+
+fn split(number: u128) -> [u64; 2] {
+    [number >> u64::BITS, number & u128::from(u64::MAX)].map(|half| half.try_into().expect("it is a half"))
+}
+
+fn join(high: u64, low: u64) -> u128 {
+    u128::from(high) << u64::BITS | u128::from(low)
 }
 
 /// A few words in one page, so that a process that is killed has written either all of them or none.

@@ -9,7 +9,7 @@ use crate::data_folder::DataFolder;
 
 const LOG: consensus::Note = consensus::Note {
     watermark: LogWatermark { term: 7, last: LogId { term: 6, position: Position(40) } },
-    boot: 5,
+    boot: (5 << 64) + 8,
 };
 const COMMITS: Watermark = Watermark { boot: Epoch(3), commits: 12, store: StoreId(9) };
 const NOBODY: u32 = 65534;
