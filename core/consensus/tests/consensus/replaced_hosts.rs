@@ -69,7 +69,7 @@ fn a_voter_does_not_forget_a_copy_s_boot_by_being_wiped() {
     for seed in 0..20 {
         let mut cluster = Cluster::new(seed, 3, 3, Tuning::default());
         cluster.run_for(seconds(1));
-        let original = (cluster.hosts[2].file.clone(), cluster.hosts[2].note);
+        let original = (cluster.hosts[2].file.clone(), cluster.hosts[2].note.clone());
         cluster.power_off(cluster.all());
         cluster.hosts[2].loses_proposals = true;
         cluster.start(cluster.all());
@@ -99,6 +99,27 @@ fn a_voter_does_not_forget_a_copy_s_boot_by_being_wiped() {
         assert_eq!(cluster.quorum_status(1).leader, None, "seed {seed}");
     }
     assert!(staged > 0, "voter 0 never led");
+}
+
+/// Voter 1 answers the copy's survey, is killed, and gets an empty drive. Its note then lets it vote with no leader.
+#[test]
+fn a_voter_that_keeps_its_note_does_not_forget_a_copy_s_boot_by_being_wiped() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    cluster.kill(cluster.all());
+    let original = (cluster.hosts[2].file.clone(), cluster.hosts[2].note.take());
+    cluster.start(cluster.all());
+    cluster.wait(seconds(3), "the copy votes", |cluster| cluster.hosts[2].note.is_some());
+    cluster.kill([1]);
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0, 2]);
+    cluster.run_for(seconds(1));
+
+    cluster.hosts[1].file.clear();
+    (cluster.hosts[2].file, cluster.hosts[2].note) = original;
+    cluster.start([1, 2]);
+    cluster.run_for(LEASE * 2);
+    assert_eq!(cluster.quorum_status(1).leader, None);
 }
 
 /// Voter 1 knows of the copy's boot, from its survey or from the log, but the original cannot reach voter 1.
@@ -240,13 +261,23 @@ fn a_paused_leader_cannot_commit_on_an_acknowledgement_of_a_host_that_has_been_r
 
 #[test]
 fn a_host_does_not_vote_beside_a_replacement_that_was_forced() {
-    force_a_replacement_and_start_the_first_host(|_| ());
+    force_a_replacement_and_start_the_first_host(|_, _| ());
 }
 
 #[test]
 fn a_host_does_not_vote_beside_a_forced_replacement_although_a_voter_restarts_before_the_revocation() {
-    force_a_replacement_and_start_the_first_host(|cluster| {
+    force_a_replacement_and_start_the_first_host(|cluster, _| {
         cluster.kill([1]);
+        cluster.start([1]);
+    });
+}
+
+#[test]
+fn a_host_does_not_vote_beside_a_forced_replacement_although_a_voter_restarts_with_its_note_and_an_old_drive()
+{
+    force_a_replacement_and_start_the_first_host(|cluster, old_file| {
+        cluster.kill([1]);
+        cluster.hosts[1].file = old_file;
         cluster.start([1]);
     });
 }
@@ -284,13 +315,15 @@ fn a_new_host_with_a_copy_of_the_first_host_s_drive_revokes_it_before_it_votes()
     assert!(cluster.newest.is_revoked("node/n2", 1));
 }
 
-/// Voter 1 is cut off just after the quorum is forced, and so misses the revocation.
-fn force_a_replacement_and_start_the_first_host(meanwhile: fn(&mut Cluster)) {
+/// Voter 1 is cut off just after the quorum is forced, and so misses the revocation. `meanwhile` is given its file
+/// from before it heard of the newcomer.
+fn force_a_replacement_and_start_the_first_host(meanwhile: fn(&mut Cluster, Vec<u8>)) {
     let mut cluster = Cluster::of(3, 3);
     cluster.run_for(seconds(1));
     cluster.kill([2]);
     let first_host = (mem::take(&mut cluster.hosts[2].file), cluster.hosts[2].note.take(), 1);
     cluster.power_off([0, 1]);
+    let old_file = cluster.hosts[1].file.clone();
     cluster.hosts[2].serial = 2;
     cluster.start(cluster.all());
     cluster.run_for(seconds(3));
@@ -302,7 +335,7 @@ fn force_a_replacement_and_start_the_first_host(meanwhile: fn(&mut Cluster)) {
     cluster.power_off([0, 2]);
     cluster.run_for(seconds(1));
 
-    meanwhile(&mut cluster);
+    meanwhile(&mut cluster, old_file);
     let host = &mut cluster.hosts[2];
     (host.file, host.note, host.serial) = first_host;
     cluster.cuts.clear();
@@ -323,7 +356,7 @@ fn a_voter_that_is_reverted_with_its_memory_cannot_tell_that_from_a_crash_that_i
     let [reverted, mut killed] = [true, false].map(return_two_voters_of_three);
     for voter in 1..3 {
         let [one, other] = [&reverted, &killed].map(|cluster| &cluster.hosts[voter]);
-        assert!((&one.file, one.note) == (&other.file, other.note), "voter {voter} can tell");
+        assert!((&one.file, &one.note) == (&other.file, &other.note), "voter {voter} can tell");
     }
     killed.create_disk(2, "resumed");
 }
@@ -333,7 +366,7 @@ fn return_two_voters_of_three(is_committed_meanwhile: bool) -> Cluster {
     let mut cluster = Cluster::of(3, 3);
     cluster.run_for(seconds(1));
     cluster.cut_off(&[2]);
-    let snapshot = (cluster.hosts[1].file.clone(), cluster.hosts[1].note);
+    let snapshot = (cluster.hosts[1].file.clone(), cluster.hosts[1].note.clone());
     if is_committed_meanwhile {
         cluster.create_disk(0, "committed");
     }
@@ -352,7 +385,7 @@ fn six_voters_survive_one_that_is_reverted_with_its_memory() {
     let mut cluster = Cluster::of(6, 3);
     cluster.run_for(seconds(1));
     cluster.cut_off(&[4, 5]);
-    let snapshot = (cluster.hosts[3].file.clone(), cluster.hosts[3].note);
+    let snapshot = (cluster.hosts[3].file.clone(), cluster.hosts[3].note.clone());
     cluster.create_disk(0, "committed");
     cluster.power_off([0, 1, 3]);
     cluster.run_for(seconds(1));
@@ -399,7 +432,7 @@ fn voters_that_a_forced_quorum_never_reached_cannot_tell_it_from_a_failure_that_
     let [forced, mut unforced] = [true, false].map(return_three_voters_of_five);
     for voter in 2..5 {
         let [one, other] = [&forced, &unforced].map(|cluster| &cluster.hosts[voter]);
-        assert!((&one.file, one.note) == (&other.file, other.note), "voter {voter} can tell");
+        assert!((&one.file, &one.note) == (&other.file, &other.note), "voter {voter} can tell");
     }
     unforced.create_disk(2, "resumed");
 }

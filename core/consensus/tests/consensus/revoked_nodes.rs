@@ -109,7 +109,7 @@ fn a_voter_that_is_behind_cannot_tell_a_revoked_node_from_the_only_one_that_it_c
     let (revoked, mut honest) = (Scene::after_revocation(), Scene::before_revocation());
     honest.cluster.create_disk(honest.informed[0], "true");
     let [one, other] = [&revoked, &honest].map(|scene| &scene.cluster.hosts[scene.behind]);
-    assert!((&one.file, one.note) == (&other.file, other.note), "the voter can tell");
+    assert!((&one.file, &one.note) == (&other.file, &other.note), "the voter can tell");
 
     let Scene { mut cluster, behind, liar, .. } = honest;
     cluster.cuts.retain(|&(from, to)| ![from, to].contains(&liar));

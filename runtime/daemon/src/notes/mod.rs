@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use paddock_consensus::{self as consensus, HeartbeatNote, LogId, LogWatermark};
 use paddock_credentials::Credential;
+use paddock_membership::VoterBoot;
 use paddock_types::{Epoch, NodeId, Position, StoreId, Watermark};
 use tracing::warn;
 
@@ -31,6 +32,9 @@ const TRAIL_OFFSET: u64 = 64;
 /// Both lie in one page.
 const TRAIL_BYTES: usize = 4000;
 const VOTER: &str = "log.voter";
+/// Far more than there are voters.
+const MAX_NEWCOMERS: usize = 32;
+const VOTER_WORDS: usize = 9 + 4 * MAX_NEWCOMERS;
 const NO_NOTES: &str = "this node keeps no notes in memory, so a crash will count as a loss of power";
 
 pub(crate) struct Notes {
@@ -101,7 +105,7 @@ impl TrailNote {
     }
 }
 
-/// A voter's term, and the last entry that it may have acknowledged (voter-recovery rule).
+/// A voter's term, the last entry that it may have acknowledged, and the boots that it knows of (voter-recovery rule).
 pub(crate) struct VoterNote {
     note: Note,
     /// The cluster, the node and its credential's serial. Another host may have had the name since a note
@@ -111,31 +115,35 @@ pub(crate) struct VoterNote {
 
 impl VoterNote {
     pub(crate) fn read(&self) -> Option<consensus::Note> {
-        let [cluster, node, serial, term, last_term, position, boot_high, boot_low] = self.note.read()?;
-        let boot = join(boot_high, boot_low);
+        let [cluster, node, serial, term, last_term, position, high, low, count, rest @ ..] =
+            self.note.read::<VOTER_WORDS>()?;
         let watermark = LogWatermark { term, last: LogId { term: last_term, position: Position(position) } };
-        ([cluster, node, serial] == self.owner).then_some(consensus::Note { watermark, boot })
+        let newcomer = |&[node, serial, high, low]: &[u64; 4]| {
+            Some((NodeId(node.try_into().ok()?), VoterBoot { serial, number: join(high, low) }))
+        };
+        let newcomers = rest.as_chunks().0.iter().take(count.try_into().ok()?).map(newcomer);
+        let note = consensus::Note {
+            watermark,
+            boot: join(high, low),
+            newcomers: newcomers.collect::<Option<_>>()?,
+        };
+        ([cluster, node, serial] == self.owner).then_some(note)
     }
 
-    /// `None` empties the note. After an error the process must end.
+    /// `None` empties the note, and so does one that is too long. After an error the process must end.
     pub(crate) fn write(&mut self, note: Option<consensus::Note>) -> io::Result<()> {
-        let [cluster, node, serial] = self.owner;
-        match note {
-            Some(consensus::Note { watermark: LogWatermark { term, last }, boot }) => {
-                let [boot_high, boot_low] = split(boot);
-                self.note.write([
-                    cluster,
-                    node,
-                    serial,
-                    term,
-                    last.term,
-                    last.position.0,
-                    boot_high,
-                    boot_low,
-                ])
-            }
-            None => self.note.empty(),
-        }
+        let Some(consensus::Note { watermark: LogWatermark { term, last }, boot, newcomers }) =
+            note.filter(|note| note.newcomers.len() <= MAX_NEWCOMERS)
+        else {
+            return self.note.empty();
+        };
+        let ([cluster, node, serial], [high, low], count) = (self.owner, split(boot), newcomers.len() as u64);
+        let head = [cluster, node, serial, term, last.term, last.position.0, high, low, count];
+        let mut words = head.into_iter().chain(newcomers.into_iter().flat_map(|(node, boot)| {
+            let [high, low] = split(boot.number);
+            [node.0.into(), boot.serial, high, low]
+        }));
+        self.note.write::<VOTER_WORDS>(std::array::from_fn(|_| words.next().unwrap_or_default()))
     }
 }
 

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
 
@@ -10,6 +11,7 @@ use crate::data_folder::DataFolder;
 const LOG: consensus::Note = consensus::Note {
     watermark: LogWatermark { term: 7, last: LogId { term: 6, position: Position(40) } },
     boot: (5 << 64) + 8,
+    newcomers: BTreeMap::new(),
 };
 const COMMITS: Watermark = Watermark { boot: Epoch(3), commits: 12, store: StoreId(9) };
 const NOBODY: u32 = 65534;
@@ -58,6 +60,18 @@ fn notes_outlive_the_process_but_not_the_host() {
     remove(&host.folder());
     assert!(!host.folder().exists());
     assert_eq!(host.finds(), (None, None));
+}
+
+#[test]
+fn a_voter_s_note_has_all_of_its_newcomers_or_is_empty() {
+    let host = Host::new();
+    for count in [MAX_NEWCOMERS, 1, MAX_NEWCOMERS + 1] {
+        let boot = |index| VoterBoot { serial: 2, number: u128::MAX - index as u128 };
+        let newcomers = (0..count).map(|index| (NodeId::of(&format!("n{index}")), boot(index))).collect();
+        let note = consensus::Note { newcomers, ..LOG };
+        host.start().unwrap().voter.write(Some(note.clone())).unwrap();
+        assert_eq!(host.finds().1, (count <= MAX_NEWCOMERS).then_some(note));
+    }
 }
 
 #[test]

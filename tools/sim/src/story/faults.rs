@@ -229,7 +229,7 @@ impl Cluster {
     /// As [`Self::restore`], while the host stays up and keeps its notes.
     #[track_caller]
     pub fn exchange_drive(&mut self, node: HostId, backup: Backup) {
-        let notes = (self.world.host(node).latest_note(), self.world.host(node).voter_note);
+        let notes = (self.world.host(node).latest_note(), self.world.host(node).voter_note.clone());
         self.restore(node, backup);
         let host = &mut self.world.hosts[node.0];
         (host.note, host.voter_note) = notes;
