@@ -6,9 +6,9 @@
 //!
 //! The log records each boot. Without a leader, the voters that answer a survey keep it in their files instead, as a
 //! *newcomer*. A candidate or leader that has not heard of it could still count the earlier boot, so each of their Raft
-//! messages names their newcomers. That is the crash vector of "Recovering Shared Objects Without Stable Storage"
-//! (Michael, Ports, Sharma and Szekeres, 2017). A leader logs its newcomers before anything else, since a voter that
-//! was wiped, or is added, may learn nothing but the log.
+//! messages names their newcomers, and so does each reply to a survey. That is the crash vector of "Recovering Shared
+//! Objects Without Stable Storage" (Michael, Ports, Sharma and Szekeres, 2017). A leader logs its newcomers before
+//! anything else, since a voter that was wiped, or is added, may learn nothing but the log.
 //!
 //! What those messages name is *hearsay*. It binds only its receiver, who needs it only for the election or the term at
 //! hand: every majority has a voter that names the boot at first hand, and does so again. So hearsay is neither saved
@@ -16,6 +16,7 @@
 
 use std::mem;
 
+use paddock_learner::liveness::KnownBoots;
 use paddock_learner::message::Newcomers;
 use paddock_membership::{Event, Session, State, VoterBoot};
 use paddock_types::{NodeId, Position};
@@ -43,6 +44,10 @@ impl Boots {
 
     pub(crate) fn newcomers(&self) -> &Newcomers {
         &self.newcomers
+    }
+
+    pub(crate) fn known(&self) -> KnownBoots {
+        KnownBoots { own: self.own, newcomers: self.newcomers.clone() }
     }
 
     /// Nothing that an earlier boot of the node says in Raft or in a survey counts.

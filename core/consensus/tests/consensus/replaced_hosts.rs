@@ -282,6 +282,103 @@ fn a_host_does_not_vote_beside_a_forced_replacement_although_a_voter_restarts_wi
     });
 }
 
+/// Voter 1 answers the newcomer's survey, and returns from a loss of power with an older drive. The first host answers
+/// its survey in turn.
+#[test]
+fn a_voter_with_an_old_drive_does_not_recover_on_the_word_of_a_host_that_has_been_replaced() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, 3, 3, Tuning::default());
+        cluster.run_for(seconds(1));
+        cluster.kill([2]);
+        let mut swap_hosts = new_host_for(2);
+        swap_hosts(&mut cluster);
+        cluster.power_off([0, 1]);
+        let old_file = cluster.hosts[1].file.clone();
+        cluster.start(cluster.all());
+        cluster.run_for(seconds(3));
+        let seen = cluster.quorum_status(0).running.clone();
+        cluster.power_off([1]);
+        cluster.cut_off(&[0]);
+        for voter in [0, 2] {
+            cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone(), None));
+        }
+        cluster.run_for(millis(100));
+        cluster.kill([2]);
+        cluster.run_for(seconds(1));
+
+        swap_hosts(&mut cluster);
+        cluster.hosts[1].file = old_file;
+        cluster.cuts.clear();
+        cluster.start([2, 1]);
+        let began = cluster.now;
+        while cluster.hosts[1].note.is_none() && cluster.now - began < millis(20) {
+            cluster.run_for(millis(1));
+        }
+        cluster.cut_off(&[1]);
+        cluster.lose_frames_for(&[0, 1]);
+        cluster.kill([2]);
+        cluster.run_for(millis(10));
+
+        swap_hosts(&mut cluster);
+        cluster.start([2]);
+        cluster.create_disk(0, "committed");
+        cluster.power_off([0, 2]);
+        cluster.run_for(seconds(1));
+        swap_hosts(&mut cluster);
+        cluster.cuts.clear();
+        cluster.start([2]);
+        cluster.run_for(LEASE * 2);
+        assert_eq!(cluster.quorum_status(1).leader, None, "seed {seed}");
+    }
+}
+
+/// Voter 2 answers the newcomer's survey, and recovers with an older drive before anything is committed. Voter 3 is
+/// never reached.
+#[test]
+fn a_voter_that_forgot_a_forced_replacement_with_its_drive_does_not_help_to_elect_the_first_host() {
+    let mut cluster = Cluster::of(5, 5);
+    cluster.run_for(seconds(1));
+    cluster.kill([3, 4]);
+    let mut swap_hosts = new_host_for(4);
+    swap_hosts(&mut cluster);
+    cluster.power_off([0, 1, 2]);
+    let old_file = cluster.hosts[2].file.clone();
+    cluster.start([0, 1, 2, 4]);
+    cluster.run_for(seconds(3));
+    let seen = cluster.quorum_status(0).running.clone();
+    cluster.power_off([2]);
+    cluster.cut_off(&[4]);
+    for voter in [0, 1, 4] {
+        cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone(), None));
+    }
+    cluster.run_for(seconds(1));
+
+    cluster.hosts[2].file = old_file;
+    cluster.cuts.extend([(0, 3), (3, 0), (1, 3), (3, 1)]);
+    cluster.start([2, 3]);
+    cluster.wait(seconds(1), "it has recovered", |cluster| cluster.hosts[2].note.is_some());
+    cluster.kill([2, 3]);
+    cluster.cuts.clear();
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0, 1, 4]);
+    cluster.run_for(seconds(1));
+
+    swap_hosts(&mut cluster);
+    cluster.start([2, 3, 4]);
+    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+}
+
+/// Each call of the result exchanges the stopped node's host for its other one, which begins empty.
+fn new_host_for(node: usize) -> impl FnMut(&mut Cluster) {
+    let (mut file, mut note, mut serial) = (Vec::new(), None, 2);
+    move |cluster| {
+        let host = &mut cluster.hosts[node];
+        mem::swap(&mut host.file, &mut file);
+        mem::swap(&mut host.note, &mut note);
+        mem::swap(&mut host.serial, &mut serial);
+    }
+}
+
 #[test]
 fn a_forced_replacement_that_restarts_before_anything_is_ordered_still_revokes_the_first_host() {
     let mut cluster = Cluster::of(3, 3);
