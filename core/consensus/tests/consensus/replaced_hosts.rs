@@ -2,12 +2,13 @@
 
 use std::mem;
 
-use paddock_consensus::{Exit, Tuning};
+use paddock_consensus::{Exit, LivenessMessage, Tuning};
 use paddock_known_issue::expect_failure;
 use paddock_membership::Session;
 use paddock_types::GatewayId;
 
 use crate::cluster::{Cluster, creation};
+use crate::process::{Address, Effect, Lane};
 use crate::{LEASE, millis, seconds};
 
 #[test]
@@ -146,6 +147,36 @@ fn a_voter_grants_no_lease_beside_a_copy_of_its_drive() {
         let lease = cluster.process(gateway).lease;
         cluster.run_for(LEASE);
         assert_eq!(cluster.process(gateway).lease, lease, "with a leader: {has_leader}");
+    }
+}
+
+/// The original hears nobody, and only its heartbeats get out. The copy and voter 1 grant the gateway its lease.
+#[test]
+fn a_voter_reports_nobody_gone_beside_a_copy_of_its_drive() {
+    let mut cluster = Cluster::of(3, 3);
+    let gateway = cluster.add_gateway();
+    cluster.start([gateway]);
+    cluster.settle(seconds(3));
+    let mut original = cluster.hosts[2].process.take().unwrap();
+    cluster.power_off([2]);
+    cluster.start([2]);
+    cluster.settle(seconds(3));
+    assert_eq!(cluster.leader(), 0);
+    cluster.cuts = [(0, gateway), (gateway, 0)].into();
+
+    let (id, end) = (GatewayId::of(&cluster.hosts[gateway].name), cluster.now + LEASE * 3);
+    while cluster.now < end {
+        for effect in original.drain(cluster.now) {
+            if let Effect::Send(Address::Peer(to), Lane::Liveness, frame) = effect
+                && to == Peer::Node(cluster.id(0))
+            {
+                let heartbeat = LivenessMessage::decode(&frame).unwrap();
+                cluster.tell(0, |process, now| process.liveness.receive(now, original.peer, heartbeat));
+            }
+        }
+        cluster.run_for(millis(10));
+        assert!(cluster.process(gateway).lease > cluster.now);
+        assert!(cluster.newest.gateway(id).unwrap().live, "it is reported gone while its lease runs");
     }
 }
 
