@@ -27,4 +27,8 @@ The case that showed the bug held in 160 of 160 runs with the first form of the 
 ## Attack
 
 Someone else read the first form, which added the time on the way to a report's age. That made a delivered hint look too old, and hid the slowest links from the gaps between epochs, so the two are now kept apart.
-The reader also found no margin for clocks' rates, and an older fault: a node that had just started took no report for older than its own uptime. Both are mended. Nobody has read the second form.
+The reader also found no margin for clocks' rates, and an older fault: a node that had just started took no report for older than its own uptime. Both are mended.
+
+A third person read the second form. The arithmetic holds: a sender or a voter whose clock stands still only makes a report older, an echo of another process counts for nothing, and the time of a reply's arrival is read after the reply.
+But [three other kinds of old report](old-report-passes-for-a-fresh-one.md) passed for fresh ones, which is fixed.
+What remains is a heartbeat with no echo that is on its way for over two leases, while other voters keep its sender from being reported gone. Nothing can date that one, and refusing it would make a wait hang beside a link that works one way.

@@ -40,6 +40,10 @@ pub(crate) fn compile(
     if raft.leader(now).is_none_or(|leader| leader == me) {
         heard.extend(liveness.reports(now));
     }
+    // Without a leader no process can rejoin, and nobody takes a report for proof.
+    if raft.leads() {
+        heard.retain(|&(peer, _)| !liveness.is_from_another_process(peer, state));
+    }
     QuorumReport {
         has_quorum: raft.leads() && voting >= majority(voters.len()),
         sender,

@@ -338,6 +338,19 @@ fn wait_needs_a_fresh_and_clean_report_from_every_process() {
 }
 
 #[test]
+fn wait_never_takes_a_report_from_before_it_began_however_slow_the_link_of_a_gateway_with_a_disk() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let gateway = cluster.hello("g1", 1);
+    cluster.open(gateway).unwrap();
+    let lease = cluster.state.settings().lease;
+    for (age, transit) in [(lease / 8, lease * 3), (lease, lease * 3 / 2)] {
+        let heard = ReceivedReport { age, transit, report: Report::default() };
+        cluster.reports.insert(Peer::Gateway(gateway.gateway), heard);
+        assert!(!cluster.health().is_settled(age + transit - lease / 8), "{heard:?}");
+    }
+}
+
+#[test]
 fn wait_needs_the_nodes_reports_from_after_a_hint_was_delivered() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();

@@ -139,7 +139,7 @@ fn the_voters_believe_a_gateway_about_no_store_no_resync_and_no_other_host_s_dis
         format: Format(u16::MAX),
     };
 
-    cluster.tell(liar, |process, _| process.liveness.set_report(lies));
+    cluster.tell(liar, |process, now| process.liveness.set_report(now, lies));
     cluster.run_for(LEASE);
 
     let (quorum_status, peer) = (cluster.quorum_status(0), cluster.process(liar).peer);

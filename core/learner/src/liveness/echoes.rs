@@ -23,6 +23,8 @@ pub(super) struct Echo {
     replied: ClockReading,
     /// From the reply's arrival until the heartbeat was sent.
     held: Duration,
+    /// How old the heartbeat's report was by then.
+    report_age: Duration,
 }
 
 /// Each voter's last reply to this process, and when it came.
@@ -35,17 +37,19 @@ impl Echoes {
         self.0.retain(|&voter, _| state.is_voter(voter));
     }
 
-    pub(super) fn for_voter(&self, now: Time, voter: NodeId) -> Option<Echo> {
-        self.0.get(&voter).map(|&(replied, came)| Echo { replied, held: now - came })
+    pub(super) fn for_voter(&self, now: Time, voter: NodeId, report_age: Duration) -> Option<Echo> {
+        self.0.get(&voter).map(|&(replied, came)| Echo { replied, held: now - came, report_age })
     }
 }
 
-/// The longest that a heartbeat which arrives `now` can have been on its way. If it echoes nothing of this process,
-/// that is taken to be two leases, after which its sender would count as unheard. The sender's clock may run a little
-/// faster than this one.
+/// The longest that the report in a heartbeat which arrives `now` can have been on its way. If the heartbeat echoes
+/// nothing of this process, that is taken to be two leases, after which its sender would count as unheard. The sender's
+/// clock may run a little faster than this one.
 pub(super) fn longest_transit(now: ClockReading, echo: Option<Echo>, state: &State) -> Duration {
     match echo.filter(|echo| echo.replied.session == now.session && echo.replied.at <= now.at) {
-        Some(Echo { replied, held }) => (now.at - replied.at).saturating_sub(held - held / 16),
+        Some(Echo { replied, held, report_age }) => {
+            (now.at - replied.at).saturating_sub(held - held / 16).saturating_add(report_age)
+        }
         None => 2 * state.settings().lease,
     }
 }

@@ -48,11 +48,13 @@ pub(super) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId
     lost.map(|(_, gateway)| gateway).chain(delivered.map(|(id, _)| id)).collect()
 }
 
-/// The gateways that have disks and are running, but that the leader does not hear. Such a gateway cannot
-/// reach at least the leader's node, so that node may be missing writes, and no report says so.
+/// The gateways that have disks and are running, but that the leader does not hear, or only long afterwards. Such
+/// a gateway cannot reach at least the leader's node, so that node may be missing writes, and no report says so.
 pub(super) fn unheard(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let longest = longest_silence(state);
-    let is_unheard = |&id: &GatewayId| reports.get(&Peer::Gateway(id)).is_none_or(|it| it.age >= longest);
+    let is_unheard = |&id: &GatewayId| {
+        reports.get(&Peer::Gateway(id)).is_none_or(|it| it.age >= longest || it.transit > longest)
+    };
     let silent = BTreeSet::from_iter(state.standalone_gateways().map(|(id, _)| id).filter(is_unheard));
     hosts_with_disks(state).filter(|host| silent.contains(host)).collect()
 }

@@ -207,10 +207,15 @@ impl Health {
         self.longest_silence = Some(Duration::ZERO);
         for (peer, received) in running(state).map(|peer| (peer, reports.get(&peer))) {
             let longest = hints::longest_silence(state);
-            let mut silence = received.map(|it| it.greatest_age() + it.report.gateway.lag.min(longest));
-            if let Peer::Gateway(_) = peer {
-                silence = Some(silence.map_or(longest, |silence| silence.min(longest)));
-            }
+            let lag = received.map_or(Duration::ZERO, |it| it.report.gateway.lag.min(longest));
+            let age = match peer {
+                Peer::Node(_) => received.map(ReceivedReport::greatest_age),
+                // Beyond either limit it counts as unheard.
+                Peer::Gateway(_) => {
+                    Some(received.map_or(longest, |it| it.age.min(longest) + it.transit.min(longest)))
+                }
+            };
+            let silence = age.map(|age| age.saturating_add(lag));
             self.longest_silence = self.longest_silence.zip(silence).map(|(longest, it)| longest.max(it));
             let Some(&ReceivedReport { report, .. }) = received else { continue };
             let store = report.store.unwrap_or_default();
