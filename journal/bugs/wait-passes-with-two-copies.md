@@ -20,7 +20,7 @@ Only the gateway knew of a missed write, and its hints ended with its process. I
 
 Each of these is charged to the gateway by name, so a wait overrules it as it overrules false hints.
 
-Status is still [a summary of heartbeats](status-is-a-heartbeat-behind.md). It can say "three copies" for a write that was acknowledged since the gateway's last one, and so for up to a lease after a gateway has died. `wait` cannot.
+`paddock status` and `maintenance begin` [came to wait for such reports later](status-is-a-heartbeat-behind.md).
 
 ## Cost
 

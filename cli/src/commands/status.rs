@@ -14,7 +14,8 @@ use crate::format::{seconds, size, table};
 Example:
   paddock status --json | jq .slots
 
-It answers even without a quorum, and exits 0 whatever the health.")]
+It answers even without a quorum, and exits 0 whatever the health. Before it says \"three copies\", it
+waits for the next heartbeat of each host that has a disk.")]
 pub(crate) struct Show {}
 
 #[derive(clap::Args)]
@@ -41,7 +42,7 @@ pub(crate) struct Epochs {
 
 impl Show {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        let status = context.client()?.status()?;
+        let status = context.client()?.confirmed_status()?;
         context.show(&status, describe(&status));
         Ok(())
     }

@@ -52,6 +52,25 @@ fn a_node_that_has_only_just_died_already_keeps_other_zones_from_stopping() {
     assert_eq!(rig.attempt("maintenance begin n1").status.code(), Some(3));
 }
 
+/// Only the gateway could know that a replica has missed its last write. Once it is reported gone, the replicas compare.
+#[test]
+fn neither_status_nor_maintenance_goes_by_what_a_gateway_said_before_it_hung() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    rig.run("disk create vm 4M");
+    let mut guest = rig.client("vm");
+    guest.write(0, b"monday").unwrap();
+    rig.settle();
+    until("status says three copies", || rig.run("status").contains("three copies"));
+    rig.pause(&["g1"]).unwrap();
+
+    let is_gone = || !rig.admin().gateway("g1").unwrap().running;
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(!rig.run("status").contains("three copies") || is_gone(), "three copies"));
+        assert!(!rig.attempt("maintenance begin n1").status.success() || is_gone(), "n1 may stop");
+    });
+    rig.resume(&["g1"]).unwrap();
+}
+
 #[test]
 fn of_two_operators_who_ask_at_once_for_different_zones_only_one_gets_a_yes() {
     let rig = Rig::new();

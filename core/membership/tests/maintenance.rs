@@ -2,8 +2,11 @@
 
 mod cluster;
 
+use std::time::Duration;
+
 use cluster::*;
 use paddock_membership::*;
+use paddock_types::{GatewayId, Peer};
 
 fn begin(names: &[&str]) -> Command {
     let nodes = names.iter().map(|name| id(name)).collect();
@@ -88,7 +91,8 @@ fn a_wave_is_advised_against_while_another_replica_is_full_or_misses_writes() {
     let reason = |change: fn(&mut Cluster)| {
         let mut cluster = Cluster::new(9, 3).with_disks(4);
         change(&mut cluster);
-        reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(0)).unwrap_or_default()
+        reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(0), seconds(0))
+            .unwrap_or_default()
     };
     assert_eq!(reason(|_| {}), "");
     assert_eq!(reason(|it| it.store("n2").slots_behind = 1), "", "n2 is in the wave's zone");
@@ -96,10 +100,46 @@ fn a_wave_is_advised_against_while_another_replica_is_full_or_misses_writes() {
     assert_eq!(reason(|it| it.store("n4").utilization.extents = 97), "n4, in another zone, is full");
     let owe_a_hint = |cluster: &mut Cluster| {
         let gateway = cluster.hello("g1", 1).gateway;
-        cluster.reports.entry(paddock_types::Peer::Gateway(gateway)).or_default().report.gateway.hints_owed =
-            1;
+        cluster.reports.entry(Peer::Gateway(gateway)).or_default().report.gateway.hints_owed = 1;
     };
     assert_eq!(reason(owe_a_hint), "the writes of the gateway g1 do not reach every node");
+}
+
+#[test]
+fn a_wave_is_advised_against_until_every_host_with_a_disk_has_accounted_for_the_writes_before_the_request() {
+    // The node is in the wave's own zone.
+    for (host, peer) in [("g1", Peer::Gateway(GatewayId::of("g1"))), ("n2", Peer::Node(id("n2")))] {
+        let mut cluster = Cluster::new(9, 3).with_disks(4);
+        cluster.hello("g1", 1);
+        let gateway = GatewayId::of(host);
+        let session = cluster.state.gateway(gateway).unwrap().session;
+        cluster.open(Attachment { gateway, session }).unwrap();
+        for (times, is_refused) in
+            [([1, 1, 1], false), ([2, 1, 1], true), ([1, 2, 1], true), ([1, 1, 2], true)]
+        {
+            let heard = cluster.reports.entry(peer).or_default();
+            [heard.age, heard.transit, heard.report.gateway.lag] = times.map(seconds);
+            let reason =
+                reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(3), seconds(60));
+            assert_eq!(reason.is_some_and(|it| it.contains(host)), is_refused, "{host}: {times:?}");
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_never_accounts_for_its_writes_holds_a_wave_up_only_for_the_grace_period() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let process = cluster.hello("g1", 1);
+    cluster.open(process).unwrap();
+    cluster.reports.entry(Peer::Gateway(process.gateway)).or_default().report.gateway.lag = Duration::MAX;
+    for node in ["n1", "n2", "n3"] {
+        cluster.store(node).compared_within = Some(seconds(1));
+    }
+    let grace = cluster.state.settings().grace;
+    for (waited, is_refused) in [(grace / 2, true), (grace, false)] {
+        let reason = reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(1), waited);
+        assert_eq!(reason.is_some(), is_refused, "after {waited:?}");
+    }
 }
 
 #[test]
@@ -110,7 +150,10 @@ fn the_last_report_of_a_node_that_has_stopped_is_held_against_no_gateway() {
     let last_report = cluster.store("n1");
     (last_report.slots_behind, last_report.hinted_by) = (1, Some(gateway));
 
-    assert_eq!(reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(0)), None);
+    assert_eq!(
+        reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(0), seconds(0)),
+        None
+    );
 }
 
 #[test]

@@ -116,6 +116,19 @@ impl Client {
         })
     }
 
+    /// Like [`status`](Self::status), which goes by the last heartbeats. But this finds no slot degraded only if every
+    /// write that was acknowledged before the call has three copies. That takes the gateways' next heartbeats, and a
+    /// lease if one has just died.
+    pub fn confirmed_status(&self) -> Result<Status> {
+        let needs_confirming = |status: &Status| status.quorum && status.slots.degraded == 0;
+        let status = self.status()?;
+        if !needs_confirming(&status) {
+            return Ok(status);
+        }
+        self.send(&Request::get("/status?confirm_writes=true"))
+            .or_else(|problem| self.status().ok().filter(|status| !needs_confirming(status)).ok_or(problem))
+    }
+
     /// Waits until the cluster is settled, judging only by heartbeats that were sent since the call began.
     /// `watch` is called with each status that is not settled yet.
     pub fn wait(&self, timeout: Duration, watch: impl FnMut(&Status)) -> Result<Status> {

@@ -124,8 +124,8 @@ impl ExceptionList<'_> {
         }
         // Only a gateway knows that a replica missed its write, so it is believed, and named in case it lies.
         let names = |ids: BTreeSet<_>| Vec::from_iter(ids.into_iter().map(|id| self.state.host_name(id)));
-        let (owing, unheard) =
-            (names(hints::senders(self.state, reports)), names(hints::unheard(self.state, reports)));
+        let owing = names(hints::senders(self.state, reports));
+        let unheard = names(&hints::unheard(self.state, reports) | &findings.unaccounted);
         self.add(Code::WritesMissed, findings.behind > 0 && health.nodes.catching_up == 0, || {
             let mut message = format!("a running replica is behind in up to {}", some(findings.behind));
             if !unheard.is_empty() {

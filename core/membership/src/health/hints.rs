@@ -11,7 +11,7 @@ use std::time::Duration;
 use paddock_types::{GatewayId, Peer};
 
 use crate::report::store_of;
-use crate::{Claim, ReceivedReport, Reports, State};
+use crate::{Claim, GatewayMember, ReceivedReport, Reports, State};
 
 /// The gateways that say that they owe a hint, or have just sent one to a present node that is behind or may be.
 pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
@@ -41,10 +41,7 @@ pub(super) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId
         let Some(ReceivedReport { age, report, .. }) = reports.get(&peer) else { return false };
         report.gateway.last_hint_age.is_some_and(|it| it.saturating_add(*age) < oldest)
     };
-    let delivered = state.gateways().filter(|&(id, gateway)| {
-        let node = state.member_named(&gateway.name).map(|(node, _)| Peer::Node(node));
-        has_just_hinted(node.unwrap_or(Peer::Gateway(id)))
-    });
+    let delivered = state.gateways().filter(|&(id, gateway)| has_just_hinted(process_of(state, id, gateway)));
     lost.map(|(_, gateway)| gateway).chain(delivered.map(|(id, _)| id)).collect()
 }
 
@@ -59,6 +56,22 @@ pub(super) fn unheard(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     hosts_with_disks(state).filter(|host| silent.contains(host)).collect()
 }
 
+/// The running gateways that have disks, and whose reports do not cover every write that they had acknowledged `ago`.
+/// A replica may have missed such a write, and nobody else would know.
+pub fn unaccounted_gateways(state: &State, reports: &Reports, ago: Duration) -> BTreeSet<GatewayId> {
+    let is_unaccounted = |&id: &GatewayId| {
+        let covers = |it: &ReceivedReport| it.greatest_age().saturating_add(it.report.gateway.lag) <= ago;
+        let running = state.gateway(id).filter(|gateway| gateway.live);
+        running.is_some_and(|gateway| !reports.get(&process_of(state, id, gateway)).is_some_and(covers))
+    };
+    BTreeSet::from_iter(hosts_with_disks(state)).into_iter().filter(is_unaccounted).collect()
+}
+
+/// A node's own gateway reports in the node's heartbeats.
+fn process_of(state: &State, id: GatewayId, gateway: &GatewayMember) -> Peer {
+    state.member_named(&gateway.name).map_or(Peer::Gateway(id), |(node, _)| Peer::Node(node))
+}
+
 /// The longest silence of a gateway that counts. An honest gateway that no voter hears for this long is
 /// reported gone. One that keeps saying hello without heartbeats could otherwise hold up `paddock wait` for
 /// ever.
@@ -70,11 +83,16 @@ fn hosts_with_disks(state: &State) -> impl Iterator<Item = GatewayId> {
     state.disks().flat_map(|disk| disk.ownership.claims()).map(Claim::host)
 }
 
-/// Whether a wait that has lasted this long may disregard what those gateways say.
+/// Whether a wait that has lasted this long may disregard what those gateways say, and the `unaccounted` ones.
 ///
 /// A gateway that has disks may really be cut off from a node, and its guests would then stall when another
 /// zone stops. So its operator gets the grace period to repair that, as for a node that is away.
-pub(super) fn are_overruled(state: &State, reports: &Reports, waited: Duration) -> bool {
+pub(super) fn are_overruled(
+    state: &State,
+    reports: &Reports,
+    unaccounted: &BTreeSet<GatewayId>,
+    waited: Duration,
+) -> bool {
     // A report is a little older than the heartbeat that carries it.
     let margin = state.settings().lease;
     let confirms = |received: &ReceivedReport| {
@@ -88,7 +106,7 @@ pub(super) fn are_overruled(state: &State, reports: &Reports, waited: Duration) 
     if !nodes.all(|(node, _)| reports.get(&Peer::Node(node)).is_some_and(confirms)) {
         return false;
     }
-    let senders = &senders(state, reports) | &unheard(state, reports);
+    let senders = &(&senders(state, reports) | &unheard(state, reports)) | unaccounted;
     !senders.is_empty()
         && (waited >= state.settings().grace || !hosts_with_disks(state).any(|host| senders.contains(&host)))
 }

@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use exception::{Code, Exception};
-use paddock_types::{Epoch, NodeId, Peer};
+pub use hints::unaccounted_gateways;
+use paddock_types::{Epoch, GatewayId, NodeId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
 pub use stopping::reason_not_to_stop;
@@ -88,6 +89,8 @@ struct Findings {
     outgoing: BTreeSet<NodeId>,
     /// Slots that the heartbeats say are behind. One slot may be counted by several processes.
     behind: usize,
+    /// The gateways whose latest writes no report covers.
+    unaccounted: BTreeSet<GatewayId>,
     /// The nodes that are out, and those that have lost data, among the replicas of the lost slots.
     out_of_lost_slots: BTreeSet<NodeId>,
     untrusted_in_lost_slots: BTreeSet<NodeId>,
@@ -106,15 +109,26 @@ impl Health {
     /// The health as seen by somebody who has waited this long for the cluster to settle. After long enough,
     /// gateways' reports of missed writes are disregarded: see `hints.rs`.
     pub fn after_waiting(state: &State, reports: &Reports, waited: Duration) -> Self {
+        Self::find(state, reports, waited, BTreeSet::new())
+    }
+
+    /// The health with regard to every write that had been acknowledged `ago`. A write that no report covers yet counts
+    /// as having two copies.
+    pub fn covering(state: &State, reports: &Reports, ago: Duration) -> Self {
+        Self::find(state, reports, Duration::ZERO, unaccounted_gateways(state, reports, ago))
+    }
+
+    fn find(state: &State, reports: &Reports, waited: Duration, unaccounted: BTreeSet<GatewayId>) -> Self {
         let mut health = Self { epoch: state.epoch(), disks: state.disks.len(), ..Self::default() };
-        let mut findings = Findings::default();
+        let mut findings = Findings { unaccounted, ..Findings::default() };
         let space = SpaceEstimate::of(state, reports);
         health.count_nodes(state, &mut findings);
         health.count_slots(state, &mut findings);
         health.add_reports(state, reports, &mut findings);
-        findings.behind += hints::unheard(state, reports).len() + hints::unreported(state, reports).len();
+        findings.behind += hints::unheard(state, reports).union(&findings.unaccounted).count();
+        findings.behind += hints::unreported(state, reports).len();
         findings.behind += state.disks_with_exclusions().filter(|disk| state.may_end_exclusion(disk)).count();
-        if hints::are_overruled(state, reports, waited) {
+        if hints::are_overruled(state, reports, &findings.unaccounted, waited) {
             findings.behind = 0;
         }
         // Reports do not name their slots, and mostly speak of the same ones as the state.

@@ -16,12 +16,14 @@ use crate::{Reports, State};
 /// From here on a store has little but its reserve left, which guests' new writes may not use.
 const FULL_PERCENT: u8 = 95;
 
-/// Why guests would wait or get an error if the wave stopped now, if they would. A caller that has `waited` long
-/// enough no longer believes a gateway, as in [`Health::after_waiting`](super::Health::after_waiting).
+/// Why guests would wait or get an error if the wave stopped now, if they would. The reports must cover every write from
+/// before the request, which was `asked` this long ago. A caller that has `waited` long enough, over all its requests, no
+/// longer believes a gateway, as in [`Health::after_waiting`](super::Health::after_waiting).
 pub fn reason_not_to_stop(
     state: &State,
     reports: &Reports,
     wave: &[NodeId],
+    asked: Duration,
     waited: Duration,
 ) -> Option<String> {
     let zones = BTreeSet::from_iter(wave.iter().filter_map(|&node| Some(&state.member(node)?.zone)));
@@ -40,12 +42,21 @@ pub fn reason_not_to_stop(
         let name = state.name_of(node);
         return Some(format!("{name}, in another zone, has copies of snapshots that are yet to be compared"));
     }
-    if hints::are_overruled(state, reports, waited) {
+    let unaccounted = hints::unaccounted_gateways(state, reports, asked);
+    if hints::are_overruled(state, reports, &unaccounted, waited) {
         return None;
     }
     if let Some((name, _)) = stores.iter().find(|(_, store)| store.slots_behind > 0) {
         return Some(format!("{name}, in another zone, has missed writes"));
     }
-    let gateway = hints::senders(state, reports).into_iter().chain(hints::unheard(state, reports)).next()?;
-    Some(format!("the writes of the gateway {} do not reach every node", state.host_name(gateway)))
+    if let Some(gateway) =
+        hints::senders(state, reports).into_iter().chain(hints::unheard(state, reports)).next()
+    {
+        return Some(format!(
+            "the writes of the gateway {} do not reach every node",
+            state.host_name(gateway)
+        ));
+    }
+    let name = state.host_name(*unaccounted.first()?);
+    Some(format!("the gateway {name} has not said whether its latest writes have reached every node"))
 }

@@ -27,6 +27,9 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that is cut off is reported gone after about one lease, and a new leader may be needed first.
 const FENCE_TIMEOUT_LEASES: u32 = 4;
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Caps the wait for heartbeats in a cluster with a long lease, so that the answer arrives before the client
+/// times out.
+const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
 /// Bounds what a refusal adds to the state.
 const MAX_LOGGED_REASON_BYTES: usize = 1024;
 
@@ -253,6 +256,11 @@ impl Deref for Committed {
 }
 
 impl ClusterReport {
+    /// How long a request may wait for reports that are newer than itself.
+    pub(super) fn heartbeat_wait(&self) -> Duration {
+        self.view.settings().lease.min(MAX_HEARTBEAT_WAIT)
+    }
+
     /// Whether the leader knows the voter's log to be durable up to `position`.
     pub(super) fn has_written(&self, voter: NodeId, position: Position) -> bool {
         self.quorum_status.written.get(&voter).is_some_and(|&written| written >= position)

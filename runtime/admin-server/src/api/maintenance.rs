@@ -14,9 +14,6 @@ use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, Idempote
 use super::{ApiError, JsonResult, nodes};
 
 const VOTER_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Caps the wait for heartbeats in a cluster with a long lease, so that the refusal arrives before the client
-/// times out.
-const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Split the cluster into waves that are safe to stop, one at a time
@@ -59,7 +56,8 @@ pub(super) async fn begin(
     Ok(())
 }
 
-/// Waits until heartbeats that were sent after the request began show that the other zones can take every write.
+/// Waits until heartbeats that were sent after the request began show that the other zones have every write
+/// so far, and can take more.
 ///
 /// The state lists a node as `Up` for a lease after it has died, and for as long as it is full or cut off from a
 /// gateway. Stopping another zone then would leave some slots with one replica. Their voters must also have
@@ -88,10 +86,11 @@ async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) 
                 .because(format!("{}, in another zone, has fallen silent", silent.name))
                 .next("paddock wait")
         } else if !request.force
-            && let Some(reason) = reason_not_to_stop(view, reports, &wave, waited_in_all).or_else(|| {
-                let (_, stuck) = view.members().find(is_stuck)?;
-                Some(format!("{}, a voter in another zone, does not write its event log", stuck.name))
-            })
+            && let Some(reason) =
+                reason_not_to_stop(view, reports, &wave, waited, waited_in_all).or_else(|| {
+                    let (_, stuck) = view.members().find(is_stuck)?;
+                    Some(format!("{}, a voter in another zone, does not write its event log", stuck.name))
+                })
         {
             refusal(MaintenanceReservation::REPLICA_BEHIND)
                 .because(reason)
@@ -99,7 +98,7 @@ async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) 
         } else {
             return Ok(());
         };
-        if waited > view.settings().lease.min(MAX_HEARTBEAT_WAIT) {
+        if waited > report.heartbeat_wait() {
             return Err(problem.into());
         }
         sleep(POLL_INTERVAL).await;

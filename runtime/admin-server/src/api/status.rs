@@ -3,7 +3,7 @@
 //! Most of the status comes from `paddock_membership::Health`. This module adds the state of the voters, which is
 //! not part of the replicated state.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
@@ -13,14 +13,17 @@ use paddock_admin_types::{
 };
 use paddock_credentials::Identity;
 use paddock_membership::words::{list, natural};
-use paddock_membership::{self as membership, Code, Command, Level, View};
+use paddock_membership::{self as membership, Code, Command, Level, View, unaccounted_gateways};
 use paddock_types::Peer;
 use serde::Deserialize;
+use tokio::time::sleep;
 use utoipa::IntoParams;
 
-use super::JsonResult;
 use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::nodes::describe_preview;
+use super::{ApiError, JsonResult};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -30,6 +33,10 @@ pub(super) struct Waiting {
     /// otherwise after the grace period.
     #[serde(default)]
     waited_ms: u64,
+    /// First wait, for up to a lease, until every gateway with a disk has reported on all the writes that it had
+    /// acknowledged before this request. One that has not counts as having missed a replica. This overrides `waited_ms`.
+    #[serde(default)]
+    confirm_writes: bool,
 }
 
 /// Show the cluster's health, and what needs attention
@@ -43,11 +50,35 @@ pub(super) async fn show(
     Query(waiting): Query<Waiting>,
     Extension(admin): Extension<Identity>,
 ) -> JsonResult<Status> {
+    let began = Instant::now();
     let report = cluster.report(freshness).await?;
-    Ok(Json(
-        run_blocking(move || status_in(&report, Duration::from_millis(waiting.waited_ms), Some(&admin)))
-            .await,
-    ))
+    if !waiting.confirm_writes {
+        let waited = Duration::from_millis(waiting.waited_ms);
+        return Ok(Json(run_blocking(move || status_in(&report, waited, Some(&admin))).await));
+    }
+    let (report, asked) = await_gateways(&cluster, report, began).await?;
+    let describe = move || {
+        describe(&report, membership::Health::covering(&report.view, &report.reports, asked), Some(&admin))
+    };
+    Ok(Json(run_blocking(describe).await))
+}
+
+/// Only a gateway knows that a replica has missed its write, so older reports cannot show that there are three copies.
+/// Returns the last report, and how long after `began` it was asked for.
+async fn await_gateways(
+    cluster: &Cluster,
+    mut report: ClusterReport,
+    began: Instant,
+) -> Result<(ClusterReport, Duration), ApiError> {
+    let mut asked = Duration::ZERO;
+    while asked <= report.heartbeat_wait()
+        && !unaccounted_gateways(&report.view, &report.reports, asked).is_empty()
+    {
+        sleep(POLL_INTERVAL).await;
+        asked = began.elapsed();
+        report = cluster.report(Freshness { last_known: true }).await?;
+    }
+    Ok((report, asked))
 }
 
 /// Show how far the cluster's log has come, for the `Paddock-Seen` header of a request
@@ -111,7 +142,10 @@ fn settings_in(view: &View) -> Settings {
 
 /// `admin` is the one who asks.
 pub(crate) fn status_in(report: &ClusterReport, waited: Duration, admin: Option<&Identity>) -> Status {
-    let health = membership::Health::after_waiting(&report.view, &report.reports, waited);
+    describe(report, membership::Health::after_waiting(&report.view, &report.reports, waited), admin)
+}
+
+fn describe(report: &ClusterReport, health: membership::Health, admin: Option<&Identity>) -> Status {
     let status = |node| {
         Some(VoterStatus {
             node: report.view.name_of(node),

@@ -26,7 +26,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use paddock_consensus::QuorumStatus;
 use paddock_gateway::{ClientId, IoError, OpenError};
-use paddock_membership::{Command, Disk, Health, Member, ReceivedReport, Slot, State};
+use paddock_membership::{Command, Disk, Health, Member, ReceivedReport, Reports, Slot, State};
 use paddock_replica::Counters;
 use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
@@ -303,12 +303,16 @@ impl Cluster {
         Health::after_waiting(self.state(), &reports.collect(), waited)
     }
 
+    /// The leader's reports, with their ages by the clock of a running node.
+    pub fn reports(&mut self, through: HostId) -> Reports {
+        let heard = self.quorum_status(through).heard;
+        let process = self.world.host(through).process.as_ref().expect("the node runs");
+        heard.iter().map(|it| (it.peer, it.as_of(process.clock.read(self.world.now())))).collect()
+    }
+
     /// The longest ago that the latest heartbeat which the leader has from this gateway can have been sent.
     pub fn age_of_report(&mut self, through: HostId, gateway: HostId) -> Duration {
-        let (heard, peer) = (self.quorum_status(through).heard, self.world.host(gateway).peer);
-        let heard = heard.iter().find(|it| it.peer == peer).expect("the gateway has been heard");
-        let process = self.world.host(through).process.as_ref().expect("the node runs");
-        heard.as_of(process.clock.read(self.world.now())).greatest_age()
+        self.reports(through)[&self.world.host(gateway).peer].greatest_age()
     }
 
     pub fn force_quorum(&mut self, through: HostId) {

@@ -414,8 +414,14 @@ fn a_replica_that_is_left_out_does_not_count_as_a_third_copy_until_its_inspectio
     cluster.start(away);
     cluster.run_for(cluster.lease() * 2);
     let may_stop = |cluster: &Cluster, node| {
-        reason_not_to_stop(cluster.state(), &Reports::new(), &[cluster.id(node)], Duration::ZERO)
-            .is_none_or(|reason| !reason.contains("compared"))
+        reason_not_to_stop(
+            cluster.state(),
+            &Reports::new(),
+            &[cluster.id(node)],
+            Duration::ZERO,
+            Duration::ZERO,
+        )
+        .is_none_or(|reason| !reason.contains("compared"))
     };
 
     let health = cluster.health_after_waiting(other, minutes(60));

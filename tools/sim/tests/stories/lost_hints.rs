@@ -3,8 +3,7 @@
 
 use std::time::Duration;
 
-use paddock_known_issue::expect_failure;
-use paddock_membership::Command;
+use paddock_membership::{Command, Health, reason_not_to_stop};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
 use crate::{minutes, monday, seven_nodes};
@@ -148,11 +147,36 @@ fn a_wait_that_begins_right_after_a_write_does_not_end_before_its_gateway_has_ac
 
 #[test]
 fn status_does_not_say_three_copies_between_a_write_and_its_gateway_s_next_heartbeat() {
-    let mut story = CutOff::new(Sim::new());
-    story.write();
+    ask_at_any_time_after_a_write(|story, ago| {
+        let reports = story.cluster.reports(story.reached[0]);
+        let degraded = Health::covering(story.cluster.state(), &reports, ago).slots.degraded;
+        assert!(degraded > 0, "status says three copies after {ago:?}");
+    });
+}
 
-    let degraded = story.cluster.health(story.reached[0]).slots.degraded;
-    expect_failure("says three copies", || assert!(degraded > 0, "status says three copies"));
+#[test]
+fn no_wave_is_approved_between_a_write_that_a_replica_has_missed_and_its_gateway_s_next_heartbeat() {
+    ask_at_any_time_after_a_write(|story, ago| {
+        let (reports, wave) = (story.cluster.reports(story.reached[0]), [story.cluster.id(story.reached[1])]);
+        let reason = reason_not_to_stop(story.cluster.state(), &reports, &wave, ago, ago);
+        assert!(reason.is_some(), "the write is left with one copy after {ago:?}");
+    });
+}
+
+/// The request comes right after the write, and `check` is told how long ago that was. The gateway may die at once.
+fn ask_at_any_time_after_a_write(check: impl Fn(&mut CutOff, Duration)) {
+    for dies in [false, true] {
+        let mut story = CutOff::new(Sim::new());
+        story.write();
+        if dies {
+            story.cluster.stop(story.guest.gateway, Ending::Kill);
+        }
+        let step = story.cluster.lease() / 32;
+        for steps in 0..64 {
+            check(&mut story, step * steps);
+            story.cluster.run_for(step);
+        }
+    }
 }
 
 #[test]
