@@ -28,7 +28,7 @@ and not taken from a refusal. The state, heartbeats' replies and `POST /self/for
 ## Test
 
 The stories in `forced_quorums.rs`, `a_node_of_the_abandoned_history_stops_however_late_it_returns`, `entries_of_another_history_that_come_with_a_refusal_are_not_installed`,
-`forcing_a_quorum_applies_only_to_the_processes_that_the_operator_saw` and `forcing_a_quorum_is_called_safe_only_if_the_whole_logs_meet_every_majority`.
+`forcing_a_quorum_applies_only_to_the_processes_that_the_operator_saw` and `forcing_a_quorum_is_never_called_safe_and_is_called_unsafe_unless_the_whole_logs_meet_every_majority`.
 
 ## Attack
 

@@ -81,21 +81,27 @@ impl ForceQuorum {
 }
 
 /// An event is committed once a majority has it. So none is lost if the whole logs include one of every majority.
+///
+/// Even then this is never called safe. With one whole log to spare, the voters would not be waiting. So a single drive
+/// that only seems whole can lose events, and nothing tells such a drive from one whose host has merely rebooted.
 fn risk_of_forcing(voters: &[VoterStatus]) -> String {
     let is_whole = |voter: &VoterStatus| voter.process.as_ref().is_some_and(|process| process.has_whole_log);
     let missing = names(voters, |voter| !is_whole(voter));
-    if 2 * missing.len() > voters.len() {
+    let is_changing = voters.iter().flat_map(|voter| &voter.process).any(|it| it.knows_of_other_voters);
+    if 2 * missing.len() > voters.len() || is_changing {
+        let change = if is_changing { " A change of voters was under way." } else { "" };
         return format!(
-            "This is not safe. These voters are silent or have lost their event logs, and may have been the only ones \
-             to know of the latest changes: {}. Disks and snapshots may vanish, and acknowledged writes may be lost. \
-             If their hosts ever run again with the drives that they had, they can go on as a second cluster.",
+            "This is not safe.{change} These voters are silent or have lost their event logs, and may have been the \
+             only ones to know of the latest changes: {}. Disks and snapshots may vanish, and acknowledged writes may \
+             be lost. If their hosts ever run again with the drives that they had, they can go on as a second cluster.",
             missing.join(", ")
         );
     }
     format!(
-        "This is safe only if none of these nodes had its drive put back from an older copy: {}. If one had, the \
-         cluster may forget its latest changes, and acknowledged writes may be lost. If one runs on a copy of another \
-         host's drive, that host must stay off.",
+        "Paddock cannot tell whether this is safe. That depends on the drives of {}. If one was put back from an older \
+         copy or has lost writes, the cluster may forget its latest changes. If one is a copy of another host's drive \
+         and that host ever runs again, it can go on with the other voters as a second cluster. Either way, \
+         acknowledged writes may be lost. If neither is so, nothing is.",
         names(voters, is_whole).join(", ")
     )
 }
@@ -165,4 +171,29 @@ fn assumption_of(loss: &Loss) -> String {
 
 fn changed_by(loss: &Loss) -> String {
     [&loss.disks[..], &loss.snapshots].concat().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_admin_types::VoterProcess;
+
+    use super::*;
+
+    #[test]
+    fn forcing_a_quorum_is_called_unsafe_if_a_change_of_voters_was_under_way() {
+        let risk = |knows_of_other_voters| {
+            let voter = |index: usize| VoterStatus {
+                node: format!("n{index}"),
+                state: if index < 4 { VoterState::Waiting } else { VoterState::Silent },
+                process: (index < 4).then(|| VoterProcess {
+                    session: String::new(),
+                    has_whole_log: index < 3,
+                    knows_of_other_voters: knows_of_other_voters && index == 0,
+                }),
+            };
+            risk_of_forcing(&Vec::from_iter((0..6).map(voter)))
+        };
+        assert!(risk(false).starts_with("Paddock cannot tell whether this is safe."));
+        assert!(risk(true).starts_with("This is not safe."));
+    }
 }

@@ -1,5 +1,7 @@
 //! A voter's reply to a request for the quorum's status.
 
+use std::collections::BTreeSet;
+
 use paddock_learner::liveness::{Fitness, LivenessTable};
 use paddock_learner::{QuorumReport, RunningVoter, VoterState, majority};
 use paddock_membership::State;
@@ -50,6 +52,7 @@ pub(crate) fn compile(
         position: state.position(),
         last_revocation: state.last_revocation(),
         voters,
+        latest_voters: raft.pending_voters().map_or_else(|| state.voters().collect(), BTreeSet::from_iter),
         written: raft.written(),
         voters_moving: raft.leads() && !VoterPlan::plan(state, |_| Fitness::Ready).is_reached(state),
         heard,

@@ -1,7 +1,7 @@
 //! Asks the voters for what the replicated state cannot say: who leads, who votes, and when each process was
 //! last heard. `paddock status` shows the result, so this must work without a quorum too.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,9 @@ pub struct QuorumStatus {
     pub written: BTreeMap<NodeId, Position>,
     /// The voters that answered. It may leave some out if there is a leader.
     pub running: Vec<RunningVoter>,
+    /// Those of them whose logs end with other voters than `voters`. A majority of those others may have gone on.
+    /// Empty with a leader.
+    pub know_of_other_voters: BTreeSet<NodeId>,
     /// The leader still intends to add or replace voters.
     pub voters_moving: bool,
     pub heard: Vec<Heard>,
@@ -79,6 +82,8 @@ pub struct QuorumReport {
     pub last_revocation: Position,
     /// Every voter if the sender leads, and otherwise only the sender.
     pub voters: Vec<(NodeId, VoterState)>,
+    /// The voters as they would be if the sender's whole log were committed.
+    pub latest_voters: BTreeSet<NodeId>,
     /// Empty unless the sender leads.
     pub written: BTreeMap<NodeId, Position>,
     pub voters_moving: bool,
@@ -139,12 +144,15 @@ impl StatusRequest {
                 voters: report.voters.clone(),
                 written: report.written.clone(),
                 running,
+                know_of_other_voters: BTreeSet::new(),
                 voters_moving: report.voters_moving,
                 heard: self.heard(report),
             };
         }
         let own_state =
             |voter| self.reports.get(&voter)?.voters.iter().find(|(node, _)| *node == voter).copied();
+        let voters = BTreeSet::from_iter(state.voters());
+        let differing = self.reports.iter().filter(|(_, report)| report.latest_voters != voters);
         let fullest = self.reports.values().max_by_key(|report| report.heard.len());
         QuorumStatus {
             leader: None,
@@ -161,6 +169,7 @@ impl StatusRequest {
                 .collect(),
             written: BTreeMap::new(),
             running,
+            know_of_other_voters: differing.map(|(&voter, _)| voter).collect(),
             voters_moving: fullest.is_some_and(|report| report.voters_moving),
             heard: fullest.map(|report| self.heard(report)).unwrap_or_default(),
         }

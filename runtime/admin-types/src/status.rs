@@ -89,6 +89,9 @@ super::json! {
         pub session: String,
         /// Its event log has all that it ever acknowledged, unless its drive is an old copy.
         pub has_whole_log: bool,
+        /// Its event log ends with a change of voters that this status lacks, and that may have taken effect.
+        #[serde(default)]
+        pub knows_of_other_voters: bool,
     }
 
     /// A forced quorum applies only to the processes that the operator has seen.

@@ -99,7 +99,7 @@ fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() 
 }
 
 #[test]
-fn forcing_a_quorum_is_called_safe_only_if_the_whole_logs_meet_every_majority() {
+fn forcing_a_quorum_is_never_called_safe_and_is_called_unsafe_unless_the_whole_logs_meet_every_majority() {
     let mut site = Site::with_nodes(3);
     for node in ["n1", "n2", "n3"] {
         site.power_off(node);
@@ -113,7 +113,7 @@ fn forcing_a_quorum_is_called_safe_only_if_the_whole_logs_meet_every_majority() 
 
     site.start("node", "n3");
     site.until_voters_wait(3);
-    assert!(site.refusal("", "force-quorum").contains("This is safe only if"));
+    assert!(site.refusal("", "force-quorum").contains("cannot tell whether this is safe"));
     site.run("force-quorum --yes");
     assert!(site.status().quorum);
 }

@@ -538,23 +538,40 @@ fn voters_that_a_forced_replacement_never_reached_do_not_elect_the_first_host() 
 /// The copy is current, and looks like a reboot. So the command counts two whole logs of three.
 #[test]
 fn a_voter_that_a_forced_copy_never_reached_does_not_elect_the_original() {
+    let mut cluster = return_two_killed_voters_of_three(true);
+    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+}
+
+#[test]
+fn an_original_cannot_tell_that_its_copy_was_forced_from_a_crash_that_it_must_survive() {
+    let [forced, mut unforced] = [true, false].map(return_two_killed_voters_of_three);
+    for voter in 1..3 {
+        let [one, other] = [&forced, &unforced].map(|cluster| &cluster.hosts[voter]);
+        assert!((&one.file, &one.note) == (&other.file, &other.note), "voter {voter} can tell");
+    }
+    unforced.create_disk(2, "resumed");
+}
+
+/// Voters 1 and 2 are killed. Then voter 0 loses power, and those two return.
+fn return_two_killed_voters_of_three(is_copy_forced_meanwhile: bool) -> Cluster {
     let mut cluster = Cluster::of(3, 3);
     cluster.run_for(seconds(1));
     cluster.kill([1, 2]);
     let original = (cluster.hosts[2].file.clone(), cluster.hosts[2].note.take());
-    cluster.start([2]);
-    cluster.run_for(seconds(3));
-    cluster.force_quorum(0);
-    cluster.create_disk(0, "committed");
+    if is_copy_forced_meanwhile {
+        cluster.start([2]);
+        cluster.run_for(seconds(3));
+        cluster.force_quorum(0);
+        cluster.create_disk(0, "committed");
+    }
     cluster.power_off([0, 2]);
     cluster.run_for(seconds(1));
 
     (cluster.hosts[2].file, cluster.hosts[2].note) = original;
     cluster.start([1, 2]);
-    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    cluster
 }
 
-/// Why neither of the tests above can pass.
 #[test]
 fn voters_that_a_forced_quorum_never_reached_cannot_tell_it_from_a_failure_that_they_must_survive() {
     let [forced, mut unforced] = [true, false].map(return_three_voters_of_five);

@@ -284,6 +284,7 @@ impl ClusterReport {
         Some(VoterProcess {
             session: format!("{:016x}", voter.session.0),
             has_whole_log: voter.has_whole_log,
+            knows_of_other_voters: self.quorum_status.know_of_other_voters.contains(&node),
         })
     }
 
