@@ -18,9 +18,9 @@ None.
 
 ## Test
 
-`every_body_in_the_api_s_description_refuses_unknown_fields`.
+`the_api_s_description_has_the_body_of_every_request_that_takes_one` and `every_body_in_the_api_s_description_refuses_unknown_fields`.
 
 ## Attack
 
-With the body of `PUT /disks/{name}/limits` left out of the description, four tests of limits failed with "this request takes no body". The test named above passed: it checks only that `POST /disks` has a body,
-and the form of the others. So it is each route's own tests that guard this.
+With the body of `PUT /disks/{name}/limits` left out of the description, four tests of limits failed with "this request takes no body". The second test above passed: it checks only that `POST /disks` has a body,
+and the form of the others. The first was added for that. It lists the seven requests that take no body, and fails with that one left out.

@@ -94,7 +94,30 @@ fn a_mistyped_request_is_refused_and_changes_nothing() {
     assert_eq!(site.run("disk info vm --json"), before);
 }
 
-/// The API refuses a body that is not described, so every test that sends one checks that it is.
+#[test]
+fn the_api_s_description_has_the_body_of_every_request_that_takes_one() {
+    let description = serde_json::to_value(paddock_admin_server::description()).unwrap();
+    let mut without_body = Vec::new();
+    for (path, operations) in description["paths"].as_object().unwrap() {
+        for method in ["post", "put", "patch"] {
+            if operations.get(method).is_some_and(|operation| operation.get("requestBody").is_none()) {
+                without_body.push(format!("{method} {path}"));
+            }
+        }
+    }
+    without_body.sort();
+    let take_none = [
+        "post /v1/disks/{name}/detach",
+        "post /v1/disks/{name}/imports/{copy}/finish",
+        "post /v1/disks/{name}/migration-target/finish",
+        "post /v1/disks/{name}/snapshots/{snapshot}/rollback",
+        "post /v1/gateways/{name}/evict",
+        "post /v1/gateways/{name}/readmit",
+        "post /v1/self/scrub",
+    ];
+    assert_eq!(without_body, take_none);
+}
+
 #[test]
 fn every_body_in_the_api_s_description_refuses_unknown_fields() {
     let description = serde_json::to_value(paddock_admin_server::description()).unwrap();
