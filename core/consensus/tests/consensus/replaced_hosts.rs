@@ -5,7 +5,7 @@ use std::mem;
 use paddock_consensus::{Exit, LivenessMessage, Tuning};
 use paddock_known_issue::expect_failure;
 use paddock_membership::Session;
-use paddock_types::GatewayId;
+use paddock_types::{GatewayId, Peer};
 
 use crate::cluster::{Cluster, creation};
 use crate::process::{Address, Effect, Lane};
@@ -165,6 +165,7 @@ fn a_voter_reports_nobody_gone_beside_a_copy_of_its_drive() {
     cluster.cuts = [(0, gateway), (gateway, 0)].into();
 
     let (id, end) = (GatewayId::of(&cluster.hosts[gateway].name), cluster.now + LEASE * 3);
+    let member = cluster.newest.gateway(id).unwrap().clone();
     while cluster.now < end {
         for effect in original.drain(cluster.now) {
             if let Effect::Send(Address::Peer(to), Lane::Liveness, frame) = effect
@@ -176,7 +177,7 @@ fn a_voter_reports_nobody_gone_beside_a_copy_of_its_drive() {
         }
         cluster.run_for(millis(10));
         assert!(cluster.process(gateway).lease > cluster.now);
-        assert!(cluster.newest.gateway(id).unwrap().live, "it is reported gone while its lease runs");
+        assert_eq!(cluster.newest.gateway(id), Some(&member), "it is reported gone while its lease runs");
     }
 }
 
