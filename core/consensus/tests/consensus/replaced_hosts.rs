@@ -63,7 +63,31 @@ fn a_running_voter_does_not_vote_beside_a_copy_of_its_drive_that_has_yet_to_rejo
     }
 }
 
-/// Voter 1 answers the copy's survey and is wiped. It then recovers without a word from the leader.
+/// Voters 0 and 1 run throughout, but cannot reach each other.
+#[test]
+fn a_running_voter_does_not_vote_beside_a_copy_of_which_the_others_have_heard_only_the_survey() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    cluster.cuts = [(0, 1), (1, 0)].into();
+    let (original, file) = (cluster.hosts[2].process.take(), cluster.hosts[2].file.clone());
+    cluster.power_off([2]);
+    cluster.run_for(seconds(3));
+    cluster.start([2]);
+    cluster.wait(seconds(1), "the copy votes", |cluster| cluster.hosts[2].note.is_some());
+    cluster.cut_off(&[1]);
+    cluster.lose_frames_for(&[1]);
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0, 2]);
+    cluster.run_for(seconds(1));
+
+    cluster.cuts.clear();
+    (cluster.hosts[2].process, cluster.hosts[2].file) = (original, file);
+    cluster.tell(2, |process, now| process.control.propose(now, creation("in-a-second-history")));
+    cluster.run_for(LEASE);
+    assert_eq!(cluster.quorum_status(1).leader, None);
+}
+
+/// Voter 1 answers the copy's survey and is wiped. It then recovers without a word from the leader, or of the copy's boot.
 #[test]
 fn a_voter_does_not_forget_a_copy_s_boot_by_being_wiped() {
     let mut staged = 0;
@@ -85,6 +109,7 @@ fn a_voter_does_not_forget_a_copy_s_boot_by_being_wiped() {
         staged += 1;
         cluster.hosts[1].file.clear();
         cluster.cuts.insert((0, 1));
+        cluster.hosts[2].loses_survey_replies = true;
         cluster.start([1]);
         cluster.wait(LEASE * 2, "the wiped voter votes", |cluster| has_recovered(cluster, 1));
         cluster.cut_off(&[1]);
@@ -93,7 +118,7 @@ fn a_voter_does_not_forget_a_copy_s_boot_by_being_wiped() {
         cluster.run_for(seconds(1));
 
         (cluster.hosts[2].file, cluster.hosts[2].note) = original;
-        cluster.hosts[2].loses_proposals = false;
+        (cluster.hosts[2].loses_proposals, cluster.hosts[2].loses_survey_replies) = (false, false);
         cluster.cuts.clear();
         cluster.start([2]);
         cluster.run_for(LEASE * 2);
