@@ -138,7 +138,7 @@ mod tests {
         let mut gaps = EpochGaps { for_gateways: ordinary * 3 / 2, ..EpochGaps::default() };
         let mut now = Time::ZERO;
         while now < Time::ZERO + 2 * state.settings().grace {
-            now = now + gaps.before(&moves, &state);
+            now += gaps.before(&moves, &state);
             gaps.batch_taken(now, &state, [&moves].into_iter());
         }
 
