@@ -22,3 +22,12 @@ A few bytes in Raft's messages, until the log has those entries.
 
 `a_voter_that_has_heard_of_a_forced_replacement_helps_no_candidate_that_counts_on_the_first_host` and
 `a_paused_leader_cannot_commit_on_an_acknowledgement_of_a_host_that_has_been_replaced`.
+
+## Attack
+
+The fix holds only while the third voter remembers the newcomer. Two staged cases made it forget, and both forked.
+
+- It was killed and got an old drive, but kept its note. [That is fixed](note-forgets-a-boot.md).
+- It lost power and got an old drive. [That is fixed for three voters, and open for more](old-drive-recovers-beside-a-replaced-host.md).
+
+By reading, nothing came of these: a vote that was sent before the survey and arrives after it, a candidate that learns of the boot from the log, a voter that answers while it has a leader, and a damaged file.

@@ -19,3 +19,10 @@ A reply to a heartbeat is up to about fifteen bytes longer, and more while there
 ## Test
 
 `a_voter_grants_no_lease_beside_a_copy_of_its_drive`
+
+## Attack
+
+The lease rule has a second half, which the fix had left out: the original [still helped to report a process gone](copied-voter-reports-others-gone.md) whose lease the copy renewed. That was staged, and is fixed.
+
+The granting was only read, and nothing was found. A lease runs from the oldest reply that counts, so replies from before the survey cannot be made to last, and the copy listens for a whole lease before it accuses.
+A voter that has [forgotten the boot](note-forgets-a-boot.md) would have granted beside the original too.

@@ -20,3 +20,9 @@ One more entry after an election that follows a survey or a forced quorum.
 ## Test
 
 `a_voter_does_not_forget_a_copy_s_boot_by_being_wiped`
+
+## Attack
+
+"A wiped voter needs two entries" is true only if it has lost its note too. With the note it needed no leader at all, and [the history forked](note-forgets-a-boot.md). That was staged, and is fixed.
+
+By reading, nothing came of a change of leader between the two entries, of two voters that are wiped in turn, or of a change of voters that is under way during the survey.
