@@ -11,7 +11,7 @@ Stories then showed the same answer in six more ways:
 - The write waited for the disk's limit, and started only once the source had its attachment back.
 - The source was never cut off, and the write was still in the ended guest's socket when the destination read.
 - The same, on a connection over TCP that its client had replaced.
-- The write waited at the destination, and the source read. The write then even took the disk from the source's running guest.
+- The write waited at the destination, and the source read. The write then even took the disk from the source's running guest, and overwrote an acknowledged write, with real processes too.
 
 ## Cause
 
