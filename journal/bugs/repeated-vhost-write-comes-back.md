@@ -7,42 +7,41 @@ In the other queue a read returned its zeroes, and a write of that block was ack
 
 ## Cause
 
-A queue answers in order, and a new gateway does every unanswered request again. So a write can take effect twice, and reads in other queues could see both.
+A queue answers in order, and a new gateway does every unanswered request again. So a write can take effect twice, with another write of the same bytes in between.
 It takes a guest that reads and writes a block while an earlier write of it is unanswered.
 
 ## Fix
 
-A read is answered only after the overlapping writes that were begun before it, in whichever queue.
+The first fix held a read's answer back until the writes that were begun before it had been answered. That missed a read of several parts, a read that starts again, a queue that is stopped, and a new gateway.
+One rule has replaced it: **no request is begun while it overlaps a write that has been begun and not answered.**
+
+- So nothing is written between two runs of a write. The second stores what the first did, and it no longer matters which reads have seen the first.
+- A new gateway must know which requests had been begun. A queue begins them in order, so that is one number. It is kept in the used ring's `avail_event`, and stored before the request is submitted.
+  That field belongs to the device, and survives a crash and a migration. Its own meaning, "kick me for this request", wants the same value.
+- Nothing new is begun until those repeats have been, in all queues. A stopped queue's count too, until all queues are stopped: a guest that is reset may never start it again.
+- Nothing waits in a cycle. All that is ahead of a begun write in its queue has been begun too, and a repeat never waits.
+- A write does not overtake an overlapping request that waits, which could otherwise starve.
+
+A mark in each request's element of the used ring was rejected. The answer overwrites it before the index moves, and a crash can come in between.
 
 ## What remains
 
-A write still does not take effect exactly once, which would take a record of it in the stores. A read can still see its first run, and be answered before it, in these cases:
+A hypervisor may enable one queue before it has started the next. QEMU 10.0 was seen not to. That it did until 7.2 is from memory of its history, and was not tried.
 
-- The write was begun after the read, and ran before it. A read of over 2 MiB is done in parts, one after another. And a read that has to start again, for lack of space for example, lets waiting writes go first.
-- The write's queue is not running. A hypervisor starts a new gateway's queues one at a time, and each is served at once. A queue that is stopped also releases the reads that waited for its writes.
-
-The write is then still in progress, as it is for an NBD client that repeats a write. With one queue, the overwrite is answered after the write, so nothing comes back.
-
-No fix was built. For the first case two were considered:
-
-- Holding a read for writes that were begun after it can deadlock. Two queues each have a large read and then a write, and each read sees the other queue's write.
-- Holding a write back until the overlapping reads are done makes a discard wait for a read that waits for the space which the discard would free.
-
-A cure may be to do such a read again, after the writes that are ahead of it. For the second case, the gateway would have to know which queues the hypervisor has yet to start.
+In one run the guest has a second queue with a begun write, and the hypervisor has yet to name it. In another the guest uses one queue, as firmware does. A new gateway has seen the same messages and the same ring in both, and must serve the second.
+The protocol's region for requests in flight could tell the two apart after a restart, but not after a migration, and not for a hypervisor that lacks it. It was not built.
+With such a hypervisor, a read must still see the first run: before the other queue is started, or by having been begun before the write.
 
 ## Cost
 
-Such a read waits, and holds up its queue. With more than 256 unanswered writes, every read waits for all but the newest 256. Each read is compared with the unanswered writes; the time for that was not measured.
+A request that overlaps an unanswered write holds up its queue, where before only its answer waited. That includes a discard of bytes whose write waits for space. Guests' file systems do not send such requests.
+Each request costs one more store into the guest's memory, and a look-up among the unanswered writes. The time for that was not measured.
 
 ## Test
 
-`a_read_is_not_answered_before_a_write_in_another_queue_that_a_new_gateway_would_repeat`, and the unit tests of `AnswerOrder`.
-
-`runtime/virtqueue/tests/repeated_writes.rs` has an expected failure for a read in parts, and one for a queue that has yet to be started.
+`runtime/virtqueue/tests/repeated_writes.rs` has each of the four cases, a reset, starvation, and 2,000 random orders of requests, crashes and stops. What remains is an expected failure there.
+`a_read_is_not_answered_before_a_write_in_another_queue_that_a_new_gateway_would_repeat` has real processes.
 
 ## Attack
 
-The tests in `repeated_writes.rs` drive two real rings and an `AnswerOrder` step by step, with a copy of the frontend's few lines that join them. A read that is begun after the write is held, whatever its size.
-An acknowledged overwrite was undone in both expected failures. The read that starts again and the queue that is stopped were found by reading only, and have no tests of their own.
-Also by reading: a read waits only for writes that were begun before it, so the waits form no cycle, and a stopped queue leaves nothing held.
-A second reader came to the same conclusions. Numbers go on rising across a queue's stop, so no request is mistaken for another.
+The four cases were found by two readers of the first fix. Nobody else has tried to break the present one.

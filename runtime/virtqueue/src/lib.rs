@@ -3,16 +3,16 @@
 //! Nothing that a guest writes into its memory makes this crate panic, name a range outside the disk, or do
 //! unbounded work for one request. It knows no sockets or event files, so it can be fuzzed by itself.
 
-mod answer_order;
 mod chain;
 mod dirty_log;
+mod overlaps;
 mod request;
 mod ring;
 
 use std::sync::Arc;
 
-pub use answer_order::{Access, AnswerOrder};
 pub use dirty_log::DirtyLog;
+pub use overlaps::{Access, Overlaps, stop_ring};
 pub use request::{MAX_ZERO_SECTORS, PART_BYTES, Request, SECTOR_BYTES};
 pub use ring::{MAX_SEGMENTS, Ring};
 use vm_memory::GuestMemoryMmap;

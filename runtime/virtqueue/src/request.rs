@@ -83,13 +83,12 @@ impl Request {
 
     /// `None` if the request needs no I/O.
     pub fn access(&self) -> Option<Access> {
-        match self.op {
-            BlkOp::Read { offset, length } => Some(Access::Read(offset..offset + u64::from(length))),
-            BlkOp::Write { offset, length } | BlkOp::Zero { offset, length } => {
-                Some(Access::Write(offset..offset + u64::from(length)))
-            }
-            BlkOp::Serial | BlkOp::Status(_) => None,
-        }
+        let (offset, length, writes) = match self.op {
+            BlkOp::Read { offset, length } => (offset, length, false),
+            BlkOp::Write { offset, length } | BlkOp::Zero { offset, length } => (offset, length, true),
+            BlkOp::Serial | BlkOp::Status(_) => return None,
+        };
+        Some(Access { bytes: offset..offset + u64::from(length), writes })
     }
 
     /// `name` is the disk's, which the guest sees as its serial number.

@@ -3,11 +3,13 @@
 
 #![cfg(test)]
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use paddock_gateway::{Export, Io, Outcome};
 use paddock_known_issue::expect_failure;
-use paddock_virtqueue::{AnswerOrder, DirtyLog, Memory, PART_BYTES, Ring, SECTOR_BYTES};
+use paddock_virtqueue::{DirtyLog, Memory, Overlaps, PART_BYTES, Ring, SECTOR_BYTES, stop_ring};
+use rand::prelude::*;
 use virtio_bindings::virtio_blk::{VIRTIO_BLK_T_IN, VIRTIO_BLK_T_OUT};
 use virtio_queue::QueueT;
 use vm_memory::{Bytes, GuestAddress, GuestMemoryMmap};
@@ -19,10 +21,10 @@ const OLD: u8 = 1;
 const NEW: u8 = 2;
 const COMES_BACK: &str = "a write that was read and overwritten comes back";
 
-/// Where a queue's parts lie in its memory. Each of its two requests has a buffer with a header, data and a status.
+/// Where a queue's parts lie in its memory. Each of its requests has a buffer with a header, data and a status.
 const AVAILABLE: u32 = 0x400;
 const USED: u32 = 0x800;
-const BUFFERS: [u64; 2] = [1 << 20, 4 << 20];
+const BUFFERS: [u64; 3] = [1 << 20, 4 << 20, 7 << 20];
 const HEADER_BYTES: u32 = 16;
 
 /// The guest's side of a queue.
@@ -33,7 +35,7 @@ struct GuestQueue {
 
 impl GuestQueue {
     fn new() -> Self {
-        let memory = GuestMemoryMmap::from_ranges(&[(GuestAddress(0), 8 << 20)]).unwrap();
+        let memory = GuestMemoryMmap::from_ranges(&[(GuestAddress(0), 10 << 20)]).unwrap();
         Self { memory: Arc::new(memory), queued: 0 }
     }
 
@@ -69,7 +71,8 @@ impl GuestQueue {
 /// A guest with two queues, and its disk.
 struct Scene {
     queues: [GuestQueue; 2],
-    disk: Vec<u8>,
+    /// What the target sector has held, oldest first. The rest of the disk is zeroes.
+    history: Vec<u8>,
     gateway: Gateway,
 }
 
@@ -77,86 +80,122 @@ struct Scene {
 #[derive(Default)]
 struct Gateway {
     rings: [Ring; 2],
-    order: AnswerOrder,
+    overlaps: Overlaps,
 }
 
-/// A request that has been begun: its queue, its number and its first I/O.
+/// A request that has been begun: its queue, its number and its next I/O.
 type Begun = (usize, u64, Io);
 
 impl Scene {
     fn new() -> Self {
-        let disk = vec![0; DISK.size.try_into().unwrap()];
-        Self { queues: [GuestQueue::new(), GuestQueue::new()], disk, gateway: Gateway::default() }
+        let queues = [GuestQueue::new(), GuestQueue::new()];
+        let mut scene = Self { queues, history: vec![0], gateway: Gateway::default() };
+        scene.restart_gateway();
+        scene
     }
 
-    /// Begins the queue's next request, as the frontend does. Starts the queue first, if this gateway has not.
-    fn begin(&mut self, queue: usize) -> Begun {
-        let (ring, memory) = (&mut self.gateway.rings[queue], &self.queues[queue].memory);
-        if !ring.enabled {
-            ring.queue.set_size(16);
-            ring.queue.set_avail_ring_address(Some(AVAILABLE), None);
-            ring.queue.set_used_ring_address(Some(USED), None);
-            ring.enabled = true;
-            ring.start(memory).unwrap();
-        }
-        let request = ring.next(memory, DISK).unwrap().unwrap();
+    /// As QEMU does, this starts both queues before it enables either.
+    fn restart_gateway(&mut self) {
+        self.gateway = Gateway::default();
+        self.start(0);
+        self.start(1);
+    }
+
+    fn start(&mut self, queue: usize) {
+        let ring = &mut self.gateway.rings[queue];
+        ring.queue.set_size(16);
+        ring.queue.set_avail_ring_address(Some(AVAILABLE), None);
+        ring.queue.set_used_ring_address(Some(USED), None);
+        ring.enabled = true;
+        ring.start(&self.queues[queue].memory).unwrap();
+    }
+
+    fn stop(&mut self, queue: usize) {
+        stop_ring(&mut self.gateway.rings, queue);
+        self.publish();
+    }
+
+    /// Begins the queue's next request as the frontend does, unless there is none or it must wait.
+    fn begin(&mut self, queue: usize) -> Option<Begun> {
+        let (Gateway { rings, overlaps }, memory) = (&mut self.gateway, &self.queues[queue].memory);
+        let request = overlaps.next(rings, queue, memory, DISK).unwrap()?;
         let access = request.access().unwrap();
-        let (number, io) = ring.begin(request, "vm", &DirtyLog::default()).unwrap().unwrap();
-        self.gateway.order.begin(queue, number, access);
-        (queue, number, io)
+        let (number, io) = rings[queue].begin(request, "vm", memory, &DirtyLog::default()).unwrap().unwrap();
+        overlaps.begin(queue, number, access);
+        Some((queue, number, io))
+    }
+
+    /// Carries out one part of a request, and returns the next.
+    fn carry_out(&mut self, (queue, number, io): Begun) -> Option<Begun> {
+        let outcome = match io {
+            Io::Read { offset, length } => {
+                let byte = if offset == TARGET { self.target() } else { 0 };
+                Outcome::Data([vec![byte; length as usize].into()].into())
+            }
+            Io::Write { data, .. } => {
+                self.history.push(data[0]);
+                self.history.dedup();
+                Outcome::Done
+            }
+            other => panic!("the guest has not asked for {other:?}"),
+        };
+        let next = self.gateway.rings[queue].proceed(number, Ok(outcome), &DirtyLog::default()).unwrap();
+        next.map(|io| (queue, number, io))
+    }
+
+    fn publish(&mut self) {
+        for (index, ring) in self.gateway.rings.iter_mut().enumerate() {
+            ring.publish(&self.queues[index].memory, &DirtyLog::default(), usize::MAX).unwrap();
+            self.gateway.overlaps.forget_before(index, ring.first_number());
+        }
     }
 
     /// Carries out all parts of a request, and hands back what may be handed back.
-    fn finish(&mut self, (queue, number, io): Begun) {
-        let (Gateway { rings, order }, log, mut next) = (&mut self.gateway, DirtyLog::default(), Some(io));
-        while let Some(io) = next {
-            let outcome = match io {
-                Io::Read { offset, length } => {
-                    let data = &self.disk[offset.try_into().unwrap()..][..length as usize];
-                    Outcome::Data([data.to_vec().into()].into())
-                }
-                Io::Write { offset, data } => {
-                    self.disk[offset.try_into().unwrap()..][..data.len()].copy_from_slice(&data);
-                    Outcome::Done
-                }
-                other => panic!("the guest has not asked for {other:?}"),
-            };
-            next = rings[queue].proceed(number, Ok(outcome), &log).unwrap();
+    fn finish(&mut self, mut request: Option<Begun>) {
+        while let Some(part) = request {
+            request = self.carry_out(part);
         }
-        for (index, ring) in rings.iter_mut().enumerate() {
-            let limit =
-                order.first_held(index).map_or(u64::from(u16::MAX), |held| held - ring.first_number());
-            ring.publish(&self.queues[index].memory, &log, limit.try_into().unwrap()).unwrap();
-            order.forget_before(index, ring.first_number());
+        self.publish();
+    }
+
+    /// Serves the queue as far as it may go.
+    fn serve(&mut self, queue: usize) {
+        while let request @ Some(_) = self.begin(queue) {
+            self.finish(request);
         }
     }
 
-    fn serve(&mut self, queue: usize) {
-        let request = self.begin(queue);
-        self.finish(request);
+    fn serve_to_the_end(&mut self) {
+        for queue in [1, 0].repeat(2 * BUFFERS.len()) {
+            self.serve(queue);
+        }
+        assert!(self.queues.iter().all(GuestQueue::is_answered), "a request waits for ever");
+    }
+
+    fn target(&self) -> u8 {
+        *self.history.last().unwrap()
     }
 
     /// The write is done, but waits in the first queue behind a read that does not end.
     fn write_behind_a_slow_request(&mut self) {
         self.queues[0].read(0, 512);
-        self.begin(0);
+        self.begin(0).unwrap();
         self.queues[0].write(OLD);
         self.serve(0);
+        assert_eq!(self.target(), OLD);
     }
 
     /// If the second queue's read has returned that write, the guest overwrites it. Then a new gateway takes over.
     fn loses_an_overwrite_after(mut self, read: GuestAddress) -> bool {
-        if !self.queues[1].is_answered() || self.queues[1].memory.read_obj::<u8>(read).unwrap() != OLD {
-            return false;
+        let has_read =
+            self.queues[1].is_answered() && self.queues[1].memory.read_obj::<u8>(read).unwrap() == OLD;
+        if has_read {
+            self.queues[1].write(NEW);
+            self.serve(1);
         }
-        self.queues[1].write(NEW);
-        self.serve(1);
-        let is_acknowledged = self.queues[1].is_answered();
-
-        self.gateway = Gateway::default();
-        self.serve(0);
-        self.serve(0);
-        is_acknowledged && self.disk[usize::try_from(TARGET).unwrap()] != NEW
+        self.restart_gateway();
+        self.serve_to_the_end();
+        has_read && self.history != [0, OLD, NEW]
     }
 }
 
@@ -173,20 +212,124 @@ fn a_repeated_write_does_not_come_back_after_a_read_that_was_begun_later() {
 fn a_repeated_write_does_not_come_back_although_it_was_begun_between_the_parts_of_a_read() {
     let mut scene = Scene::new();
     let read = scene.queues[1].read(0, PART_BYTES + 512);
-    let first_part = scene.begin(1);
+    let second_part = scene.begin(1).and_then(|first_part| scene.carry_out(first_part));
     scene.write_behind_a_slow_request();
-    scene.finish(first_part);
-    let is_lost = scene.loses_an_overwrite_after(read);
-    expect_failure(COMES_BACK, || assert!(!is_lost, "{COMES_BACK}"));
+    scene.finish(second_part);
+    assert!(!scene.loses_an_overwrite_after(read), "{COMES_BACK}");
+}
+
+/// A read that has to start again lets the writes that wait for its blocks go first.
+#[test]
+fn a_repeated_write_does_not_come_back_although_it_has_overtaken_a_read() {
+    let mut scene = Scene::new();
+    let read = scene.queues[1].read(TARGET, 512);
+    let overtaken = scene.begin(1);
+    scene.write_behind_a_slow_request();
+    scene.finish(overtaken);
+    assert!(!scene.loses_an_overwrite_after(read), "{COMES_BACK}");
+}
+
+#[test]
+fn a_repeated_write_does_not_come_back_although_its_queue_is_stopped_while_another_runs() {
+    let mut scene = Scene::new();
+    scene.write_behind_a_slow_request();
+    scene.stop(0);
+    let read = scene.queues[1].read(TARGET, 512);
+    scene.serve(1);
+    assert!(!scene.loses_an_overwrite_after(read), "{COMES_BACK}");
 }
 
 #[test]
 fn a_repeated_write_does_not_come_back_although_a_new_gateway_serves_another_queue_first() {
     let mut scene = Scene::new();
     scene.write_behind_a_slow_request();
+    scene.restart_gateway();
+    let read = scene.queues[1].read(TARGET, 512);
+    scene.serve(1);
+    assert!(!scene.loses_an_overwrite_after(read), "{COMES_BACK}");
+}
+
+/// The gateway cannot tell this from a guest that has only one queue.
+#[test]
+fn a_repeated_write_does_not_come_back_although_the_hypervisor_enables_one_queue_before_it_starts_the_other()
+{
+    let mut scene = Scene::new();
+    scene.write_behind_a_slow_request();
     scene.gateway = Gateway::default();
+    scene.start(1);
     let read = scene.queues[1].read(TARGET, 512);
     scene.serve(1);
     let is_lost = scene.loses_an_overwrite_after(read);
     expect_failure(COMES_BACK, || assert!(!is_lost, "{COMES_BACK}"));
+}
+
+/// Its firmware uses only one queue.
+#[test]
+fn a_guest_that_is_reset_does_not_wait_for_a_queue_that_it_never_starts_again() {
+    let mut scene = Scene::new();
+    scene.write_behind_a_slow_request();
+    scene.stop(0);
+    scene.stop(1);
+
+    scene.start(1);
+    scene.queues[1].write(NEW);
+    scene.serve(1);
+    assert!(scene.queues[1].is_answered());
+}
+
+#[test]
+fn a_request_that_waits_for_a_write_is_not_overtaken_by_the_next() {
+    let mut scene = Scene::new();
+    scene.queues[0].write(OLD);
+    scene.queues[0].write(NEW);
+    let first_write = scene.begin(0);
+    let read = scene.queues[1].read(TARGET, 512);
+    scene.serve(1);
+
+    scene.finish(first_write);
+    scene.serve(0);
+    scene.serve(1);
+    assert_eq!(scene.queues[1].memory.read_obj::<u8>(read).unwrap(), OLD);
+}
+
+#[test]
+fn every_request_is_answered_and_no_write_comes_back_in_whatever_order_things_happen() {
+    for seed in 0..2000 {
+        let (rng, mut scene, mut running) = (&mut StdRng::seed_from_u64(seed), Scene::new(), Vec::new());
+        for step in 1..60 {
+            let queue = rng.random_range(0..2);
+            let has_space = usize::from(scene.queues[queue].queued) < BUFFERS.len();
+            match rng.random_range(0..16) {
+                0..2 if has_space => scene.queues[queue].write(step),
+                2..4 if has_space => _ = scene.queues[queue].read(*[0, TARGET].choose(rng).unwrap(), 512),
+                4..9 => running.extend(scene.begin(queue)),
+                9..12 if !running.is_empty() => {
+                    scene.carry_out(running.swap_remove(rng.random_range(0..running.len())));
+                }
+                12..14 => scene.publish(),
+                14 => {
+                    running.clear();
+                    scene.restart_gateway();
+                }
+                15 if !scene.gateway.rings[queue].queue.ready() => scene.start(queue),
+                15 if scene.gateway.rings[1 - queue].queue.ready() => {
+                    running.retain(|&(other, ..)| other != queue);
+                    scene.stop(queue);
+                }
+                _ => {}
+            }
+        }
+        for queue in 0..2 {
+            if !scene.gateway.rings[queue].queue.ready() {
+                scene.start(queue);
+            }
+        }
+        for request in running {
+            scene.finish(Some(request));
+        }
+        scene.publish();
+        scene.serve_to_the_end();
+        let history = &scene.history;
+        assert_eq!(BTreeSet::from_iter(history).len(), history.len(), "seed {seed}: {history:?}");
+    }
 }

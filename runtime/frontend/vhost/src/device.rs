@@ -133,8 +133,8 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn reset_owner(&mut self) -> Result<()> {
-        for queue in &mut self.queues {
-            queue.stop();
+        for index in 0..self.queues.len() {
+            Queue::stop(&mut self.queues, index);
         }
         Ok(())
     }
@@ -251,7 +251,8 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
-        Ok(VhostUserVringState::new(index, self.queue(index)?.stop().into()))
+        self.queue(index)?;
+        Ok(VhostUserVringState::new(index, Queue::stop(&mut self.queues, index as usize).into()))
     }
 
     fn set_vring_kick(&mut self, index: u8, file: Option<File>) -> Result<()> {

@@ -1,5 +1,6 @@
 //! A virtqueue with its two event files: the guest's kick, and the interrupt that answers it.
 
+use std::borrow::{Borrow, BorrowMut};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_virtqueue::{DirtyLog, Memory, QueueError, Ring};
+use paddock_virtqueue::{DirtyLog, Memory, QueueError, Ring, stop_ring};
 
 use crate::VhostError;
 
@@ -34,10 +35,10 @@ impl Queue {
         if was_running { Ok(()) } else { self.ring.start(memory) }
     }
 
-    /// Returns the ring's index from which to start again.
-    pub(crate) fn stop(&mut self) -> u16 {
-        self.kick = None;
-        self.ring.stop()
+    /// Stops one of a device's queues. Returns the ring's index from which to start again.
+    pub(crate) fn stop(queues: &mut [Self], index: usize) -> u16 {
+        queues[index].kick = None;
+        stop_ring(queues, index)
     }
 
     /// Hands up to `limit` answered requests back to the guest, with one interrupt at most. Returns how many.
@@ -54,6 +55,18 @@ impl Queue {
             call.write_all(&1_u64.to_ne_bytes()).map_err(VhostError::Interrupt)?;
         }
         Ok(published)
+    }
+}
+
+impl Borrow<Ring> for Queue {
+    fn borrow(&self) -> &Ring {
+        &self.ring
+    }
+}
+
+impl BorrowMut<Ring> for Queue {
+    fn borrow_mut(&mut self) -> &mut Ring {
+        &mut self.ring
     }
 }
 

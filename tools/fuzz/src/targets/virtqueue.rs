@@ -56,7 +56,8 @@ pub fn run(bytes: &[u8]) -> Reached {
                 Ok(Some(request)) if input.one_in(8) => ring.put_back(request),
                 Ok(Some(request)) => {
                     let memory_bytes = request.cost().memory_bytes;
-                    let begun = ring.begin(request, "vm", &log).expect("a request that was read can begin");
+                    let begun =
+                        ring.begin(request, "vm", &memory, &log).expect("a request that was read can begin");
                     in_flight.extend(begun.map(|(number, io)| (number, io, memory_bytes)));
                     owed += 1;
                     assert!(owed <= QUEUE_SIZE.into(), "more requests were taken than the queue holds");
