@@ -13,7 +13,7 @@ A connection is closed, and a disk is detached, only once every operation has en
 The gateway withdraws a stalled read that has written nothing that matters. At a switch-over the read waits outside, and fails once the disk has moved. If its client has gone and it has waited
 for a lease, it is dropped unanswered. The same goes for a read that has yet to start, as one at a migration's destination.
 
-A read that is already writing a required repair is not withdrawn. Like a guest's write, that may land at any time, so the disk would not be quiesced.
+A read that is already writing a required repair cannot simply be dropped. Like a guest's write, that may land at any time, so it [ends with its generation](stalled-repair-holds-up-a-release.md).
 
 ## Cost
 

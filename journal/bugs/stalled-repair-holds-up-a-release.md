@@ -1,4 +1,4 @@
-# A read that stalls in its repair holds up its disk's release (open)
+# A read that stalled in its repair held up its disk's release
 
 ## How it showed
 
@@ -6,16 +6,20 @@ In the simulator. A read of an unclean disk had begun to write its repair when t
 
 ## Cause
 
-[Stalled reads are withdrawn](stalled-read-holds-up-a-release.md) only if they have written nothing. A required repair may land at any time, like a guest's write, so the disk is not quiesced.
+[Stalled reads were withdrawn](stalled-read-holds-up-a-release.md) only if they had written nothing. A required repair may land at any time, like a guest's write, so the disk was not quiesced.
 
-## What was tried
+## Fix
 
-No change was built. The gateway would have to detach the disk as unclean, which no event does. `paddock disk take-over` has that effect.
+Where any other read is withdrawn, the gateway attaches the disk anew for this one. That is how it already ends a repair that has run out of space, so no event is new.
+The old generation's repair is then an orphan write like a dead gateway's, and the disk is unclean until it has been checked. The read does not start again, and the disk is detached as usual.
+The same frees a migration's source, also from a consistency check's repair.
+
+Dropping the read within its generation was rejected: its repair could land after a later read of the block, or after the check.
 
 ## Cost
 
-None.
+One more event. If another client of the host has the disk open, its I/O waits for that event, and the consistency check begins again.
 
 ## Test
 
-`a_read_that_stalls_in_its_repair_does_not_keep_its_disk_attached_once_the_guest_has_gone`, which is expected to fail.
+`a_read_that_stalls_in_its_repair_does_not_keep_its_disk_attached_once_the_guest_has_gone`, with a mutant, and `a_read_that_stalls_in_its_repair_does_not_hold_up_the_switch_over`.

@@ -6,7 +6,8 @@
 //! piece leaves the window, and a snapshot holds back no I/O while the disk has such a piece.
 //!
 //! A stalled read could also keep the disk from its next host. So it is withdrawn if its client has gone, or if a
-//! migration's destination waits for the disk.
+//! migration's destination waits for the disk. One that is writing a repair could still change its block, so it
+//! ends with its generation instead: the disk is attached anew, and stays unclean.
 //!
 //! The gateway looks for stalled operations on a timer, which runs only while a piece waits, a disk is
 //! being quiesced, or a client has left a read behind.
@@ -84,17 +85,21 @@ impl Gateway {
         // The latest come first, so that the pieces that are put back keep their order.
         for (id, io_target, requester) in self.operations.stalled(&self.cx, &self.tracker).into_iter().rev() {
             let (disk, request) = (io_target.disk(), is_unwanted(requester));
-            if (request.is_some() || self.is_in_the_way(io_target, requester))
-                && let Some(piece) = self.operations.withdraw(&mut self.tracker, id)
-            {
-                abandoned.extend(request);
-                disks.insert(disk);
-                match (self.disks.get_mut(&disk), requester, request) {
-                    (Some(attachment), Requester::Guest { .. }, None) => {
-                        attachment.deferred.insert(0, (piece, requester));
-                    }
-                    _ => self.operations.fail(requester, io_target, IoError::Fenced),
+            let is_needless = request.is_some() || self.is_in_the_way(io_target, requester);
+            if !is_needless || !self.operations.is_read(id) {
+                continue;
+            }
+            abandoned.extend(request);
+            disks.insert(disk);
+            match (self.operations.withdraw(&mut self.tracker, id), self.disks.get_mut(&disk), io_target) {
+                (Some(piece), Some(attachment), _)
+                    if requester.guest_request().is_some() && request.is_none() =>
+                {
+                    attachment.deferred.insert(0, (piece, requester));
                 }
+                (Some(_), ..) => self.operations.fail(requester, io_target, IoError::Fenced),
+                (None, Some(attachment), IoTarget::Disk(token)) => attachment.renew(token),
+                (None, ..) => {}
             }
         }
         for (&disk, attachment) in &self.disks {

@@ -83,6 +83,11 @@ impl Sim {
     }
 
     #[must_use]
+    pub fn gateways(self, gateways: usize) -> Self {
+        Self(Setup { gateways, ..self.0 })
+    }
+
+    #[must_use]
     pub fn gateway_workers(self, gateway_workers: usize) -> Self {
         Self(Setup { gateway_workers, ..self.0 })
     }

@@ -1,10 +1,11 @@
 //! A request that must wait for one slot holds up no request for another (promise 4).
 
-use paddock_gateway::{Need, WaitReason};
-use paddock_known_issue::expect_failure;
+use paddock_gateway::{IoError, Need, WaitReason};
 use paddock_membership::Command;
 use paddock_placement::{Salts, slot_of};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
+use paddock_sim::story::{
+    Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Thread, Traffic,
+};
 use paddock_types::{BLOCK_BYTES, OBJECT_BYTES, ObjectIndex};
 
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
@@ -146,27 +147,56 @@ fn a_stalled_read_is_not_started_over_while_its_disk_waits_to_be_detached() {
     assert_eq!(cluster.counters(reachable).reads, reads);
 }
 
-/// The repair may land at any time, as a guest's write may.
-#[test]
-fn a_read_that_stalls_in_its_repair_does_not_keep_its_disk_attached_once_the_guest_has_gone() {
-    let (mut cluster, dead, block) = monday(seven_nodes());
+/// A guest whose read has found an orphan write, and has stalled while it passes that on. Returns the read, and what
+/// holds up its repair and all else that is meant for the two replicas.
+fn with_a_stalled_repair() -> (Cluster, Guest, Block, Pending, [Interception; 2]) {
+    let (mut cluster, dead, block) = monday(seven_nodes().gateways(3));
     let [reached, others @ ..] = cluster.replicas(block);
     cluster.intercept_all(Traffic::Resyncs);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     orphan_tuesday(&mut cluster, dead, block, &[reached]);
     let guest = cluster.take_over(cluster.gateway(2), block);
     let repair = cluster.intercept(Traffic::Writes, &[guest.gateway], &others);
-    cluster.begin_read(guest, block);
+    let read = cluster.begin_read(guest, block);
     cluster.wait_until(|cluster| cluster.has_intercepted(repair));
     let cut = cluster.intercept(Traffic::Io, &[guest.gateway], &others);
+    (cluster, guest, block, read, [repair, cut])
+}
+
+#[test]
+fn a_read_that_stalls_in_its_repair_does_not_keep_its_disk_attached_once_the_guest_has_gone() {
+    let (mut cluster, guest, block, _, [repair, cut]) = with_a_stalled_repair();
+    let generation = cluster.disk(block).generation;
 
     cluster.close(guest);
-    let is_detached = |cluster: &Cluster| cluster.disk(block).attachment.is_none();
-    let is_released = cluster.comes_within(minutes(1), is_detached);
-    cluster.lose(repair);
-    cluster.lose(cut);
-    cluster.wait_until(is_detached);
-    expect_failure("holds up the release", || assert!(is_released, "the repair holds up the release"));
+    let is_released = cluster.comes_within(minutes(1), |cluster| cluster.disk(block).attachment.is_none());
+    assert!(is_released, "the repair holds up the release");
+    // The repair may yet land, as an orphan write may.
+    assert!(cluster.disk(block).generation > generation && !cluster.is_clean(block));
+
+    let next = cluster.open(cluster.gateway(3), block);
+    let first_read = cluster.read(next, block);
+    cluster.release(repair);
+    cluster.release(cut);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read(next, block), first_read);
+}
+
+#[test]
+fn a_read_that_stalls_in_its_repair_does_not_hold_up_the_switch_over() {
+    let (mut cluster, _, block, read, [repair, cut]) = with_a_stalled_repair();
+    let gateway = cluster.gateway(3);
+    cluster.command(Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(gateway)) });
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
+    let destination = cluster.open(gateway, block);
+
+    let write = cluster.begin_write(destination, block, "wednesday");
+    assert!(cluster.comes_within(minutes(1), |cluster| cluster.has_ended(write)), "the repair holds it up");
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    cluster.release(repair);
+    cluster.release(cut);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read(destination, block), "wednesday");
 }
 
 #[test]
