@@ -11,12 +11,22 @@ A connection that is hung up on counts as closed if its client has another. But 
 
 ## Fix
 
-Once the gateway has hung up on a client's newest connection, the end of an older one counts as a break, until the client opens another. The client is then awaited.
+Once a client's newest connection has been hung up on or has broken, the end of an older one counts as a break, until the client opens another. The client is then awaited.
 
 ## Cost
 
-A client with several connections that is hung up on, does not reconnect, closes the others and lives on keeps its disk until it ends or opens it again. Over TCP that lasts for a hold.
+A client with several connections that loses the newest, does not reconnect, closes the others and lives on keeps its disk until it ends or opens it again. Over TCP that lasts for a hold.
 
 ## Test
 
 *sim* `a_guest_keeps_its_disk_if_a_late_write_costs_it_its_new_connection_and_the_old_one_then_closes`
+
+## Attack
+
+By someone who had not written the fix. It acted only if the gateway had hung up for the late write. Two ways round it were found, and the attacker closed both:
+
+- The new connection breaks by itself, so its client is awaited. Then the old one's late write passes for that client's comeback, and its close releases the disk.
+  `a_guest_keeps_its_disk_if_its_new_connection_breaks_and_the_old_one_then_delivers_a_write_and_closes` showed that.
+- The old connection's close counted as one if it arrived while the gateway was stopping. That was found by reading, and has no test.
+
+Also by reading: a close that arrives before the hang-up, or while the next connection is being opened, releases nothing.

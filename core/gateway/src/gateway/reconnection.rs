@@ -40,7 +40,7 @@ pub(super) struct ReconnectGuard {
     is_superseded: bool,
     /// A newer connection has written since this one's last request.
     is_replaced: bool,
-    /// The gateway has hung up on the newest connection, and none has been opened since. The client may have given
+    /// The newest connection has broken or been hung up on, and none has been opened since. The client may have given
     /// this one up, so its close does not show that the client is done.
     has_outlived_newest: bool,
     /// The claimant has been told of a write since any connection to the disk last ended.
@@ -70,7 +70,7 @@ impl Gateway {
         let Some(record) = self.clients.get_mut(&client) else { return ending };
         let is_address = record.identity.is_address();
         let Some(ended) = record.guard.take() else { return ending };
-        let loses_newest = ended.is_superseded && ended.newer.is_empty() && ending == Ending::Lost;
+        let loses_newest = ended.newer.is_empty() && ending != Ending::Closed;
         let others = [ended.older, ended.newer].concat();
         for &other in &others {
             if let Some(guard) = self.guard(other) {
@@ -83,6 +83,7 @@ impl Gateway {
         // The other connections of an address may be another program's, but any other client's are its own.
         let is_replaced = ended.is_replaced || (ended.is_superseded && !is_address && !others.is_empty());
         match ending {
+            Ending::Closed if ended.has_outlived_newest => Ending::Broken,
             _ if self.cx.is_stopping => ending,
             _ if ended.has_outlived_newest => Ending::Broken,
             _ if !is_replaced => ending,

@@ -512,3 +512,16 @@ fn a_guest_keeps_its_disk_if_a_late_write_costs_it_its_new_connection_and_the_ol
     cluster.disconnect(guest);
     cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
 }
+
+#[test]
+fn a_guest_keeps_its_disk_if_its_new_connection_breaks_and_the_old_one_then_delivers_a_write_and_closes() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    cluster.abandon(old);
+    let new = cluster.reconnect(old, "web-1").unwrap();
+    cluster.break_connection(new);
+    cluster.write(old, block, "tuesday");
+
+    cluster.disconnect(old);
+    cluster.run_for(MOMENT);
+    assert!(cluster.disk(block).ownership.owner().is_some(), "the running guest's disk was released");
+}
