@@ -28,4 +28,6 @@ By someone who did not write these changes, from their diffs.
 - The two tests with a real proxy assert what the expected failures did, with QEMU. Three seconds of retries could end before a slow refusal, but the guest tries again after a new one has been let in, so the test cannot pass idly.
 - The simulator's operator stops fewer guests, which is stricter. The tests that moved into their own processes differ only in that.
 - The expected failure about a snapshot lost its local client. A tunnel that passes for a plain program is such a client, and falls under the known issue about unnamed clients.
+  A client that really is local has its tests again, which pass: the story `a_local_client_s_write_does_not_land_after_a_snapshot_without_its_gateway_once_it_has_given_up`,
+  and with real processes `a_local_client_s_write_does_not_land_after_a_snapshot_that_was_taken_while_its_gateway_hung`.
 - Nothing was changed that the table does not list, apart from moved helpers.

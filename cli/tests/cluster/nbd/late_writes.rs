@@ -77,6 +77,26 @@ fn a_client_over_tcp_is_not_hung_up_on_for_a_write_that_its_predecessor_delivers
     expect_failure("the gateway hung up", || assert!(is_answered, "the gateway hung up"));
 }
 
+/// The write and the close wait in the socket, so the gateway knows of neither when the snapshot is taken.
+#[test]
+fn a_local_client_s_write_does_not_land_after_a_snapshot_that_was_taken_while_its_gateway_hung() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let mut given_up = raw::open(&rig, "vm");
+    write(&mut given_up, 0xaa);
+    rig.pause(&["g1"]).unwrap();
+    send_write(&mut given_up, 0xbb);
+    drop(given_up);
+
+    until("the gateway is reported gone", || {
+        rig.admin().gateways().unwrap().iter().any(|gateway| gateway.name == "g1" && !gateway.running)
+    });
+    rig.run("disk snapshot vm daily");
+    rig.resume(&["g1"]).unwrap();
+
+    assert_eq!(first_byte(&mut raw::open(&rig, "vm")), 0xaa, "the write landed after the snapshot");
+}
+
 /// It takes no further requests, so until the hang-up those for every other slot wait too.
 #[test]
 fn a_connection_that_may_write_no_more_is_hung_up_on_although_one_of_its_requests_is_stalled() {

@@ -92,6 +92,23 @@ fn a_write_over_tcp_does_not_land_after_a_snapshot_without_its_gateway_although_
     assert_eq!(cluster.read(guest, block), in_snapshot, "the write landed after the snapshot");
 }
 
+/// A local client cannot give its connection up unseen, since its close always arrives.
+#[test]
+fn a_local_client_s_write_does_not_land_after_a_snapshot_without_its_gateway_once_it_has_given_up() {
+    for give_up in [Cluster::disconnect, Cluster::close, Cluster::break_connection] {
+        let (mut cluster, dead, block) = monday(Sim::new());
+        let io = cluster.intercept(Traffic::Io, &[dead.gateway], &cluster.everyone());
+        let write = cluster.begin_write(dead, block, "tuesday");
+        assert!(cluster.stalls(write));
+        give_up(&mut cluster, dead);
+
+        let clone = snapshot_without_gateway(&mut cluster, dead, block, io);
+        let in_snapshot = read_elsewhere(&mut cluster, clone);
+        let guest = cluster.reconnect(dead, "web-1").unwrap();
+        assert_eq!(cluster.read(guest, block), in_snapshot, "the write landed after the snapshot");
+    }
+}
+
 #[test]
 fn a_broken_connection_s_write_does_not_land_after_a_snapshot_that_has_been_removed_again() {
     let (mut cluster, broken, block) = monday(Sim::new());
