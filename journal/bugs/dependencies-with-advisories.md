@@ -21,3 +21,11 @@ None.
 ## Test
 
 None.
+
+## Attack
+
+By someone who had not written the fix, from the sources of the locked versions. The lock file has one `lru`, 0.19.4, and its changelog lists the fix.
+
+`raft` 0.7 does decode protobuf, in one place: the entries of a proposal that are marked as a change of voters. No peer can reach that. `RaftKind` has no proposal, and every entry that the library is given is an ordinary one with no data.
+
+The advisory database was not at hand, so its check was not repeated. Nothing in CI would notice a new advisory.

@@ -22,3 +22,11 @@ A node that is started by hand is found only if its program has the recorded fil
 ## Test
 
 `the_arguments_of_other_programs_are_not_read`.
+
+## Attack
+
+By someone who had not written the fix, by reading. A process that `dev` has launched is found by its recorded id, and otherwise by a name that the manifest has, so none is lost. A name of over 15 bytes is cut as the kernel cuts it.
+
+- The arguments of every other cluster's Paddock processes are still read, and the tests run hundreds. They do not hold that lock as a compiler does, but nothing bounds the wait.
+- The cause is still only inferred, and the test shows the filter, not that a restart is quick.
+- The test could fail beside a second run of itself, since the table keeps one process for each list of arguments. It now looks for its arguments, and not for its id.

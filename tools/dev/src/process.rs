@@ -177,13 +177,10 @@ mod tests {
     #[test]
     fn the_arguments_of_other_programs_are_not_read() {
         let this_test = std::env::current_exe().unwrap();
-        let has_this_test = |program: &str| {
-            ProcessTable::read([program].into_iter())
-                .0
-                .values()
-                .any(|&pid| pid == std::process::id().cast_signed())
-        };
-        assert!(has_this_test(this_test.to_str().unwrap()));
-        assert!(!has_this_test("/usr/bin/paddock"));
+        let table = |program: &str| ProcessTable::read([program].into_iter()).0;
+        let arguments = Vec::from_iter(std::env::args().skip(1).flat_map(|it| (it + "\0").into_bytes()));
+        // Another run of this test may have the same arguments, and take this one's place in the table.
+        assert!(table(this_test.to_str().unwrap()).contains_key(&arguments));
+        assert!(table("/usr/bin/paddock").values().all(|&pid| pid != std::process::id().cast_signed()));
     }
 }
