@@ -141,7 +141,7 @@ None of these tests was changed.
 | `a_guest_migrates_there_and_back_*`, `a_small_month_*`, `no_request_in_a_vhost_user_queue_*` | Each missed a bound on time once, under a load average of 130 on 32 cores. | Taken for a lack of CPU; not proved. They passed in the next run. |
 | `a_gateway_that_is_stopped_and_started_*`, and the same for `killed` | A gateway took over a second to start, so QEMU's second try came too early, and its third after 3 s. That happened in 4 of about 270 runs, all beside builds or seeds. | Most likely [`paddock dev` waited for a compiler](bugs/dev-waits-for-other-programs.md), which is fixed. |
 | `a_small_month_*`, `hostile_clients_neither_exhaust_*` | Each missed a bound on time once more, under a load average of over 200. | Taken for a lack of CPU; not proved. |
-| `a_guest_migrates_there_and_back_*` | It failed twice more under load, and both messages were lost. 61 further loaded runs passed. | Not found. Its bound of 200 ms is suspected. |
+| `a_guest_migrates_there_and_back_*` | It failed twice more under load, and both messages were lost. 61 further loaded runs passed. | Its bound of 200 ms [counted the wait for a processor](changed-tests/vhost-and-migration.md#bounds-on-pauses). |
 | `an_import_that_loses_its_terminal_*` | The import outlived its `SIGHUP`, once. | That run of the tests had been started under `nohup`, so the import inherited an ignored `SIGHUP`. |
 | Any | Two clusters got the same addresses, once. | The subnet's lock ended before the nodes listened. It is now held, and has no test. |
 | `a_paused_gateway_that_wakes_*` | The paused gateway vanished, once. | Not found. `paddock dev` now logs the signal that ended a process. |

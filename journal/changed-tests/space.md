@@ -28,5 +28,6 @@ The other changes above came later, from that reviewer. A second one read them, 
 
 - **The vhost-user test** was wrong: the load's count of stalled disks only rises. Its new wait finds a lost request however soon the next gateway would take it up, which is stricter. **It is weaker in that no stall is bounded below two minutes,**
   where the old one failed at a second, if only by accident. The wait could pass idly if a thread of the load got no turn for 100 ms. Only every other restart is followed by it, but there are twice as many.
+  The bound of a second [is back](vhost-and-migration.md#bounds-on-pauses).
 - **The event log that waits for space** is as strict. The case with a ballast has a test of its own.
 - **The read in another queue** is as strict, and now also shows that other reads go on. Its one second of silence can pass idly on a slow machine, but cannot fail for that.

@@ -6,6 +6,7 @@ mod attaching;
 mod bench;
 mod cleanup;
 mod copies;
+mod cpu_waits;
 mod dev;
 mod documents;
 mod embedded;

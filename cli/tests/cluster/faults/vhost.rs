@@ -3,14 +3,19 @@
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
+use std::{mem, process};
 
 use paddock_load::{Area, Disks, Load, Pace, Workload};
 
 use super::{DISKS, crowded};
+use crate::cpu_waits::CpuWaits;
 use crate::isolation::in_own_process;
 use crate::nbd::raw::{READ, WRITE, request};
 use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, until};
 use crate::vhost::bridge;
+
+/// How long a request may wait, including its gateway's restart.
+const MAX_STALL: Duration = Duration::from_secs(1);
 
 #[test]
 fn a_vhost_user_guest_only_waits_while_nodes_and_its_gateway_are_killed_and_paused() {
@@ -62,18 +67,39 @@ fn no_request_in_a_vhost_user_queue_is_lost_or_answered_twice_however_often_the_
         let load = disks.start(&Workload { pace: Pace::Peak, ..crowded() }).unwrap();
 
         let restart = || rig.kill(&["g1"]).and_then(|()| rig.start(&["g1"])).unwrap();
-        for _ in 0..10 {
-            keeps_writing(&load);
-            restart();
-            keeps_writing(&load);
-            restart();
-            // Otherwise the next gateway could take up a request that this one has overlooked.
-            answers_all_that_is_due(&load);
-        }
+        stalls_only_briefly(&rig, &load, || {
+            for _ in 0..10 {
+                keeps_writing(&load);
+                restart();
+                keeps_writing(&load);
+                restart();
+                // Otherwise the next gateway could take up a request that this one has overlooked.
+                answers_all_that_is_due(&load);
+            }
+        });
 
         load.stop().assert_clean();
         rig.read_back_from_every_pair(&mut disks);
     });
+}
+
+/// No request waits for longer than [`MAX_STALL`] while `work` runs, unless for a processor.
+fn stalls_only_briefly(rig: &Rig, load: &Load<'_>, work: impl FnOnce() + Send) {
+    let (mut stalls, mut longest, mut looked_at) = (Vec::new(), load.report().longest_stall, Instant::now());
+    let note_stall = || {
+        let (since, stall) = (mem::replace(&mut looked_at, Instant::now()), load.report().longest_stall);
+        if mem::replace(&mut longest, stall) < stall {
+            stalls.push((since - stall, Instant::now(), stall));
+        }
+    };
+    let cpu_waits = CpuWaits::during(rig, process::id(), note_stall, work);
+    for (start, end, stall) in stalls {
+        let excused = cpu_waits.between(start, end);
+        assert!(
+            stall < MAX_STALL + excused,
+            "a request waited {stall:?}, and {excused:?} of that for the CPU"
+        );
+    }
 }
 
 /// Waits until no request that is due by now is still unanswered.

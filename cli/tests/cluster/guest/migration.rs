@@ -10,9 +10,12 @@ use serde_json::{Value, json};
 
 use super::monitor::Monitor;
 use super::{DISKS, Guest, check_root, cluster_with_images, nbd_disks, vhost_disks};
+use crate::cpu_waits::CpuWaits;
 use crate::rig::{Rig, WAIT_TIMEOUT, options, until};
 
 const MAX_PAUSE: Duration = Duration::from_millis(200);
+/// On a very busy machine the guest always waits for a processor, which excuses any pause. A wait for an election must still show.
+const MAX_EXCUSED: Duration = Duration::from_millis(800);
 
 #[test]
 fn a_guest_migrates_there_and_back_while_it_writes_and_the_old_side_never_writes_again() {
@@ -57,19 +60,29 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
     source.guest.keeps_working();
 
     source.monitor.ask("migrate-set-parameters", &json!({ "max-bandwidth": 1u64 << 34 }));
-    source.monitor.ask("migrate", &json!({ "uri": stream }));
-    until("QEMU has moved the guest", || {
-        let migration = source.monitor.ask("query-migrate", &json!({}));
-        assert!(migration["status"] != "failed", "{migration}");
-        migration["status"] == "completed"
-    });
-    destination.guest.keeps_working();
+    let cpu_waits = CpuWaits::during(
+        rig,
+        destination.guest.qemu.id(),
+        || (),
+        || {
+            source.monitor.ask("migrate", &json!({ "uri": stream }));
+            until("QEMU has moved the guest", || {
+                let migration = source.monitor.ask("query-migrate", &json!({}));
+                assert!(migration["status"] != "failed", "{migration}");
+                migration["status"] == "completed"
+            });
+            destination.guest.keeps_working();
+        },
+    );
 
     // The handover is part of the destination's first write, so the slowest write bounds it.
     if is_timed {
         let pause = destination.slowest_write();
-        println!("moving to {to}, no write took longer than {pause:?}");
-        assert!(pause <= MAX_PAUSE, "a write took up to {pause:?}");
+        let excused = cpu_waits.most_within(pause).min(MAX_EXCUSED);
+        println!(
+            "moving to {to}, no write took longer than {pause:?}, with up to {excused:?} of waiting for the CPU"
+        );
+        assert!(pause <= MAX_PAUSE + excused, "a write took up to {pause:?}");
     }
     assert!(matches!(straggler.read(0, 4096), Err(Error::Failed(Errno::IO))));
     // Were this to land, it would destroy the superblock.

@@ -1,6 +1,7 @@
 //! Reads at a migration's destination agree with each other before it has the disk, whatever the source does.
 
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use paddock_gateway::{IoError, WaitReason};
 use paddock_known_issue::expect_failure;
@@ -9,7 +10,7 @@ use paddock_sim::story::{Block, Cluster, Ending, Guest, Interception, Sim, Threa
 use paddock_wire::ReplyBody;
 
 use crate::ownership::monday_over_tcp;
-use crate::{MOMENT, minutes, monday, orphan_tuesday};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 /// Names the second gateway as the destination, and opens the disk there.
 fn open_at_destination(cluster: &mut Cluster, block: Block) -> Guest {
@@ -474,6 +475,25 @@ fn a_disk_is_not_clean_while_a_partial_write_is_undoing_an_orphan_that_has_sprea
     assert!(cluster.finish(write).is_ok());
     cluster.wait_until(|cluster| cluster.is_clean(half));
     assert_eq!(cluster.read(guest, half), "monday");
+}
+
+/// The simulator's clock is the same on a busy machine, unlike that of the test with a real guest.
+#[test]
+fn a_guest_s_first_write_after_it_has_moved_takes_at_most_200_ms_even_with_a_node_stopped() {
+    for stopped in [None, Some(0), Some(1), Some(2)] {
+        let (mut cluster, source, block) = monday(seven_nodes());
+        if let Some(replica) = stopped {
+            cluster.stop(cluster.replicas(block)[replica], Ending::Goodbye);
+            cluster.run_for(cluster.lease() * 2);
+        }
+        let destination = open_at_destination(&mut cluster, block);
+        cluster.write(source, block, "tuesday");
+
+        let began = cluster.age();
+        cluster.write(destination, block, "wednesday");
+        let pause = cluster.age() - began;
+        assert!(pause <= Duration::from_millis(200), "the write took {pause:?}");
+    }
 }
 
 #[test]
