@@ -29,3 +29,12 @@ and beside a guest whose 4 KiB writes all miss the node. All 24 runs caught up, 
 
 By reading, a prompt refusal or a small page does widen the window, which all sources share. But the pages that it then admits queue up, and make those answers slow too.
 That does not hold for a second source behind a fast link, which could hide a starved one for as long as it has pages to send. That was not staged, since the simulator limits only a node's whole link.
+
+## Attack
+
+The story fails if overtaken pages neither narrow the window nor count. Without the slow start of pages, `a_resync_gets_on_beside_a_rebalance_although_one_page_takes_longer_than_two_leases` fails.
+
+**Fresh seeds found that the reported round trip could be far too long,** which stalled moves: [lost pages counted as slow ones](lost-queries-count-as-slow.md), and [one pause was remembered for too long](one-pause-slows-recovery-for-long.md). Both are fixed.
+
+By reading only: prompt refusals and pages of one block widen the window for pages as full ones do, and it does not narrow while it is idle. So one flight over a slow link can still be 8 MiB, and be wasted.
+Each wasted page narrows the window again, so that delays a resync, and does not stop it.

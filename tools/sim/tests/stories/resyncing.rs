@@ -319,3 +319,34 @@ fn a_catch_up_whose_every_page_is_overtaken_ends_although_small_queries_are_answ
     });
     assert!(has_caught_up, "the catch-up has taken three times as long as its link needs");
 }
+
+#[test]
+fn pages_that_were_lost_for_long_do_not_slow_down_the_moves_after_them() {
+    let sim = Sim::new().nodes(4).tune(|it| it.consensus.balancer.max_moves = 1);
+    let mut cluster = sim.auditing_one_write_in(1000).start();
+    let busy = cluster.create_disk_of("busy", 1 << 40);
+    let (late, _) = miss_writes_behind_a_slow_link(&mut cluster, 1 << 30);
+    let intercept_pages =
+        |cluster: &mut Cluster| cluster.intercept(Traffic::ResyncData, &cluster.nodes_but(&[late]), &[late]);
+    let mut pages = intercept_pages(&mut cluster);
+    cluster.start(late);
+    let disk = cluster.disk(busy).id;
+    // Three pages in a row are lost for a minute, across an epoch. The next repeat of each is answered at once.
+    for objects in 1..=3 {
+        cluster.wait_until(|cluster| cluster.has_intercepted(pages));
+        cluster.command(Command::GrowDisk { disk, size: (1 << 40) + objects * OBJECT_BYTES });
+        cluster.run_for(minutes(1));
+        cluster.lose(pages);
+        let repeated = intercept_pages(&mut cluster);
+        cluster.wait_until(|cluster| cluster.has_intercepted(repeated));
+        cluster.release(repeated);
+        pages = intercept_pages(&mut cluster);
+    }
+    cluster.release(pages);
+    cluster.wait_until(|cluster| cluster.member(late).state == MemberState::Up);
+
+    let epoch = cluster.state().epoch();
+    cluster.command(Command::SetWeight { node: cluster.id(late), weight: 1000 });
+    let has_moved = |cluster: &Cluster| cluster.state().epoch().0 > epoch.0 + 4;
+    assert!(cluster.comes_within(Duration::from_secs(20), has_moved), "the moves wait for long gaps");
+}
