@@ -14,6 +14,9 @@ use crate::codec::{budget, size_of};
 
 /// How many proposals a process sends ahead of their outcomes.
 pub const MAX_IN_FLIGHT: usize = 1024;
+/// The same after a snapshot that finds more open. It doubles with each proposal that the process sees in the log, or
+/// abandons.
+const IN_FLIGHT_AFTER_SNAPSHOT: usize = 8;
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_RETRY_TIMEOUT: Duration = Duration::from_millis(600);
 
@@ -24,6 +27,7 @@ pub(crate) struct Proposer {
     sent: BTreeMap<ProposalId, (Time, Event)>,
     /// The checksums of the events in `unsent` and `sent`.
     open: BTreeSet<u128>,
+    max_in_flight: usize,
     retry_timeout: Duration,
     retry_at: Time,
     retries: usize,
@@ -44,6 +48,7 @@ impl Proposer {
             unsent,
             sent,
             open,
+            max_in_flight: MAX_IN_FLIGHT,
             retry_timeout: MIN_RETRY_TIMEOUT,
             retry_at: Time::NEVER,
             retries: 0,
@@ -72,6 +77,7 @@ impl Proposer {
     /// A proposal has been applied. Returns whether it was one of this process's. The event is compared too,
     /// because a gateway can guess an id and propose something else under it.
     pub(crate) fn ordered(&mut self, Proposal { id, event }: &Proposal) -> bool {
+        self.max_in_flight = MAX_IN_FLIGHT.min(self.max_in_flight * 2);
         let was_open = self.sent.get(id).is_some_and(|(_, sent)| sent == event);
         if was_open {
             self.sent.remove(id);
@@ -86,7 +92,8 @@ impl Proposer {
 
     /// Takes out the commands whose outcomes a snapshot's state remembers, and returns those outcomes. If the
     /// commands were sent again they would move the log on, and enough of them would make this process need
-    /// the next snapshot, for ever.
+    /// the next snapshot, for ever. Other events have no remembered outcomes, so only a few are sent until the process
+    /// follows the log again.
     pub(crate) fn settle(&mut self, state: &State) -> Vec<(ProposalId, Outcome)> {
         self.resend_all();
         let mut settled = Vec::new();
@@ -98,6 +105,9 @@ impl Proposer {
             }
             true
         });
+        if self.unsent.len() > IN_FLIGHT_AFTER_SNAPSHOT {
+            self.max_in_flight = IN_FLIGHT_AFTER_SNAPSHOT;
+        }
         settled
     }
 
@@ -106,6 +116,7 @@ impl Proposer {
     pub(crate) fn abandon(&mut self, now: Time, is_void: impl Fn(&Event) -> bool) {
         if now >= self.retry_at {
             for (_, (_, event)) in self.sent.extract_if(.., |_, (_, event)| is_void(event)) {
+                self.max_in_flight = MAX_IN_FLIGHT.min(self.max_in_flight * 2);
                 self.open.remove(&checksum(&event));
             }
         }
@@ -136,7 +147,7 @@ impl Proposer {
             self.retry_at =
                 self.sent.values().map(|(at, _)| *at + self.retry_timeout).min().unwrap_or(Time::NEVER);
         }
-        let free = MAX_IN_FLIGHT.saturating_sub(self.sent.len()).min(self.unsent.len());
+        let free = self.max_in_flight.saturating_sub(self.sent.len()).min(self.unsent.len());
         let new: Vec<_> = self.unsent.drain(..free).collect();
         for Proposal { id, event } in &new {
             self.sent.insert(*id, (now, event.clone()));
@@ -190,5 +201,30 @@ impl ProposalIds {
     /// Whether this very process drew the id, and not an earlier start of it.
     pub fn is_own(&self, id: ProposalId) -> bool {
         id.0 >> 64 == u128::from(self.session.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_membership::Settings;
+
+    use super::*;
+
+    #[test]
+    fn a_process_that_has_loaded_a_snapshot_does_not_move_the_log_on_faster_than_it_follows() {
+        let (mut proposer, mut ids) = (Proposer::new(usize::MAX), ProposalIds::new(Session(1)));
+        let poll = |proposer: &mut Proposer| {
+            Vec::from_iter(proposer.poll(Time::ZERO).into_iter().flat_map(|batch| batch.proposals))
+        };
+        for _ in 0..300 {
+            proposer.propose(Proposal { id: ids.draw(), event: Event::Barrier });
+        }
+        assert_eq!(poll(&mut proposer).len(), 300);
+
+        assert_eq!(proposer.settle(&State::genesis(Settings::default())), []);
+        let first = poll(&mut proposer);
+        assert_eq!(first.len(), IN_FLIGHT_AFTER_SNAPSHOT);
+        assert!(first.iter().all(|proposal| proposer.ordered(proposal)));
+        assert_eq!(poll(&mut proposer).len(), 300 - first.len());
     }
 }
