@@ -12,6 +12,7 @@ Nodes trust one another, and a node that has not heard of a revocation trusts it
 ## Fix
 
 - **A node that starts asks its contacts who is revoked,** as a gateway does, before it opens its port. A revoked node could otherwise be quicker than the log, even with no fault in the network.
+  It heeds only what two agree on. A revoked contact could otherwise accuse all the others, as it could in the first version of this fix.
 - **A boot that one voter names to another is hearsay.** It is neither saved nor passed on, and the next revocation that its receiver applies ends it. That is safe, since every majority has a voter that has
   the boot from the node itself, and names it again. A candidate or leader that forgets hearsay steps down. A leader has applied every revocation before it logs a boot.
 - **A node cannot claim a later credential than its link has shown.** So its own boot cannot outrank its successor's.
@@ -20,7 +21,7 @@ Nodes trust one another, and a node that has not heard of a revocation trusts it
 
 ## What remains
 
-A revoked node can still call false entries or a false snapshot committed, or give false entries the ids of true ones. It can also lie about blocks. It needs a node or gateway that missed the revocation while it was paused or cut off, or a node that started while no contact
+A revoked node can still call false entries or a false snapshot committed, or give false entries the ids of true ones. It can also lie about blocks. It needs a node or gateway that missed the revocation while it was paused or cut off, or a node that started while no two contacts
 that knew answered within a second.
 
 No rule can keep that node from believing it. Take a second run in which nobody is revoked, and the sender is honest, and the only node in reach. The receiver has the same drive, and gets the same bytes. It must install them there: with three voters, the two may be
@@ -33,13 +34,13 @@ The operator has two ways out. A node that is given another's `revoked-` file be
 
 ## Cost
 
-A node's start takes a few more handshakes, and up to a second if fewer than two contacts answer while another is silent. A revoked contact that answers then can make the node refuse others until its next start.
+A node's start takes a few more handshakes, and up to a second if fewer than two contacts answer while another is silent.
 An election just after a revocation may wait for its candidate to fetch that. A node whose credential is replaced by one with a lower serial must be restarted.
 
 ## Test
 
 In the consensus tests, `a_revoked_node_does_not_shut_voters_out_by_way_of_one_that_never_heard_of_the_revocation`, `false_boots_stop_no_voter_and_no_lease_and_end_once_their_receiver_has_heard_of_the_revocation`,
 `a_voter_is_not_elected_for_entries_that_a_revoked_node_gave_it` and `a_revoked_node_does_not_use_up_the_terms_by_way_of_a_voter_that_is_behind`.
-With real processes, `a_node_that_starts_does_not_follow_a_node_that_was_revoked_while_it_was_down`, `a_node_that_claims_a_later_credential_than_it_has_is_hung_up_on` and
+With real processes, `a_node_that_starts_does_not_follow_a_node_that_was_revoked_while_it_was_down`, `a_revoked_contact_does_not_turn_a_node_that_starts_against_the_others`, `a_node_that_claims_a_later_credential_than_it_has_is_hung_up_on` and
 `a_node_that_is_given_the_list_of_revoked_nodes_refuses_them_although_it_starts_alone`.
 What remains is in `a_voter_that_is_behind_installs_no_entry_that_a_revoked_node_calls_committed`, which is expected to fail.

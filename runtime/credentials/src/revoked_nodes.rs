@@ -112,6 +112,11 @@ impl RevokedNodes {
         saved
     }
 
+    /// Stops heeding what only one node has said.
+    pub fn forget_accusations(&self) {
+        self.accused().clear();
+    }
+
     /// Returns the lines for what was new. Each begins with a line break, which ends any line that was torn.
     fn merge(&self, nodes: &[RevokedNode]) -> String {
         let (mut known, mut lines) = (self.nodes(), String::new());

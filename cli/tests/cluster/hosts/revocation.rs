@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Health, Status};
-use paddock_credentials::{Authority, Credential, Role, Serial};
+use paddock_credentials::{Authority, Credential, RevokedNode, Role, Serial};
 use paddock_daemon::Config;
 use paddock_known_issue::expect_failure;
 use paddock_net::Lane;
@@ -543,6 +543,39 @@ fn a_node_that_starts_does_not_follow_a_node_that_was_revoked_while_it_was_down(
 
         let was_answered_late = site.log("n3")[logged..].contains("no two contacts have agreed");
         assert!(was_answered_late || !impostor.is_followed.load(Ordering::SeqCst), "it has followed n4");
+    });
+}
+
+#[test]
+fn a_revoked_contact_does_not_turn_a_node_that_starts_against_the_others() {
+    in_own_process(|| {
+        let mut site = revoke_n4_while_n3_is_down();
+        let (file, address) = (site.path("n3/node.toml"), site.address("n4"));
+        Config { contacts: vec![address], ..Config::load(&file).unwrap() }.save(&file).unwrap();
+        let mut tls = Credential::load(&site.path("n4/node.pem")).unwrap().open_server_config();
+        tls.alpn_protocols = vec![b"paddock/revoked/1".to_vec()];
+        let listener = TcpListener::bind(address).unwrap();
+        let accuse = |name: &str| RevokedNode { name: name.to_owned(), through: u64::MAX, min_basis: 0 };
+        let no_voters = Vec::<SocketAddr>::new();
+        let answer = postcard::to_stdvec(&(Vec::from(["n1", "n2", "n5"].map(accuse)), no_voters)).unwrap();
+
+        site.start("node", "n3");
+        // The other nodes dial this address too, for other protocols.
+        let (tls, may_yet_ask) =
+            (Arc::new(tls), |_: &TcpStream| site.log("n3").matches("node n3 has started").count() < 2);
+        for socket in listener.incoming().flatten().take_while(may_yet_ask) {
+            socket.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+            let mut stream = StreamOwned::new(ServerConnection::new(tls.clone()).unwrap(), socket);
+            if stream.write_all(&answer).is_ok() {
+                stream.conn.send_close_notify();
+                _ = stream.flush();
+                _ = stream.read(&mut [0]);
+                break;
+            }
+        }
+        drop(listener);
+
+        until("n3 is back", || site.status().nodes.away == 1);
     });
 }
 
