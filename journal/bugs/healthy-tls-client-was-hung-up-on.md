@@ -22,5 +22,6 @@ See that rule.
 
 ## Attack
 
-The test cannot fail on this code, which has no prober to put back. Its script makes the same copies, 30 times where the test makes 20: on the old program 10 of them failed, and on the new none.
+This code has no prober to put back, so the test was run on the commit before the fix. It failed there three times of three, each time because the gateway hung up.
+Its script makes the same copies, 30 times where the test makes 20: on the old program 10 of them failed, and on the new none.
 The test also passes if writers are offered several connections again.

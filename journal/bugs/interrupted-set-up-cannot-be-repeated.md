@@ -24,3 +24,5 @@ None
 ## Attack
 
 By reading: `join` discards a draft too, and keys go only if they are the draft's cluster's. A repeated `init` left [a founder's first note](founder-without-notes-founds-again.md#attack) behind, which is fixed.
+
+With the draft left in place, `an_init_that_is_killed_at_any_of_its_syncs_can_be_repeated` fails. With the first note left, so does `an_init_that_is_repeated_removes_the_first_note_of_the_interrupted_one`.
