@@ -125,7 +125,7 @@ Of seeds 100,000,000 to 100,999,999, 47 failed. A seed means the same run only f
 
 ## 300,000 seeds at dff9497
 
-Of seeds 200,000,000 to 200,299,999, 13 failed. None of them has been diagnosed.
+Of seeds 200,000,000 to 200,299,999, 13 failed. 200265233 [was a bug, which is fixed](old-drives.md#a-failed-write-that-replaced-the-last-copy). 200170048 was never diagnosed, and the rule for old drives [has been replaced since](bugs/one-old-drive-gives-a-stale-read.md).
 
 | Failure | Seeds |
 | --- | --- |
@@ -177,28 +177,30 @@ A voter now keeps what it knew when the serving process ended. A voter that did 
 **Reads of other slots waited for a hung verifier (500368710).** Eight resyncs for waiting reads rightly needed the verifier, and took every session that the node allowed for reads.
 A ninth, with a prompt source, never began. The bound is now for each late source. Catch-ups of whole slots can still queue in that way, but a read does not wait for them.
 
-**Open: a gateway waits longer than it must (500441837, 500548359).** A gateway had seen a later watermark than a drive came back with, and so read from both other replicas, one of which the trial hung.
+**A gateway waited longer than it must (500441837, 500548359).** A gateway had seen a later watermark than a drive came back with, and so read from both other replicas, one of which the trial hung.
 We first let the trial excuse that wait. A reviewer found the excuse less strict than the check before it, and found that promise 7 does not require the wait, because the gateway's evidence guarded none of its disks.
-So we took the excuse out again, and such seeds still fail.
+So we took the excuse out again. Gateways have since stopped keeping evidence of an earlier process's drive, and the wait went with that.
 
-**Open: `EIO` for a corrupt orphan write (500137326).** After a blackout n1 and n2 were each other's verifiers, and n1 had no space to catch up. The only copy of an unacknowledged
+**`EIO` for a corrupt orphan write (500137326).** After a blackout n1 and n2 were each other's verifiers, and n1 had no space to catch up. The only copy of an unacknowledged
 write was corrupt on n3. An orphan is not undone while an unverified replica has not resynced, so the read failed. Promise 7 allows that during the wait for a verifier, but the check
 allows it only if the corrupt copy is the verifier's. With space, n1 would have been verified and the orphan undone, so the error can be avoided. A read could undo an orphan that is on no
-verifier of the unverified replica, but it would then return older data if that replica had acknowledged the write and lost it. We have changed neither the rule nor the check.
+verifier of the unverified replica, but it would then return older data if that replica had acknowledged the write and lost it. [It was fixed later](bugs/corrupt-orphan-fails-a-read.md).
 
 ## After the renaming, at e6a9d88
 
-Of seeds 600,000,000 to 600,199,999, none gave a wrong answer, and one failed: 600148922 got an `EIO` that no fault explains, after an accepted loss. It has not been diagnosed.
+Of seeds 600,000,000 to 600,199,999, none gave a wrong answer, and one failed: 600148922 got an `EIO` that no fault explains, after an accepted loss. The error was right, since wipes had erased all of that block's data. The check lost track of the block when a consistency check restamped it. It has no rule for that yet, so such a run may still fail it.
 
 The audit passed 115 of its 116 scenarios. `vhost_migrations_in_a_random_mix` failed, and its log was not kept. In 105 more runs it failed twice, each time with `DATA_LOST`.
-With seed 501 a node had rejoined before the voters that remembered it had answered, which [is fixed](old-drives.md). With seed 603 every voter had restarted and a node was wiped. That seems to be
-the wait that promise 7 describes, and it is open.
+With seed 501 a node had rejoined before the voters that remembered it had answered, which [is fixed](old-drives.md). With seed 603 every voter had restarted and a node was wiped. That
+[is fixed](bugs/one-empty-drive-and-restarts-need-an-operator.md).
 
 ## Two runs that do not end, at b919499
 
 Of seeds 700,000,000 to 700,079,999, none failed a check, but 700004415 and 700062612 had not ended after 25 s, while most seeds take under one. In both traces a gateway
 sends space reservations to full replicas at a very high rate. Both seeds pass at e6a9d88, and both still run on without the change to shadow extents. So either
-264c7af, fe4e034, bb6ceb7, 06bbb0f or 5c3cb7c causes this, or one of them changes the runs so that they meet an older fault. It is open.
+264c7af, fe4e034, bb6ceb7, 06bbb0f or 5c3cb7c causes this, or one of them changes the runs so that they meet an older fault.
+
+It was the latter. Both runs do end: [a read waited in a full cluster](bugs/reads-hang-beside-a-wiped-node-in-a-full-cluster.md), in pieces of one block, and the simulator checks the invariants of every piece at every turn.
 
 ## 15,000 seeds at 9870e01 and 00da9170
 
@@ -254,8 +256,8 @@ None of these runs gave a wrong answer beyond the limit of promise 7. The machin
 | 111000062 | Two replicas had only stamps, the third was wiped, and that called off the move whose incoming replica had the data. The check was wrong, and [the plan misled the operator](bugs/accept-loss-hides-blocks-without-data.md). |
 | 120005033 | [A migration's destination kept the disk for ever](bugs/destination-keeps-the-write-of-a-guest-that-ended.md). Fixed. |
 | 62 (`slow-resyncs`), while that aim was written | [Epochs starved a resync](bugs/small-answers-hide-a-starved-resync.md). Fixed. |
-| 45, 126000077 | [Repeats filled a slow link](bugs/repeats-fill-a-slow-link.md). Partly fixed, and open. The second was judged only by its message. |
-| 124000691 | The cluster converged just after its deadline. Its first moves took about ten leases each, and we have not found out why. Open. |
+| 45, 126000077 | [Repeats filled a slow link](bugs/repeats-fill-a-slow-link.md). Fixed. The second was judged only by its message. |
+| 124000691 | The cluster converged just after its deadline. Its first moves took about ten leases each, and we have not found out why. See [the replays](#replays-of-the-seeds-that-were-left-open). |
 
 Two more failures were seen on other trees, and not replayed: an `EIO` after two accepted losses (93000785 at dec5bb5f), and a wait for a hung verifier (9100270 with `absent-orphans`).
 
@@ -265,10 +267,45 @@ That was with a first draft, in which a link's two directions shared its rate, a
 
 ### Further seeds that failed while those fixes were attacked
 
-Each was seen on a tree between 86ed2edb and b05bedb4, and read from its trace. None gave a wrong answer. None has been replayed since the checks were mended, so all count as open.
+Each was seen on a tree between 86ed2edb and b05bedb4, and read from its trace. None gave a wrong answer. They were [replayed later](#replays-of-the-seeds-that-were-left-open).
 
 | Seed | Failure | What the trace suggests |
 | --- | --- | --- |
 | 9400014 | An `EIO` that no fault explains | A small store was rebuilt with stamps alone, and a second acceptance gave up the node with the last data. |
 | 26000063 (`absent-orphans`), 7200862 | I/O waited for a hung replica. | The trial began beside a copy that had yet to be rebuilt after an accepted loss. |
 | 77001187 | A stall | Moves still advanced every few seconds when the deadline came. |
+
+## Replays of the seeds that were left open
+
+A seed means the same run only for the same code, so a pass on later code does not show that a cause is gone. At d9d823ea only 77001187 and 126000077 still failed.
+
+| Seed | Diagnosis |
+| --- | --- |
+| 77001187 | A bug: [one pause slowed recovery down for two minutes](bugs/one-pause-slows-recovery-for-long.md). The seed passes with that fix. |
+| 126000077 (`steady-load`) | A bug: [repeats filled a slow link](bugs/repeats-fill-a-slow-link.md). The seed passes with that fix. |
+| 93000785 | Replayed at dec5bb5f, and the error is right. n2 and n3 had the data. The operator gave n3 up, n4 was full and rebuilt only the stamps, and then n2 was wiped. The check of that time did not follow data after an acceptance, and [has been mended](changed-tests/simulator.md). |
+| 124000691 | **Not diagnosed:** it was not replayed at d134146c. Its slow first moves look like those of 77001187 and 200018955. |
+| 9400014, 7200862, 26000063, 9100270 | **Not diagnosed** beyond the readings above, since nobody noted their exact trees. Those readings are of cases for which the checks have been mended. No test can show them, as they fail on no code that we have tried. |
+
+500137326, 500441837, 500548359, 600148922, 700004415, 700062612, 200170048 and 200265233 pass on the code with the first two fixes.
+
+## 20,160 seeds at d9d823ea
+
+From 200,000,000 on: 12,000 ordinary ones, 2,400 of `late-rollbacks`, and 120 to 900 of each other aim. None gave a wrong answer beyond the limit of promise 7: two lost a write from both drives. Three ordinary seeds failed.
+
+| Seed | Failure | Cause |
+| --- | --- | --- |
+| 200009341 | A voter never caught up. | [Its own events kept it loading snapshots](bugs/proposals-keep-a-node-loading-snapshots.md). Fixed. |
+| 200018955 | Moves were too slow. | [Lost pages counted as slow ones](bugs/lost-queries-count-as-slow.md). Fixed. |
+| 200028527 | The same | After the faults a node reported a round trip of 11.7 s for over a minute, as in the last seed. Its queries were not traced. |
+
+The fixes change those runs from the start, so each has a test of its own. While they were made, these seeds ran, and none failed:
+
+| Code | Seeds |
+| --- | --- |
+| With the cure for repeats, and [the narrower excuses](changed-tests/simulator.md#after-that-review) | 300 of `steady-load` from 126,000,000 |
+| And the fix for one pause | 800 ordinary from 210,000,000; 500 of `late-rollbacks` from 211,000,000; 400 of `every-fault` from 212,000,000 |
+| And a slow start that counts only what is in transit | 500 ordinary from 213,000,000; 300 of `steady-load` from 214,000,000 |
+| With every fix | 500 ordinary from 215,000,000 |
+
+211000083 took minutes, in a full cluster with slices of one block, as 700004415 did.
