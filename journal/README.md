@@ -60,6 +60,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
 | [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and formats? |
 | [The checks of the promises](promise-checks.md) | Which promises held against real processes, at which commit? |
+| [Contradictions](contradictions.md) | Where did the documents disagree, and what do they say now? |
 | [The simulator](simulator.md) | What did it find, and where was it wrong? |
 | [Guests that reconnect](reconnecting-guests.md) | Why did a million seeds miss that a reconnecting guest could overwrite its successor? |
 | [Seeds that nobody had run](fresh-seeds.md) | Was the simulator clean, or only used up? |

@@ -23,7 +23,9 @@ pub(crate) struct Show {}
 Example:
   ssh n4 reboot; sleep 60; paddock wait --timeout 10m
 
-Only what the nodes say after the call began counts, so a node that has just died fails it.")]
+Only what the nodes say after the call began counts, so a node that has just died fails it.
+It vouches for the writes from before the call. A gateway that keeps missing a node holds it up only
+until the nodes have compared their copies and the grace period has passed.")]
 pub(crate) struct Wait {
     /// Exit with code 7 after this long
     #[arg(long, default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]
