@@ -23,6 +23,7 @@ import backups  # noqa: F401 (it adds its scenarios)
 import combinations  # noqa: F401
 import corner_cases  # noqa: F401
 import extremes  # noqa: F401
+import host_faults  # noqa: F401
 import hostile  # noqa: F401
 import interface  # noqa: F401
 import last_resorts  # noqa: F401

@@ -410,13 +410,13 @@ def overlap_faults(t, amnesiac, spared, max_nodes, absences):
         if word == "join" and len(t.nodes()) < max_nodes and not busy:
             t.dev("add", "--nodes", 1)
         elif word == "forget" and amnesiac and amnesiac not in busy:
-            with t.down("kill", [amnesiac]):
+            with absences["kill"](t, [amnesiac]):
                 t.put_back(amnesiac) if random.random() < 0.5 else t.dev("wipe", amnesiac)
             amnesiac = None
-        elif word in ABSENCES and names and not busy & set(names):
+        elif word in absences and names and not busy & set(names):
             faults.append((set(names), ExitStack()))
             t.cleanups.push(faults[-1][1])
-            faults[-1][1].enter_context(ABSENCES[word](t, names))
+            faults[-1][1].enter_context(absences[word](t, names))
             busy |= set(names)
         time.sleep(random.choice((0, 0.2, 1, 2.5)))
         while faults and random.random() < 0.5:

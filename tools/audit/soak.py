@@ -132,7 +132,8 @@ def soak(trial, seconds, partitions):
         for word in ("reset", "lossy"):
             with ABSENCES[word](trial, ["g2"]):
                 pass
-    soaking = Soak(trial, seconds, ABSENCES if partitions else ("stop", "kill", "pause", "limp"))
+    words = ABSENCES if partitions else ("stop", "kill", "pause", "limp")
+    soaking = Soak(trial, seconds, {word: ABSENCES[word] for word in words})
     soaking.run()
     result = trial.end()
     soaking.give_everything_back()
