@@ -8,6 +8,9 @@ Two were changed after [the second](../promise-checks.md#after-the-second-batch-
 | `stale_guests_*` | A guest had only read at a migration's destination. The migration was cancelled, that gateway was killed, and the source opened the disk. The event log shows that this barred the destination, [as documented](../../docs/ownership.md#migration). The model knew only of sources that lose a disk. | A destination may be barred only if the guest was there, without a successor's write, at the cancellation. Any other unexpected bar still fails. |
 | `hostile_gateway` | It required a healthy status just after it had removed a snapshot. Status is now [degraded after a coalesce](../bugs/wait-passes-with-two-copies.md#cost) until the replicas have compared the disk. It named the node n1, and not the attacker. | At that moment the only exception allowed is `WRITES_MISSED` that does not name the attacker. Then `wait` must succeed, and the former assertion hold, while the attack goes on. |
 
+`sick_hosts_*` failed once while it was new (seed 8713). It had taken the descriptors from a node that was still starting. The node said that it could not open its store, and exited, and
+`paddock dev` restarts nothing. The shortage now begins once the process serves its metrics. The scenario still fails at `cdf07e0`, where a running node ended for that.
+
 The outside checker was always run unchanged first, and its failures are recorded as such. A ported copy then reached the checks that lie behind those failures.
 
 | Scenario | Why it was ported | Is the port as strict? |

@@ -146,10 +146,12 @@ class Cluster:
 
         until(f"{count} nodes are {state}", holds)
 
-    def metric(self, name, key):
+    def metrics(self, name):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        lines = opener.open(self[name]["metrics"], timeout=30).read().decode().splitlines()
-        return float(next(line for line in lines if line.startswith(key + " ")).split()[-1])
+        return opener.open(self[name]["metrics"], timeout=30).read().decode().splitlines()
+
+    def metric(self, name, key):
+        return float(next(line for line in self.metrics(name) if line.startswith(key + " ")).split()[-1])
 
     def resynced(self, reason, names):
         """How many bytes these nodes have received in resyncs for this reason."""

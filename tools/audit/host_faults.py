@@ -11,7 +11,7 @@ import resource
 import time
 from contextlib import ExitStack, contextmanager, suppress
 
-from cluster import in_background
+from cluster import in_background, retry
 from last_resorts import says
 from scenarios import ABSENCES, fault_round, overlap_faults, scenario, snapshots_of
 from vhost_scenarios import machines
@@ -27,12 +27,17 @@ def rebooted(t, names):
 
 @contextmanager
 def out_of_descriptors(t, names):
-    """The processes can open a file or a socket only after closing another."""
+    """The processes can open a file or a socket only after closing another.
+
+    They must have started first. One that cannot open its store says so and exits, and no service manager is here to try again.
+    """
 
     def restore(pid, limits):
         with suppress(ProcessLookupError):
             resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
 
+    for name in names:
+        retry(f"{name} has started", lambda: t.metrics(name))
     t.say("out of descriptors", *names)
     with ExitStack() as stack:
         for pid in [t[name]["pid"] for name in names]:
