@@ -32,6 +32,7 @@ import leaks
 import misplaced_files  # noqa: F401
 import operations  # noqa: F401
 import ownership  # noqa: F401
+import proxies  # noqa: F401
 import security  # noqa: F401
 import self_test
 import soak
