@@ -15,7 +15,7 @@ that, which must stay consistent with the ring at every instruction. We answer e
 the ring's used index is the record, stopping a queue never waits for I/O, and a replay only repeats requests that
 the guest has not had an answer to. The cost is that a slow request holds up its queue. It shows: with 64 writes in
 flight, p99 is 3.3 to 4.0 ms against NBD's 2.1 to 2.3, although the median is better. The record was not built;
-it is the next thing to try if that tail matters. A replay [needs one more number](bugs/repeated-vhost-write-comes-back.md), which fits in the ring too.
+it is the next thing to try if that tail matters. A replay [needs two more numbers](bugs/repeated-vhost-write-comes-back.md), which fit in the ring too.
 
 ## The folder is the configuration
 The protocol cannot name a disk, so each needs a socket. A list in the configuration file would need a reload for

@@ -24,24 +24,36 @@ One rule has replaced it: **no request is begun while it overlaps a write that h
 
 A mark in each request's element of the used ring was rejected. The answer overwrites it before the index moves, and a crash can come in between.
 
-## What remains
+### A queue that is yet to be started
 
 A hypervisor may enable one queue before it has started the next. QEMU 10.0 was seen not to. That it did until 7.2 is from memory of its history, and was not tried.
+A new gateway then could not tell a guest whose second queue has a begun write from one that uses a single queue, as firmware does.
 
-In one run the guest has a second queue with a begun write, and the hypervisor has yet to name it. In another the guest uses one queue, as firmware does. A new gateway has seen the same messages and the same ring in both, and must serve the second.
-The protocol's region for requests in flight could tell the two apart after a restart, but not after a migration, and not for a hypervisor that lacks it. It was not built.
-With such a hypervisor, a read must still see the first run: before the other queue is started, or by having been begun before the write.
+So each used ring now also notes how many other rings the guest uses. All are told of a ring when it is started, before it can begin a write. Nothing new is begun while fewer have been started than any of them notes.
+A driver clears its rings when it sets them up, so a guest that is reset waits for no queue of its earlier life.
+
+With event indices the count is in the high byte of the ring's flags, which such a driver has no reason to read. Without them a driver may compare the flags with zero, but must ignore `avail_event`. That then holds both numbers, a byte each.
+
+The protocol's region for requests in flight was rejected. It does not survive a migration, which repeats writes too, and a hypervisor may lack it.
 
 ## Cost
 
 A request that overlaps an unanswered write holds up its queue, where before only its answer waited. That includes a discard of bytes whose write waits for space. Guests' file systems do not send such requests.
 Each request costs one more store into the guest's memory, and a look-up among the unanswered writes. The time for that was not measured.
 
+The specification wants a device to keep the flags at zero if event indices are used, and for a guest with several queues this one does not. Of real drivers, only Linux's and libblkio's were tried.
+Without event indices, a queue has at most 255 requests under way. A hypervisor that starts fewer queues than before, with no reset between, is not served. Nor is a driver that leaves old bytes in a new used ring.
+
 ## Test
 
-`runtime/virtqueue/tests/repeated_writes.rs` has each of the four cases, a reset, starvation, and 2,000 random orders of requests, crashes and stops. What remains is an expected failure there.
-`a_read_is_not_answered_before_a_write_in_another_queue_that_a_new_gateway_would_repeat` has real processes.
+`runtime/virtqueue/tests/repeated_writes.rs` has each of the four cases, queues that are enabled one by one, a reset, starvation, and 4,000 random orders of requests, crashes, stops and starts.
+`a_read_is_not_answered_before_a_write_in_another_queue_that_a_new_gateway_would_repeat` has real processes, and so has `writes_of_one_sector_in_all_queues_are_answered_after_a_single_kick`.
 
 ## Attack
 
-The four cases were found by two readers of the first fix. Nobody else has tried to break the present one.
+The four cases were found by two readers of the first fix. A third attacked the rule that replaced it:
+
+- The queue that is yet to be started had been left open. It is closed as above, and the closing has had no attacker of its own. Without it, its test and the random orders fail.
+- No lost wake-up was found by reading. The test with a single kick was added. It also passes without the further turn after an answer, since the memory that is freed wakes the worker too.
+- By reading, a stale or hostile `avail_event` makes at most the queued requests pass for repeats, which can misorder only that guest's own overlapping requests. With event indices, the field never passes a request that the guest must still kick for.
+- The tests with a real QEMU guest on two queues pass, through restarts of the gateway and migrations.

@@ -5,6 +5,7 @@
 
 mod chain;
 mod dirty_log;
+mod notes;
 mod overlaps;
 mod request;
 mod ring;
@@ -12,7 +13,7 @@ mod ring;
 use std::sync::Arc;
 
 pub use dirty_log::DirtyLog;
-pub use overlaps::{Access, Overlaps, stop_ring};
+pub use overlaps::{Access, Overlaps, start_ring, stop_ring};
 pub use request::{MAX_ZERO_SECTORS, PART_BYTES, Request, SECTOR_BYTES};
 pub use ring::{MAX_SEGMENTS, Ring};
 use vm_memory::GuestMemoryMmap;

@@ -4,8 +4,8 @@
 //! nothing is written between two runs of a write, and the second cannot be told from the first.
 //!
 //! After a restart those writes are among the rings' [repeats](Ring::has_repeats). Nothing new is begun until all
-//! repeats have been, and a repeat itself never waits. For that the hypervisor must start all rings before it enables
-//! one, as QEMU does.
+//! repeats have been, and a repeat itself never waits. A hypervisor may enable one ring before it has started the next, so
+//! each ring notes how many there are, and nothing new is begun while one is missing either.
 //!
 //! A ring begins its requests in order. So a write that has been begun waits only for I/O that is under way, and the
 //! waits form no cycle.
@@ -17,7 +17,7 @@ use std::ops::Range;
 use paddock_gateway::Export;
 use virtio_queue::QueueT;
 
-use crate::{Memory, QueueError, Request, Ring};
+use crate::{DirtyLog, Memory, QueueError, Request, Ring};
 
 /// Which bytes of the disk a request reads or changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,7 +69,7 @@ impl Overlaps {
         index: usize,
         Access { bytes, writes }: &Access,
     ) -> bool {
-        if rings.iter().any(|ring| ring.borrow().has_repeats()) {
+        if rings.iter().any(|ring| ring.borrow().has_repeats()) || is_ring_missing(rings) {
             return !rings[index].borrow().has_repeats();
         }
         let overlaps = |other: &Range<u64>| other.start < bytes.end && bytes.start < other.end;
@@ -95,16 +95,32 @@ impl Overlaps {
         }
     }
 
-    /// Forgets the ring's writes below this number, which it has handed back, or will repeat after its stop. Returns
-    /// whether there were any.
-    pub fn forget_before(&mut self, ring: usize, number: u64) -> bool {
-        let Some(writes) = self.by_ring.get_mut(ring) else { return false };
-        let before = writes.len();
+    /// Forgets the ring's writes below this number, which it has handed back, or will repeat after its stop.
+    pub fn forget_before(&mut self, ring: usize, number: u64) {
+        let Some(writes) = self.by_ring.get_mut(ring) else { return };
         while let Some((_, start)) = writes.pop_front_if(|&mut (it, _)| it < number) {
             self.writes.remove(&start);
         }
-        writes.len() < before
     }
+}
+
+/// Whether the guest uses a ring that the hypervisor has yet to start, and that may have repeats.
+fn is_ring_missing(rings: &[impl Borrow<Ring>]) -> bool {
+    let siblings = rings.iter().filter_map(|ring| ring.borrow().siblings());
+    siblings.clone().max().is_some_and(|most| siblings.count() <= most.into())
+}
+
+/// [Starts](Ring::start) a ring. All rings note how many they are before this one can begin a write.
+pub fn start_ring(
+    rings: &mut [impl BorrowMut<Ring>],
+    index: usize,
+    memory: &Memory,
+    log: &DirtyLog,
+) -> Result<(), QueueError> {
+    rings[index].borrow_mut().start(memory)?;
+    let started = rings.iter().filter_map(|ring| ring.borrow().siblings()).count();
+    let siblings = u8::try_from(started - 1).expect("a device has at most 256 rings");
+    rings.iter_mut().try_for_each(|ring| ring.borrow_mut().record_siblings(siblings, memory, log))
 }
 
 /// [Stops](Ring::stop) a ring, whose repeats then hold up the others until it runs again. Unless it was the last: the
@@ -113,7 +129,7 @@ pub fn stop_ring(rings: &mut [impl BorrowMut<Ring>], index: usize) -> u16 {
     let finished = rings[index].borrow_mut().stop();
     if !rings.iter().any(|ring| ring.borrow().queue.ready()) {
         for ring in rings {
-            ring.borrow_mut().forget_repeats();
+            ring.borrow_mut().forget();
         }
     }
     finished

@@ -7,8 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use paddock_gateway::{Export, Io, Outcome};
-use paddock_known_issue::expect_failure;
-use paddock_virtqueue::{DirtyLog, Memory, Overlaps, PART_BYTES, Ring, SECTOR_BYTES, stop_ring};
+use paddock_virtqueue::{DirtyLog, Memory, Overlaps, PART_BYTES, Ring, SECTOR_BYTES, start_ring, stop_ring};
 use rand::prelude::*;
 use virtio_bindings::virtio_blk::{VIRTIO_BLK_T_IN, VIRTIO_BLK_T_OUT};
 use virtio_queue::QueueT;
@@ -21,7 +20,9 @@ const OLD: u8 = 1;
 const NEW: u8 = 2;
 const COMES_BACK: &str = "a write that was read and overwritten comes back";
 
-/// Where a queue's parts lie in its memory. Each of its requests has a buffer with a header, data and a status.
+/// Each queue has this much of the guest's memory.
+const QUEUE_BYTES: u32 = 10 << 20;
+/// Where a queue's parts lie in that. Each of its requests has a buffer with a header, data and a status.
 const AVAILABLE: u32 = 0x400;
 const USED: u32 = 0x800;
 const BUFFERS: [u64; 3] = [1 << 20, 4 << 20, 7 << 20];
@@ -30,13 +31,15 @@ const HEADER_BYTES: u32 = 16;
 /// The guest's side of a queue.
 struct GuestQueue {
     memory: Memory,
+    base: u32,
     queued: u16,
 }
 
 impl GuestQueue {
-    fn new() -> Self {
-        let memory = GuestMemoryMmap::from_ranges(&[(GuestAddress(0), 10 << 20)]).unwrap();
-        Self { memory: Arc::new(memory), queued: 0 }
+    /// Sets the queue up anew, as a driver does.
+    fn reset(&mut self) {
+        self.memory.write_slice(&[0; 0x1000], GuestAddress(self.base.into())).unwrap();
+        self.queued = 0;
     }
 
     /// Returns the address of the last byte that is read.
@@ -51,20 +54,20 @@ impl GuestQueue {
     /// Returns the address of the answer.
     fn queue(&mut self, kind: u32, offset: u64, data: &[u8], read_bytes: u32) -> u64 {
         let put = |at, parts: &[&[u8]]| self.memory.write_slice(&parts.concat(), GuestAddress(at)).unwrap();
-        let (head, buffer) = (self.queued * 2, BUFFERS[usize::from(self.queued)]);
+        let (head, buffer) = (self.queued * 2, u64::from(self.base) + BUFFERS[usize::from(self.queued)]);
         let sent_bytes = HEADER_BYTES + u32::try_from(data.len()).unwrap();
-        let (at, answer) = (u64::from(head) * 16, buffer + u64::from(sent_bytes));
+        let (at, answer) = (u64::from(self.base) + u64::from(head) * 16, buffer + u64::from(sent_bytes));
         put(buffer, &[&u64::from(kind).to_le_bytes(), &(offset / SECTOR_BYTES).to_le_bytes(), data]);
         put(at, &[&buffer.to_le_bytes(), &sent_bytes.to_le_bytes(), &[1, 0], &(head + 1).to_le_bytes()]);
         put(at + 16, &[&answer.to_le_bytes(), &(read_bytes + 1).to_le_bytes(), &[2, 0, 0, 0]]);
-        put(u64::from(AVAILABLE) + 4 + u64::from(self.queued) * 2, &[&head.to_le_bytes()]);
-        put(u64::from(AVAILABLE) + 2, &[&(self.queued + 1).to_le_bytes()]);
+        put(u64::from(self.base + AVAILABLE) + 4 + u64::from(self.queued) * 2, &[&head.to_le_bytes()]);
+        put(u64::from(self.base + AVAILABLE) + 2, &[&(self.queued + 1).to_le_bytes()]);
         self.queued += 1;
         answer
     }
 
     fn is_answered(&self) -> bool {
-        self.memory.read_obj::<u16>(GuestAddress(u64::from(USED) + 2)).unwrap() == self.queued
+        self.memory.read_obj::<u16>(GuestAddress(u64::from(self.base + USED) + 2)).unwrap() == self.queued
     }
 }
 
@@ -73,6 +76,7 @@ struct Scene {
     queues: [GuestQueue; 2],
     /// What the target sector has held, oldest first. The rest of the disk is zeroes.
     history: Vec<u8>,
+    has_event_indices: bool,
     gateway: Gateway,
 }
 
@@ -88,13 +92,18 @@ type Begun = (usize, u64, Io);
 
 impl Scene {
     fn new() -> Self {
-        let queues = [GuestQueue::new(), GuestQueue::new()];
-        let mut scene = Self { queues, history: vec![0], gateway: Gateway::default() };
+        Self::with_event_indices(true)
+    }
+
+    fn with_event_indices(has_event_indices: bool) -> Self {
+        let ranges = [(GuestAddress(0), 2 * QUEUE_BYTES as usize)];
+        let memory = Arc::new(GuestMemoryMmap::from_ranges(&ranges).unwrap());
+        let queues = [0, QUEUE_BYTES].map(|base| GuestQueue { memory: memory.clone(), base, queued: 0 });
+        let mut scene = Self { queues, history: vec![0], has_event_indices, gateway: Gateway::default() };
         scene.restart_gateway();
         scene
     }
 
-    /// As QEMU does, this starts both queues before it enables either.
     fn restart_gateway(&mut self) {
         self.gateway = Gateway::default();
         self.start(0);
@@ -102,12 +111,14 @@ impl Scene {
     }
 
     fn start(&mut self, queue: usize) {
-        let ring = &mut self.gateway.rings[queue];
+        let (ring, GuestQueue { memory, base, .. }) = (&mut self.gateway.rings[queue], &self.queues[queue]);
         ring.queue.set_size(16);
-        ring.queue.set_avail_ring_address(Some(AVAILABLE), None);
-        ring.queue.set_used_ring_address(Some(USED), None);
+        ring.queue.set_desc_table_address(Some(*base), None);
+        ring.queue.set_avail_ring_address(Some(base + AVAILABLE), None);
+        ring.queue.set_used_ring_address(Some(base + USED), None);
+        ring.queue.set_event_idx(self.has_event_indices);
         ring.enabled = true;
-        ring.start(&self.queues[queue].memory).unwrap();
+        start_ring(&mut self.gateway.rings, queue, memory, &DirtyLog::default()).unwrap();
     }
 
     fn stop(&mut self, queue: usize) {
@@ -249,32 +260,49 @@ fn a_repeated_write_does_not_come_back_although_a_new_gateway_serves_another_que
     assert!(!scene.loses_an_overwrite_after(read), "{COMES_BACK}");
 }
 
-/// The gateway cannot tell this from a guest that has only one queue.
+/// A migration's destination is a new gateway too.
 #[test]
 fn a_repeated_write_does_not_come_back_although_the_hypervisor_enables_one_queue_before_it_starts_the_other()
 {
-    let mut scene = Scene::new();
+    let kill: fn(&mut Scene) = |scene| scene.gateway = Gateway::default();
+    let pause: fn(&mut Scene) = |scene| (0..2).for_each(|queue| scene.stop(queue));
+    for (interrupt, has_event_indices) in [(kill, true), (kill, false), (pause, true), (pause, false)] {
+        let mut scene = Scene::with_event_indices(has_event_indices);
+        scene.write_behind_a_slow_request();
+        scene.serve(1);
+        interrupt(&mut scene);
+        scene.start(1);
+        let read = scene.queues[1].read(TARGET, 512);
+        scene.serve(1);
+        assert!(!scene.loses_an_overwrite_after(read), "{COMES_BACK}");
+    }
+}
+
+/// Such a driver may kick only if they are zero.
+#[test]
+fn the_flags_of_a_used_ring_stay_zero_without_event_indices() {
+    let mut scene = Scene::with_event_indices(false);
     scene.write_behind_a_slow_request();
-    scene.gateway = Gateway::default();
-    scene.start(1);
-    let read = scene.queues[1].read(TARGET, 512);
-    scene.serve(1);
-    let is_lost = scene.loses_an_overwrite_after(read);
-    expect_failure(COMES_BACK, || assert!(!is_lost, "{COMES_BACK}"));
+    for GuestQueue { memory, base, .. } in &scene.queues {
+        assert_eq!(memory.read_obj::<u16>(GuestAddress((base + USED).into())).unwrap(), 0);
+    }
 }
 
 /// Its firmware uses only one queue.
 #[test]
 fn a_guest_that_is_reset_does_not_wait_for_a_queue_that_it_never_starts_again() {
-    let mut scene = Scene::new();
-    scene.write_behind_a_slow_request();
-    scene.stop(0);
-    scene.stop(1);
+    for has_event_indices in [true, false] {
+        let mut scene = Scene::with_event_indices(has_event_indices);
+        scene.write_behind_a_slow_request();
+        scene.stop(0);
+        scene.stop(1);
 
-    scene.start(1);
-    scene.queues[1].write(NEW);
-    scene.serve(1);
-    assert!(scene.queues[1].is_answered());
+        scene.queues[1].reset();
+        scene.start(1);
+        scene.queues[1].write(NEW);
+        scene.serve(1);
+        assert!(scene.queues[1].is_answered());
+    }
 }
 
 #[test]
@@ -294,8 +322,9 @@ fn a_request_that_waits_for_a_write_is_not_overtaken_by_the_next() {
 
 #[test]
 fn every_request_is_answered_and_no_write_comes_back_in_whatever_order_things_happen() {
-    for seed in 0..2000 {
-        let (rng, mut scene, mut running) = (&mut StdRng::seed_from_u64(seed), Scene::new(), Vec::new());
+    for seed in 0..4000 {
+        let (rng, mut running) = (&mut StdRng::seed_from_u64(seed), Vec::new());
+        let mut scene = Scene::with_event_indices(rng.random());
         for step in 1..60 {
             let queue = rng.random_range(0..2);
             let has_space = usize::from(scene.queues[queue].queued) < BUFFERS.len();
@@ -307,12 +336,16 @@ fn every_request_is_answered_and_no_write_comes_back_in_whatever_order_things_ha
                     scene.carry_out(running.swap_remove(rng.random_range(0..running.len())));
                 }
                 12..14 => scene.publish(),
+                14 if rng.random() => {
+                    running.clear();
+                    scene.gateway = Gateway::default();
+                }
                 14 => {
                     running.clear();
                     scene.restart_gateway();
                 }
                 15 if !scene.gateway.rings[queue].queue.ready() => scene.start(queue),
-                15 if scene.gateway.rings[1 - queue].queue.ready() => {
+                15 => {
                     running.retain(|&(other, ..)| other != queue);
                     scene.stop(queue);
                 }

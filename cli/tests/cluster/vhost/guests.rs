@@ -63,6 +63,23 @@ fn requests_that_need_no_io_keep_to_the_disk_s_limit() {
     }
 }
 
+/// Each request waits for the one before it, and nothing but that one's answer lets it go on.
+#[test]
+fn writes_of_one_sector_in_all_queues_are_answered_after_a_single_kick() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    guest.put(HEADER, &[WRITE, 0]);
+    for queue in 0..2 {
+        guest.memory.write_all_at(&descriptors(0, HEADER, DATA, 512, true), queue * PAGE).unwrap();
+    }
+
+    guest.memory.write_all_at(&QUEUE_SIZE.to_le_bytes(), AVAILABLE + 2).unwrap();
+    guest.serve(1, QUEUE_SIZE);
+    until("the other queue is answered too", || guest.answered(0) == QUEUE_SIZE);
+}
+
 #[test]
 fn a_large_request_is_served_in_parts_and_keeps_every_byte() {
     let rig = small_cluster(1);

@@ -259,12 +259,12 @@ impl VhostUserBackendReqHandlerMut for Device {
         let file = file.ok_or(Error::InvalidOperation("a ring without a kick would have to be polled"))?;
         let kick =
             Kick::watch(file, self.registry.clone(), self.kick_token).map_err(Error::ReqHandlerError)?;
-        let (memory, features) = (self.memory.clone(), self.features);
+        let features = self.features;
         let queue = self.queue(index.into())?;
         queue.ring.queue.set_event_idx(features & (1 << VIRTIO_RING_F_EVENT_IDX) != 0);
         // Without this feature there is no message that enables a ring, so a ring is enabled from the start.
         queue.ring.enabled |= features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() == 0;
-        queue.start(&memory, kick).map_err(unusable)
+        Queue::start(&mut self.queues, index.into(), kick, &self.memory, &self.log).map_err(unusable)
     }
 
     fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {

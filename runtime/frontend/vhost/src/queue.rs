@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_virtqueue::{DirtyLog, Memory, QueueError, Ring, stop_ring};
+use paddock_virtqueue::{DirtyLog, Memory, QueueError, Ring, start_ring, stop_ring};
 
 use crate::VhostError;
 
@@ -29,10 +29,17 @@ pub(crate) struct Kick {
 }
 
 impl Queue {
-    pub(crate) fn start(&mut self, memory: &Memory, kick: Kick) -> Result<(), QueueError> {
+    /// Starts one of a device's queues.
+    pub(crate) fn start(
+        queues: &mut [Self],
+        index: usize,
+        kick: Kick,
+        memory: &Memory,
+        log: &DirtyLog,
+    ) -> Result<(), QueueError> {
         // A running ring may be given a new kick, and must then keep its requests in flight.
-        let was_running = self.kick.replace(kick).is_some();
-        if was_running { Ok(()) } else { self.ring.start(memory) }
+        let was_running = queues[index].kick.replace(kick).is_some();
+        if was_running { Ok(()) } else { start_ring(queues, index, memory, log) }
     }
 
     /// Stops one of a device's queues. Returns the ring's index from which to start again.
