@@ -5,3 +5,8 @@
 | `a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted` | [An earlier change](fences-and-owners.md) made it give a forced eviction, and so proved less. | It has its first steps and assertion again, with a plain eviction, and is expected to fail as it was then. The forced form is kept as `..._by_force`. A third test shows why no rule passes it. |
 | The simulator's excuse for an error to a write whose connection has ended during a migration | The gateway now hangs up instead. | The excuse is gone, which is stricter. |
 | The mutants `source_writes_for_ended_guest` and `source_forgets_closed_destination` | The code that they patched is gone. | They undo the same rules in the new code, and name the same stories. |
+
+## Review
+
+By someone who did not write these changes, from their diffs. The eviction's test asserts a plain eviction again, fails for the reason that it states, and shares its steps with the test that forbids a cure.
+The simulator lost an excuse and gained none. The mutants were not run again.

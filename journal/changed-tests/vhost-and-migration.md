@@ -26,3 +26,15 @@ So the test was wrong to hold Paddock to the time that other programs take. It n
 
 `no_request_in_a_vhost_user_queue_*` bounds each stall at a second again, with the same time taken off. Under a load average of about 100, its stalls were up to 390 ms. Made to last 1.8 s they just passed there, and at 2.5 s they failed.
 It sees only a stall that is longer than all before it.
+
+## Review
+
+By someone who did not write these changes.
+
+- The tests of repeated writes, of the stalled repair and of the arguments are as strict as before. The expected failure with queues that are enabled one by one now passes, and also covers a pause.
+  Its queues now share one memory, and the test of a reset now clears the ring, as a driver must. The reviewer made those two changes.
+- **The bound on a migration's pause was not as strict.** The waits of all threads are added up, so under load they excused whole pauses: 110 of 110 ms, and 81 of 81. A move that always took 900 ms would have passed.
+  Now one move with all nodes up, and one with a zone stopped, must keep to 200 ms with nothing taken off. A slower move that waiting can explain is repeated, up to 20 times, and any other fails at once.
+  Under a load average of 300 the first move of each kind sufficed. A pause that is slow only now and then can still hide on a busy machine, but not on a quiet one.
+- The bound on a vhost-user guest's stalls had the same gap. One round of restarts must now keep to the second with nothing taken off.
+- Both tests of a local client's late write fail if a missed snapshot gives up no writes. The story now has that mutant.

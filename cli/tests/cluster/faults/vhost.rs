@@ -67,6 +67,7 @@ fn no_request_in_a_vhost_user_queue_is_lost_or_answered_twice_however_often_the_
         let load = disks.start(&Workload { pace: Pace::Peak, ..crowded() }).unwrap();
 
         let restart = || rig.kill(&["g1"]).and_then(|()| rig.start(&["g1"])).unwrap();
+        let mut stalls = Vec::new();
         stalls_only_briefly(&rig, &load, || {
             for _ in 0..10 {
                 keeps_writing(&load);
@@ -74,9 +75,11 @@ fn no_request_in_a_vhost_user_queue_is_lost_or_answered_twice_however_often_the_
                 keeps_writing(&load);
                 restart();
                 // Otherwise the next gateway could take up a request that this one has overlooked.
-                answers_all_that_is_due(&load);
+                stalls.push(answers_all_that_is_due(&load));
             }
         });
+        // A busy machine may spoil some rounds, but must not hide that every restart is slow.
+        assert!(stalls.iter().any(|&stall| stall < MAX_STALL), "the longest waits were {stalls:?}");
 
         load.stop().assert_clean();
         rig.read_back_from_every_pair(&mut disks);
@@ -102,17 +105,20 @@ fn stalls_only_briefly(rig: &Rig, load: &Load<'_>, work: impl FnOnce() + Send) {
     }
 }
 
-/// Waits until no request that is due by now is still unanswered.
-fn answers_all_that_is_due(load: &Load<'_>) {
-    let began = Instant::now();
+/// Waits until no request that is due by now is still unanswered. Returns the longest wait since the last call.
+fn answers_all_that_is_due(load: &Load<'_>) -> Duration {
+    let (began, mut longest) = (Instant::now(), Duration::ZERO);
     keeps_writing(load);
     until("every disk is served", || {
         let age = began.elapsed();
-        load.take_latencies();
+        longest = longest.max(load.take_latencies().longest);
         // That takes long enough for the load to note the wait of each unanswered request.
         keeps_writing(load);
-        load.take_latencies().longest < age
+        let latest = load.take_latencies().longest;
+        longest = longest.max(latest);
+        latest < age
     });
+    longest
 }
 
 #[test]

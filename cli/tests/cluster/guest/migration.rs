@@ -14,8 +14,10 @@ use crate::cpu_waits::CpuWaits;
 use crate::rig::{Rig, WAIT_TIMEOUT, options, until};
 
 const MAX_PAUSE: Duration = Duration::from_millis(200);
-/// On a very busy machine the guest always waits for a processor, which excuses any pause. A wait for an election must still show.
-const MAX_EXCUSED: Duration = Duration::from_millis(800);
+/// On a very busy machine the guest always waits for a processor, which could explain any pause. A wait for an election
+/// must still fail at once.
+const MAX_EXPLAINED: Duration = Duration::from_millis(800);
+const MAX_MOVES: usize = 20;
 
 #[test]
 fn a_guest_migrates_there_and_back_while_it_writes_and_the_old_side_never_writes_again() {
@@ -36,15 +38,30 @@ fn there_and_back(rig: &Rig, front: Front) {
     let mut vm = Vm::start(rig, front, "g1", "");
     vm.guest.keeps_working();
 
-    vm = migrate(rig, vm, "g2");
+    vm = migrate_promptly(rig, vm);
     rig.stop(&rig.zone("z2")).unwrap();
-    vm = migrate(rig, vm, "g1");
+    vm = migrate_promptly(rig, vm);
 
     vm.guest.shut_down();
     check_root(rig);
 }
 
-fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
+/// One move must keep to [`MAX_PAUSE`] with nothing taken off. A slower one shows nothing either way if waiting for a
+/// processor can explain it, so the guest is then moved again.
+fn migrate_promptly(rig: &Rig, mut vm: Vm) -> Vm {
+    for _ in 0..MAX_MOVES {
+        let pause;
+        (vm, pause) = migrate(rig, vm);
+        if pause.is_none_or(|pause| pause <= MAX_PAUSE) {
+            return vm;
+        }
+    }
+    panic!("a write took longer than {MAX_PAUSE:?} in each of {MAX_MOVES} moves");
+}
+
+/// Moves the guest to the other gateway. Returns the time of its slowest write there, if QEMU can tell.
+fn migrate(rig: &Rig, mut source: Vm) -> (Vm, Option<Duration>) {
+    let to = if source.gateway == "g1" { "g2" } else { "g1" };
     let old_side = Uri::unix(rig.process(source.gateway).socket, "root");
     let mut straggler = Client::open(&old_side, WAIT_TIMEOUT).unwrap();
     for (disk, _) in DISKS {
@@ -76,13 +93,13 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
     );
 
     // The handover is part of the destination's first write, so the slowest write bounds it.
-    if is_timed {
-        let pause = destination.slowest_write();
-        let excused = cpu_waits.most_within(pause).min(MAX_EXCUSED);
+    let pause = is_timed.then(|| destination.slowest_write());
+    if let Some(pause) = pause {
+        let explained = cpu_waits.most_within(pause).min(MAX_EXPLAINED);
         println!(
-            "moving to {to}, no write took longer than {pause:?}, with up to {excused:?} of waiting for the CPU"
+            "moving to {to}, no write took longer than {pause:?}, with up to {explained:?} of waiting for the CPU"
         );
-        assert!(pause <= MAX_PAUSE + excused, "a write took up to {pause:?}");
+        assert!(pause <= MAX_PAUSE + explained, "a write took up to {pause:?}");
     }
     assert!(matches!(straggler.read(0, 4096), Err(Error::Failed(Errno::IO))));
     // Were this to land, it would destroy the superblock.
@@ -99,7 +116,7 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
         });
     }
     destination.guest.keeps_working();
-    destination
+    (destination, pause)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
