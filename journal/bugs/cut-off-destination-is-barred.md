@@ -35,3 +35,11 @@ None.
 
 *sim* `a_destination_that_was_cut_off_loses_its_disk_to_a_client_that_closes_it_at_the_source_and_opens_it_anew` stages the run.
 `a_destination_that_was_cut_off_keeps_its_disk_however_the_source_s_idle_guest_loses_its_connection` stages it without the close, with two restarts or a broken connection, and the write succeeds.
+
+## Attack
+
+A sceptic went through the record and the checker's code again, and agrees.
+
+- The close is inferred, since the checker does not log it. But the draw at 71.0 is the only unlogged one before the first refusal, and the refusals come singly, as for a guest with one connection.
+- It was the client that dropped its socket, on the gateway's own host and with no `NBD_CMD_DISC`. The checker ends its guests for good in just the same way, from the same process, and expects their disks to be free. So no rule can hold the disk for one and not the other.
+- A connection that the gateway or the network ends is another matter, and the second story covers it.

@@ -27,6 +27,6 @@ By someone who had not written the fix. It acted only if the gateway had hung up
 
 - The new connection breaks by itself, so its client is awaited. Then the old one's late write passes for that client's comeback, and its close releases the disk.
   `a_guest_keeps_its_disk_if_its_new_connection_breaks_and_the_old_one_then_delivers_a_write_and_closes` showed that.
-- The old connection's close counted as one if it arrived while the gateway was stopping. That was found by reading, and has no test.
+- The old connection's close counted as one if it arrived while the gateway was stopping. That was found by reading. `a_guest_keeps_its_disk_if_its_old_connection_closes_while_the_gateway_stops` has since shown it, with a mutant.
 
 Also by reading: a close that arrives before the hang-up, or while the next connection is being opened, releases nothing.

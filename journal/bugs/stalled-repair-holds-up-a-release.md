@@ -23,3 +23,8 @@ One more event. If another client of the host has the disk open, its I/O waits f
 ## Test
 
 `a_read_that_stalls_in_its_repair_does_not_keep_its_disk_attached_once_the_guest_has_gone`, with a mutant, and `a_read_that_stalls_in_its_repair_does_not_hold_up_the_switch_over`.
+
+## Attack
+
+The switch-over's test wrote the very block that was being repaired, which hides a late repair. Two stories were added, and found nothing: `a_repair_that_lands_after_a_switch_over_changes_no_answer`, and
+`a_read_whose_repair_was_ended_for_a_switch_over_is_answered_if_that_is_called_off`. As first written, the second demanded the orphan write's data. Either answer is right, so it demands that the next read agrees.

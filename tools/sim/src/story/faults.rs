@@ -102,6 +102,11 @@ impl Cluster {
         self.world.stop(host, Ending::Goodbye);
     }
 
+    /// The gateway has been told to stop, and is still finishing its clients' requests. Its goodbye comes later.
+    pub fn prepare_to_stop(&mut self, gateway: HostId) {
+        self.world.prepare_to_stop(gateway);
+    }
+
     /// Starts a process, and does not wait for it to do anything.
     #[track_caller]
     pub fn launch(&mut self, host: HostId) {

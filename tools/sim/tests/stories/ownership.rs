@@ -525,3 +525,17 @@ fn a_guest_keeps_its_disk_if_its_new_connection_breaks_and_the_old_one_then_deli
     cluster.run_for(MOMENT);
     assert!(cluster.disk(block).ownership.owner().is_some(), "the running guest's disk was released");
 }
+
+#[test]
+fn a_guest_keeps_its_disk_if_its_old_connection_closes_while_the_gateway_stops() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    cluster.abandon(old);
+    let new = cluster.reconnect(old, "web-1").unwrap();
+    cluster.break_connection(new);
+    cluster.write(old, block, "tuesday");
+
+    cluster.prepare_to_stop(old.gateway);
+    cluster.disconnect(old);
+    cluster.run_for(MOMENT);
+    assert!(cluster.disk(block).ownership.owner().is_some(), "the running guest's disk was released");
+}

@@ -182,13 +182,18 @@ fn a_read_that_stalls_in_its_repair_does_not_keep_its_disk_attached_once_the_gue
     assert_eq!(cluster.read(next, block), first_read);
 }
 
-#[test]
-fn a_read_that_stalls_in_its_repair_does_not_hold_up_the_switch_over() {
-    let (mut cluster, _, block, read, [repair, cut]) = with_a_stalled_repair();
+/// Makes it a migration's destination first.
+fn open_at_third_gateway(cluster: &mut Cluster, block: Block) -> Guest {
     let gateway = cluster.gateway(3);
     cluster.command(Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(gateway)) });
     cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
-    let destination = cluster.open(gateway, block);
+    cluster.open(gateway, block)
+}
+
+#[test]
+fn a_read_that_stalls_in_its_repair_does_not_hold_up_the_switch_over() {
+    let (mut cluster, _, block, read, [repair, cut]) = with_a_stalled_repair();
+    let destination = open_at_third_gateway(&mut cluster, block);
 
     let write = cluster.begin_write(destination, block, "wednesday");
     assert!(cluster.comes_within(minutes(1), |cluster| cluster.has_ended(write)), "the repair holds it up");
@@ -197,6 +202,41 @@ fn a_read_that_stalls_in_its_repair_does_not_hold_up_the_switch_over() {
     cluster.release(cut);
     cluster.run_for(MOMENT);
     assert_eq!(cluster.read(destination, block), "wednesday");
+}
+
+#[test]
+fn a_repair_that_lands_after_a_switch_over_changes_no_answer() {
+    let (mut cluster, _, block, _, [repair, cut]) = with_a_stalled_repair();
+    let destination = open_at_third_gateway(&mut cluster, block);
+    cluster.write(destination, block.plus(1), "wednesday");
+    assert!(!cluster.is_clean(block));
+
+    let [_, others @ ..] = cluster.replicas(block);
+    let first_read = cluster.read_from(&others, destination, block);
+    cluster.release(repair);
+    cluster.release(cut);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read(destination, block), first_read);
+}
+
+#[test]
+fn a_read_whose_repair_was_ended_for_a_switch_over_is_answered_if_that_is_called_off() {
+    let (mut cluster, source, block, read, [repair, cut]) = with_a_stalled_repair();
+    let (generation, destination) =
+        (cluster.disk(block).generation, open_at_third_gateway(&mut cluster, block));
+    cluster.begin_write(destination, block.plus(1), "wednesday");
+    cluster.wait_until(|cluster| cluster.state().is_switching_over(cluster.disk(block)));
+    cluster.wait_until(|cluster| cluster.disk(block).generation > generation);
+    cluster.pause(source.gateway, &[Thread::Gateway]);
+    cluster.break_connection(destination);
+    cluster.wait_until(|cluster| !cluster.state().is_switching_over(cluster.disk(block)));
+    cluster.resume(source.gateway);
+
+    cluster.release(repair);
+    cluster.release(cut);
+    let answer = cluster.finish(read).unwrap();
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read(source, block), answer);
 }
 
 #[test]
