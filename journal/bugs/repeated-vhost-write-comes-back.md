@@ -30,6 +30,7 @@ A hypervisor may enable one queue before it has started the next. QEMU 10.0 was 
 A new gateway then could not tell a guest whose second queue has a begun write from one that uses a single queue, as firmware does.
 
 So each used ring now also notes how many other rings the guest uses. All are told of a ring when it is started, before it can begin a write. Nothing new is begun while fewer have been started than any of them notes.
+The note's page is marked for a migration when the ring stops, since the hypervisor may not have shared its log when it was written.
 A driver clears its rings when it sets them up, so a guest that is reset waits for no queue of its earlier life.
 
 With event indices the count is in the high byte of the ring's flags, which such a driver has no reason to read. Without them a driver may compare the flags with zero, but must ignore `avail_event`. That then holds both numbers, a byte each.
@@ -56,4 +57,4 @@ The four cases were found by two readers of the first fix. A third attacked the 
 - The queue that is yet to be started had been left open. It is closed as above, and the closing has had no attacker of its own. Without it, its test and the random orders fail.
 - No lost wake-up was found by reading. The test with a single kick was added. It also passes without the further turn after an answer, since the memory that is freed wakes the worker too.
 - By reading, a stale or hostile `avail_event` makes at most the queued requests pass for repeats, which can misorder only that guest's own overlapping requests. With event indices, the field never passes a request that the guest must still kick for.
-- The tests with a real QEMU guest on two queues pass, through restarts of the gateway and migrations.
+- The tests with a real QEMU guest on two queues pass, through restarts of the gateway and migrations. So do two of the audit's scenarios, whose hypervisor enables its queues one by one.

@@ -61,8 +61,12 @@ impl Notes {
 
     pub(crate) fn set_siblings(&self, count: u8, memory: &Memory, log: &DirtyLog) -> Result<(), Error> {
         memory.store(count, self.siblings_byte(), Ordering::Release).map_err(Error::GuestMemory)?;
-        log.mark([(self.siblings_byte(), 1)]);
+        self.mark_siblings(log);
         Ok(())
+    }
+
+    pub(crate) fn mark_siblings(&self, log: &DirtyLog) {
+        log.mark([(self.siblings_byte(), 1)]);
     }
 
     fn siblings_byte(&self) -> GuestAddress {

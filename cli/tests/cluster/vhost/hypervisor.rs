@@ -20,6 +20,7 @@ const SET_MEM_TABLE: u32 = 5;
 const SET_LOG_BASE: u32 = 6;
 const SET_VRING_NUM: u32 = 8;
 const SET_VRING_ADDR: u32 = 9;
+const GET_VRING_BASE: u32 = 11;
 const SET_VRING_KICK: u32 = 12;
 const SET_VRING_CALL: u32 = 13;
 const SET_PROTOCOL_FEATURES: u32 = 16;
@@ -89,6 +90,11 @@ impl Hypervisor {
         self.send(SET_LOG_BASE, &[8, 0], Some(&log)).unwrap();
         self.stream.read_exact(&mut [0; 28]).unwrap();
         log
+    }
+
+    pub(super) fn stop_queue(&mut self, queue: u64) {
+        self.send(GET_VRING_BASE, &[queue], None).unwrap();
+        self.stream.read_exact(&mut [0; 20]).unwrap();
     }
 
     /// A read or a write of the first sector. The queue is not told.

@@ -35,6 +35,22 @@ fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
     });
 }
 
+/// The gateway has noted in it how many queues there are, before it had the log.
+#[test]
+fn a_migrating_hypervisor_is_told_of_the_page_of_a_queue_that_was_never_used() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+
+    let mut hypervisor = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    let log = hypervisor.start_log();
+    hypervisor.stop_queue(1);
+
+    let mut bits = [0; 8];
+    log.read_exact_at(&mut bits, 0).unwrap();
+    assert_eq!(u64::from_le_bytes(bits), 1 << 1);
+}
+
 #[test]
 fn a_socket_that_is_asked_for_while_the_gateway_is_out_of_descriptors_appears_afterwards() {
     let rig = small_cluster(1);

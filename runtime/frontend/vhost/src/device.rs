@@ -252,6 +252,7 @@ impl VhostUserBackendReqHandlerMut for Device {
 
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
         self.queue(index)?;
+        self.queues[index as usize].ring.mark_siblings(&self.log);
         Ok(VhostUserVringState::new(index, Queue::stop(&mut self.queues, index as usize).into()))
     }
 
