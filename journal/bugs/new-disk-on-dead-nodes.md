@@ -32,4 +32,9 @@ A column still stalls if all 16 of its slots do. With a quarter of all slots sta
 
 ## Attack
 
-The start on running nodes was only read, for too few zones and for the cost of a thousand new disks in one entry, with no finding. Nobody has attacked the salts, and the seeds' disks are too small to draw one.
+The start on running nodes was only read, for too few zones and for the cost of a thousand new disks in one entry, with no finding. The salts were attacked later, with no finding:
+
+- Every caller goes through `Disk::slot_of` or `Disk::slots`, with the disk that owns the layer. A replica checks the disk's size before it reads or writes. Neither the audit nor the outside check computes a slot.
+- The seeds' disks are too small to draw a salt. So a patched build gave three columns in four one, depending on the event's position. With it, none of 600 fresh seeds failed.
+  Nor did 18 tests with real processes: of clones, flattening, roll-backs, coalesces, growth, export, scrub, `inspect` and `accept-loss`.
+- Of some 500 stories, three failed with that build. Going by their messages, each counts on where its slots lie: who runs a transfer, which replicas are voters, and which node is a bystander. None gave a wrong answer.
