@@ -28,3 +28,10 @@ If a node has run on an older copy of its own store, putting the newer one back 
 ## Test
 
 `a_drive_from_an_earlier_clean_stop_is_not_believed_although_a_forced_quorum_has_given_up_the_next_rejoin`, and the other stories at the end of `forced_quorums.rs`.
+
+## Attack
+
+- **Is the cost wider than needed?** No safe way to narrow it was found. No force calls itself safe any more, and one is needed only where the logs cannot show that they are whole.
+  Even a process that ran throughout may have been replaced, in the lost entries, by another host of its name. The runbooks name the step.
+- **The audit's** `forcing_a_quorum_of_sound_drives_loses_nothing` and `two_voters_of_three_are_replaced` pass unchanged. So does the outside check's scenario with two wiped voters, also with every kill a loss of power,
+  and its mix with old drives and losses of power, in which the operator forced a quorum.

@@ -28,3 +28,13 @@ None.
 ## Test
 
 `two_replicas_whose_stamps_can_be_read_again_need_no_operator` and the stories after it. The one with `although_both_were_restarted` is expected to fail.
+
+## Attack
+
+By reading only, and nothing was found.
+
+- **A copy that is kept although it has lost something.** Corrupt stamps and forfeited slots are forgotten before the rejoin that reports them is recorded, and a new loss ends the running resync. Both ways of giving stamps up forget the slot first.
+- **An entry that outlives its rebuild.** It stays, but the cluster distrusts a copy of a running process only for a loss that the process reports, after a forced quorum, or with a new assignment. Each ends the entry or no longer matches it.
+  A process that another has replaced never rejoins.
+- **A write that the one source lacks.** The kept copy shared it, or else the source has lost it and is unverified. The source then still waits for its own verifier, as beside any catch-up.
+- **Pruning beside a rebuild,** which came later. While two replicas are untrusted no copy reaches a quorum, so nothing is pruned. With one, the kept copy can miss only blocks that both others have.
