@@ -10,7 +10,7 @@ The process keeps its lease, and found out only from the answer to its next hear
 
 ## What was tried
 
-It is fixed wherever the voters have heard from the node since the write, but for [one way of ending](#what-remains).
+It is fixed wherever the voters have heard from the node since the write, unless they [forget that before they have logged it](#what-remains).
 
 - A revert breaks the links that were in use. So a replica serves a new link only once a majority of the voters has answered a later heartbeat, which it sends at once.
 - A link that was idle survives. But its reader is owed another's writes only after an entry of the log: an attach, a drain, a seal, the end of a transfer, or the reader's own rejoin or move.
@@ -18,6 +18,10 @@ It is fixed wherever the voters have heard from the node since the write, but fo
 - A node whose heartbeats are being lost can make up for its forgotten commits and heartbeats. So each heartbeat has an *id*: a number, its time and its count of commits. It carries the *trail* of the ids that no majority has answered.
   A voter keeps one id, replaces it only from a trail that covers it, and names it in every answer. See `trail.rs`.
 - The trail is written to the note before each heartbeat. If the process ends before it finds out, the next one asks the voters for their ids of it, and reports an id that the trail lacks as a loss of everything.
+- A closed drive proves itself after a reboot, when the note is gone. So a clean stop first saves the trail in the data folder, and from then on saves it before each heartbeat. If the first save fails, the drive is not closed.
+  So wherever a proof of the drive survives, the last trail does. The verdict names the predecessor's own rejoin, so a saved trail counts against the drive only once.
+- The leader logs its id of a node with each watermark that it has heard, also when the node falls silent. A voter treats the logged id as heard, and names it to the next process.
+  So a restart or a change of the voters loses only what was not logged. A count in the log did not do: the node could make up for it.
 - A replica also stops if the log has a watermark of its own that it has not reached, and a gateway ignores a process whose watermark falls.
 
 **The argument.** A write is admitted under a lease, so the first heartbeat after it gets a new id, and the snapshot has none of the ids from then on. A voter that hears one of those keeps one of those:
@@ -31,9 +35,10 @@ The node also votes until it finds out, which is [another bug](voter-reverted-wi
 
 ## What remains
 
-Only counts of commits outlast the memory of the host and of the voters. So a drive that has made up for its commits is trusted if its process ends before any heartbeat is answered, and either those voters restart,
-or it was stopped cleanly and its host is rebooted. A loss of power leaves it unproven. To close the second case, the trail would have to be in the commit that closes the drive, and no heartbeat could have a new id from then on. That was not built.
-Not closing a drive without an answer would leave the last nodes of every planned shutdown unproven.
+The voters that heard the node restart before its heartbeat is logged, and before they have answered the reverted process or its successor. Logging takes up to five seconds for each 100 nodes, and a moment more until each log records the commit.
+No memory and no drive then has a trace of the heartbeat. So the run is the one in which it was lost, which is the first run below.
+
+A voter could narrow that by writing each heartbeat to its drive, at the price of a sync for each. That was not built. It could not close it, since a voter can lose power between the heartbeat and the write.
 
 ## Why the rest has no fix
 
@@ -46,7 +51,7 @@ A has the same memory, drive and clocks in both, and so have C, the voters and e
 In the second run one replica is silent, so a read through another gateway must be answered from A and C (promise 4). The same answer is stale in the first.
 
 A gateway that remembers watermarks, or a sequence on the link, dies with the gateway. Only the hypervisor could tell A, or a third party that is told of each write before it is acknowledged.
-That would put the voters or the slowest replica on the path of every write. The argument is the same if the voters did hear A, but A is killed before their answer and they all restart.
+That would put the voters or the slowest replica on the path of every write.
 
 ## Cost
 
@@ -54,10 +59,15 @@ The first request of each link waits for a round trip to the voters. So does a n
 A node sends at most 16 such heartbeats in a burst, and then four in each heartbeat interval, so a request may wait 160 ms more.
 A node that cannot reach a majority of the voters serves none of those, although its lease may last. It keeps up to two older views in memory. Heartbeats and their replies are about 15 bytes longer, and a heartbeat grows by about 10 for each unanswered one of the last lease. Each heartbeat of a node costs one write to its note.
 
+The log has a new event, `Heartbeats`, which about doubles the bytes that watermarks take, and the state has about 25 bytes more for each node. The data folder has a new file of one page, `heartbeats`.
+A clean stop takes one more sync, for which it waits up to a second, and each of its heartbeats waits for a sync too. If the first fails or takes longer, a reboot counts as a loss of power. If a later one fails, the node may be rebuilt needlessly.
+
 ## Test
 
 The stories in `old_drives/reverted_hosts.rs`. `right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write` is the first run above, and is expected to fail.
-So is `a_reverted_node_that_has_made_up_for_its_commits_is_not_trusted_after_a_clean_stop_and_a_reboot`.
+So is `a_reverted_node_is_not_trusted_although_the_voters_restart_before_they_have_logged_what_they_heard`.
+With real processes: `a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted`, `a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted_after_a_clean_stop_and_a_reboot`,
+and `a_node_that_cannot_save_its_heartbeats_at_a_clean_stop_is_verified_after_a_reboot`.
 
 ## Attack
 
@@ -71,3 +81,12 @@ So is `a_reverted_node_that_has_made_up_for_its_commits_is_not_trusted_after_a_c
   The end of an inspection was missing, so a reverted node could have forgotten the write that outranks a forged block. A read now waits after that too:
   `the_first_read_after_an_inspection_waits_for_a_round_trip_to_the_voters`. The wrong answer itself was not staged.
 - **A dead leader and a dead replica** do not hold up the round trip: `the_first_read_after_a_snapshot_does_not_wait_for_a_dead_leader_or_replica_to_be_reported_gone`.
+
+A second attack was on the trail.
+
+- **Voters that restart** let a node that had made up for a *logged* watermark go on, even if it never ended. That was wider than the known issue said. It is fixed above, and so is the clean stop with a reboot.
+- **False distrust** was looked for by reading. A note has every id that its process has sent since its rejoin, and is compared only with ids of that session. An overtaken heartbeat can make a voter keep an older id, but never a false one.
+  The note now has a checksum, since a torn copy on a drive could pass for a revert.
+- **The trail is bounded** by the heartbeats of one lease, however long a partition lasts. One that outgrows its page is left out, which only omits the check.
+- **The write to the note** goes to a page of a tmpfs that the watermark already has. If it fails, the whole note is emptied, which looks like a loss of power.
+- **Echoes, and the boots in heartbeats,** were read beside the trail. They share no state with it, and a reply is checked for a revert before either is used.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{DiskId, GatewayId, NodeId, Peer, Position, SlotId, Utilization, Watermark};
+use paddock_types::{DiskId, GatewayId, NodeId, Peer, Position, SlotId, Time, Utilization, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Format, State, Traffic};
@@ -28,6 +28,16 @@ impl ReceivedReport {
     pub fn greatest_age(&self) -> Duration {
         self.age.saturating_add(self.transit)
     }
+}
+
+/// Tells a heartbeat from the one that takes its place after its host was reverted with its memory (rejoin rule).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeartbeatId {
+    pub number: u64,
+    /// By the sender's clock.
+    pub sent: Time,
+    /// How many commits of its store the heartbeat reported.
+    pub commits: u64,
 }
 
 pub(crate) fn store_of(reports: &Reports, node: NodeId) -> Option<StoreReport> {

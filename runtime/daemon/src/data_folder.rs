@@ -20,6 +20,7 @@ use crate::notes::{self, Notes};
 use crate::{DaemonError, NodeConfig};
 
 const STORE: &str = "store";
+const TRAIL: &str = "heartbeats";
 
 pub(crate) struct DataFolder {
     path: PathBuf,
@@ -95,8 +96,8 @@ pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
 /// The paths of all files that a node may keep in its data folder.
 pub fn data_files(node: &NodeConfig) -> impl Iterator<Item = PathBuf> {
     let store = store_in(&node.data);
-    let [log, spare] = [event_log::CURRENT, event_log::SPARE].map(|name| node.data.join(name));
-    [spare, log, StoreFile::overflow_path(&store), store].into_iter()
+    let [log, spare, trail] = [event_log::CURRENT, event_log::SPARE, TRAIL].map(|name| node.data.join(name));
+    [trail, spare, log, StoreFile::overflow_path(&store), store].into_iter()
 }
 
 /// Whether some process has the node's data folder locked.
@@ -165,6 +166,11 @@ impl DataFolder {
 
     pub(crate) fn log_path(&self) -> PathBuf {
         self.path.join(event_log::CURRENT)
+    }
+
+    /// Where a clean stop saves the trail of heartbeats.
+    pub(crate) fn trail_path(&self) -> PathBuf {
+        self.path.join(TRAIL)
     }
 
     /// The ballast of a store in this folder. A node that stores on a device has none to give up.

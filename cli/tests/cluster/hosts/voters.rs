@@ -5,6 +5,7 @@ use std::process::Command;
 
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Status, VoterState};
+use paddock_consensus::HeartbeatNote;
 use paddock_daemon::Config;
 use rustix::process::{Signal, kill_process};
 
@@ -182,4 +183,68 @@ fn a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted() {
     until("n3 has rejoined without its data", || {
         site.run("epochs --node n1").contains("n3 rejoined with data missing")
     });
+}
+
+/// The first reboot shows that the saved trail has every heartbeat, also those of the goodbye. Before the second, it is
+/// put back to what a process that had forgotten some would have saved.
+#[test]
+fn a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted_after_a_clean_stop_and_a_reboot() {
+    const TRAIL_OFFSET: usize = 64;
+    let mut site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    site.run("wait --timeout 120s");
+    let node = Config::load(&site.path("n3/node.toml")).unwrap().node.unwrap();
+    let (notes, saved) = (node.notes.unwrap(), node.data.join("heartbeats"));
+    let [note, _] = paddock_daemon::notes::paths(&notes);
+    let trail = || fs::read(&note).unwrap().split_off(TRAIL_OFFSET);
+    let shut_down = |site: &mut Site| {
+        kill_process(site.pid("n3"), Signal::TERM).unwrap();
+        site.await_exit("n3");
+        let last = HeartbeatNote::decode(&trail()).unwrap();
+        paddock_daemon::notes::remove(&notes);
+        last
+    };
+    let has_lost_data = |site: &Site| site.run("epochs --node n1").contains("n3 rejoined with data missing");
+
+    let last = shut_down(&mut site);
+    assert_eq!(HeartbeatNote::decode(&fs::read(&saved).unwrap()), Ok(last));
+    site.start("node", "n3");
+    until("n3 has rejoined", || site.run("epochs --node n1").contains("n3 rejoined"));
+    site.run("wait --timeout 120s");
+    assert!(!has_lost_data(&site));
+
+    let next_trail = || {
+        let last = trail();
+        until("n3 has sent another heartbeat", || trail() != last);
+        trail()
+    };
+    let [_, earlier, ..] = [(); 5].map(|()| {
+        site.run("wait --timeout 120s");
+        next_trail()
+    });
+    shut_down(&mut site);
+    fs::write(&saved, earlier).unwrap();
+    site.start("node", "n3");
+    until("n3 has rejoined without its data", || has_lost_data(&site));
+}
+
+#[test]
+fn a_node_that_cannot_save_its_heartbeats_at_a_clean_stop_is_verified_after_a_reboot() {
+    let mut site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    site.run("wait --timeout 120s");
+    let node = Config::load(&site.path("n3/node.toml")).unwrap().node.unwrap();
+    kill_process(site.pid("n3"), Signal::TERM).unwrap();
+    site.await_exit("n3");
+    fs::remove_file(node.data.join("heartbeats")).unwrap();
+    fs::create_dir(node.data.join("heartbeats")).unwrap();
+    site.start("node", "n3");
+    until("n3 has rejoined", || site.run("epochs --node n1").contains("n3 rejoined"));
+    site.run("wait --timeout 120s");
+
+    kill_process(site.pid("n3"), Signal::TERM).unwrap();
+    site.await_exit("n3");
+    paddock_daemon::notes::remove(&node.notes.unwrap());
+    site.start("node", "n3");
+    until("n3 has been verified", || site.run("epochs --node n1").contains("verified"));
 }

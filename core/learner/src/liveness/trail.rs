@@ -7,21 +7,15 @@
 //! A voter keeps one id for each process, and replaces it only from a trail that covers it. The process drops an id
 //! only once a majority has answered with ids that its trail covers. So if a majority has heard a heartbeat that
 //! the process has forgotten, it gets no such answer again.
+//!
+//! The leader logs an id with each watermark that it has heard, so that voters which restart, or are new, have one too.
 
-use paddock_membership::Session;
-use paddock_types::Time;
+use paddock_membership::{HeartbeatId, Session};
+use paddock_types::{Time, Watermark};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{self, FormatError};
-
-/// Tells a heartbeat from the one that takes its place after a revert.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct HeartbeatId {
-    number: u64,
-    sent: Time,
-    /// How many commits of its store the heartbeat reported.
-    commits: u64,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Trail {
@@ -61,21 +55,28 @@ impl Trail {
 }
 
 /// The trail that a node's process leaves in its host's memory, in case it ends before it has found out about a
-/// revert. The next process then compares it with the voters' ids. A missing note only omits that check.
+/// revert. At a clean stop it leaves it on the drive too. The next process then compares it with the voters' ids.
+/// A missing note only omits that check.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatNote {
     pub(super) session: Session,
     pub(super) trail: Trail,
+    /// The highest that its heartbeats have reported.
+    pub(super) watermark: Option<Watermark>,
 }
 
 impl HeartbeatNote {
     pub fn encode(&self, bytes: &mut Vec<u8>) {
+        let start = bytes.len();
         codec::encode(self, bytes);
+        bytes.extend(xxh3_64(&bytes[start..]).to_le_bytes());
     }
 
-    /// Ignores whatever follows the note.
+    /// Ignores whatever follows the note. Refuses a torn or damaged one, which could pass for a revert.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        codec::decode(bytes)
+        let (note, mut intact): (Self, _) = (codec::decode(bytes)?, Vec::new());
+        note.encode(&mut intact);
+        if bytes.starts_with(&intact) { Ok(note) } else { Err(FormatError::Malformed) }
     }
 }
 
@@ -94,6 +95,20 @@ mod tests {
             trail.extend(at(second), second, at(5));
         }
         assert_eq!(trail.unanswered.len(), 5);
+    }
+
+    #[test]
+    fn a_damaged_note_is_refused() {
+        let mut note = HeartbeatNote { session: Session(7), trail: Trail::default(), watermark: None };
+        note.trail.extend(at(1), 10, Time::NEVER);
+        let mut bytes = Vec::new();
+        note.encode(&mut bytes);
+        assert_eq!(HeartbeatNote::decode(&[&bytes[..], b"older"].concat()), Ok(note));
+        for index in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 1;
+            assert!(HeartbeatNote::decode(&damaged).is_err());
+        }
     }
 
     #[test]

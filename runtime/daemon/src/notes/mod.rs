@@ -8,6 +8,7 @@ mod folder;
 pub mod founder;
 #[cfg(test)]
 mod tests;
+mod trail;
 
 use std::fs::File;
 use std::io;
@@ -16,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use paddock_consensus::{self as consensus, HeartbeatNote, LogId, LogWatermark};
+use paddock_consensus::{self as consensus, LogId, LogWatermark};
 use paddock_credentials::Credential;
 use paddock_membership::VoterBoot;
 use paddock_types::{Epoch, NodeId, Position, StoreId, Watermark};
@@ -24,13 +25,11 @@ use tracing::warn;
 
 use self::folder::Folder;
 pub use self::folder::{give_to, is_in_memory, new_folder, paths, remove};
+pub(crate) use self::trail::TrailNote;
 use crate::DaemonError;
 
-/// The store's watermark, and from [`TRAIL_OFFSET`] the trail of the heartbeats that have reported it.
+/// The store's watermark, and behind it the trail of the heartbeats that have reported it.
 const STORE: &str = "store.watermark";
-const TRAIL_OFFSET: u64 = 64;
-/// Both lie in one page.
-const TRAIL_BYTES: usize = 4000;
 const VOTER: &str = "log.voter";
 /// Far more than there are voters.
 const MAX_NEWCOMERS: usize = 32;
@@ -54,7 +53,7 @@ impl Notes {
         let owner = [cluster, NodeId::of(&identity.name).0.into(), identity.serial.0];
         let store = Arc::new(open(STORE)?);
         Ok(Self {
-            trail: TrailNote(Arc::clone(&store)),
+            trail: TrailNote::new(Arc::clone(&store)),
             store: StoreNote { note: store, last: None },
             voter: VoterNote { note: open(VOTER)?, owner },
         })
@@ -83,25 +82,6 @@ impl StoreNote {
             let written = self.note.write([new.boot.0, new.commits, new.store.0]);
             written.expect("no reply may leave while the note is out of date");
         }
-    }
-}
-
-/// The heartbeats that the voters may have heard without answering (rejoin rule).
-pub(crate) struct TrailNote(Arc<Note>);
-
-impl TrailNote {
-    pub(crate) fn read(&self) -> Option<HeartbeatNote> {
-        let mut bytes = [0; TRAIL_BYTES];
-        let length = self.0.file.as_ref()?.0.read_at(&mut bytes, TRAIL_OFFSET).ok()?;
-        HeartbeatNote::decode(&bytes[..length]).ok()
-    }
-
-    pub(crate) fn write(&self, note: &HeartbeatNote) {
-        let mut bytes = Vec::new();
-        note.encode(&mut bytes);
-        // No encoding begins with a zero. The page holds hundreds of heartbeats, and a lease has some tens.
-        let bytes = if bytes.len() <= TRAIL_BYTES { &bytes[..] } else { &[0] };
-        self.0.write_at(bytes, TRAIL_OFFSET).expect("no heartbeat may leave while the note is out of date");
     }
 }
 

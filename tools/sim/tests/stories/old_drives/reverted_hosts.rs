@@ -2,7 +2,7 @@
 
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Thread, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Thread, Traffic};
 
 use super::is_trusted;
 use super::proofs::awaits;
@@ -189,16 +189,27 @@ fn a_reverted_node_finds_out_although_none_of_the_heartbeats_that_it_has_forgott
     assert!(has_stopped, "the node has missed its revert");
 }
 
-/// The reverted node stores more than it has forgotten, and ends while all its heartbeats are being lost. `end` does that.
-fn is_trusted_after_making_up_for_a_revert(end: impl FnOnce(&mut Cluster, HostId)) -> bool {
-    let (mut cluster, guest, block, [reverted, _]) =
-        revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 8));
+/// The reverted node stores more than it has forgotten, while all its heartbeats are being lost.
+fn make_up_for_the_revert(
+    cluster: &mut Cluster,
+    guest: Guest,
+    block: Block,
+    reverted: HostId,
+) -> Interception {
     let heartbeats = cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
     for _ in 0..3 {
         cluster.write(guest, block.plus(1), "later");
     }
     cluster.run_for(cluster.lease() / 4);
     assert!(cluster.control(reverted).is_some());
+    heartbeats
+}
+
+/// `end` ends the node before any of its heartbeats has arrived.
+fn is_trusted_after_making_up_for_a_revert(end: impl FnOnce(&mut Cluster, HostId)) -> bool {
+    let (mut cluster, guest, block, [reverted, _]) =
+        revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 8));
+    let heartbeats = make_up_for_the_revert(&mut cluster, guest, block, reverted);
     end(&mut cluster, reverted);
     cluster.lose(heartbeats);
     cluster.start(reverted);
@@ -210,13 +221,83 @@ fn a_reverted_node_that_ends_before_it_finds_out_is_not_trusted_although_it_has_
     assert!(!is_trusted_after_making_up_for_a_revert(|cluster, node| cluster.stop(node, Ending::Kill)));
 }
 
-/// The closed drive outlasts the note, and has only a count of commits.
+/// The closed drive outlasts the host's memory, so the trail must too.
 #[test]
 fn a_reverted_node_that_has_made_up_for_its_commits_is_not_trusted_after_a_clean_stop_and_a_reboot() {
     let is_trusted = is_trusted_after_making_up_for_a_revert(|cluster, node| {
         cluster.stop(node, Ending::Goodbye);
         cluster.stop(node, Ending::PowerLoss);
     });
+    assert!(!is_trusted, "the reverted drive is trusted");
+}
+
+/// The saved trail is still there at the start after next.
+#[test]
+fn a_revert_counts_against_a_drive_only_once() {
+    let (mut cluster, guest, block, [reverted, partner]) =
+        revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 8));
+    let heartbeats = make_up_for_the_revert(&mut cluster, guest, block, reverted);
+    cluster.stop(reverted, Ending::Goodbye);
+    cluster.lose(heartbeats);
+    cluster.resume(partner);
+    cluster.start(reverted);
+    assert!(!is_trusted(&cluster, reverted, block));
+    cluster.run_for(cluster.lease());
+    let lost_at = cluster.member(reverted).continuity.lost_at;
+
+    cluster.stop(reverted, Ending::PowerLoss);
+    cluster.start(reverted);
+    assert_eq!(cluster.member(reverted).continuity.lost_at, lost_at);
+}
+
+/// The reverted node makes up for its commits while it hears of nothing, and all other nodes then restart. `meanwhile`
+/// comes between the write and the revert.
+fn restart_the_voters_after_a_revert(
+    meanwhile: fn(&mut Cluster, HostId),
+) -> (Cluster, Block, HostId, [Interception; 2]) {
+    let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(meanwhile);
+    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[reverted]);
+    let heartbeats = make_up_for_the_revert(&mut cluster, guest, block, reverted);
+    cluster.resume(partner);
+    let others = cluster.nodes_but(&[reverted]);
+    cluster.stop_all(&others, Ending::Kill);
+    others.into_iter().for_each(|node| cluster.launch(node));
+    assert!(cluster.control(reverted).is_some());
+    (cluster, block, reverted, [heartbeats, entries])
+}
+
+fn log_a_watermark(cluster: &mut Cluster, node: HostId) {
+    cluster.run_for(cluster.lease() / 8);
+    let logged = cluster.member(node).watermark;
+    cluster.wait_until(|cluster| cluster.member(node).watermark > logged);
+}
+
+#[test]
+fn a_reverted_node_that_has_made_up_for_a_logged_watermark_stops_although_the_voters_restart() {
+    let (mut cluster, _, reverted, [heartbeats, _]) = restart_the_voters_after_a_revert(log_a_watermark);
+    cluster.lose(heartbeats);
+    let has_stopped = cluster.comes_within(cluster.lease(), |cluster| cluster.control(reverted).is_none());
+    assert!(has_stopped, "the node has missed its revert");
+}
+
+fn is_trusted_after_the_voters_restart(meanwhile: fn(&mut Cluster, HostId)) -> bool {
+    let (mut cluster, block, reverted, lost) = restart_the_voters_after_a_revert(meanwhile);
+    cluster.stop(reverted, Ending::Kill);
+    lost.into_iter().for_each(|traffic| cluster.lose(traffic));
+    cluster.start(reverted);
+    is_trusted(&cluster, reverted, block)
+}
+
+#[test]
+fn a_reverted_node_that_has_made_up_for_a_logged_watermark_and_ends_is_not_trusted_although_the_voters_restart()
+ {
+    assert!(!is_trusted_after_the_voters_restart(log_a_watermark));
+}
+
+/// No memory and no drive is left with a trace of the heartbeat, so it might as well have been lost.
+#[test]
+fn a_reverted_node_is_not_trusted_although_the_voters_restart_before_they_have_logged_what_they_heard() {
+    let is_trusted = is_trusted_after_the_voters_restart(|cluster, _| cluster.run_for(cluster.lease() / 8));
     expect_failure("is trusted", || assert!(!is_trusted, "the reverted drive is trusted"));
 }
 
