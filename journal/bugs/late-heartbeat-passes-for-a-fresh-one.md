@@ -31,4 +31,5 @@ The reader also found no margin for clocks' rates, and an older fault: a node th
 
 A third person read the second form. The arithmetic holds: a sender or a voter whose clock stands still only makes a report older, an echo of another process counts for nothing, and the time of a reply's arrival is read after the reply.
 But [three other kinds of old report](old-report-passes-for-a-fresh-one.md) passed for fresh ones, which is fixed.
-What remains is a heartbeat with no echo that is on its way for over two leases, while other voters keep its sender from being reported gone. Nothing can date that one, and refusing it would make a wait hang beside a link that works one way.
+That left a heartbeat with no echo that is on its way for over two leases, while other voters keep its sender from being reported gone. Nothing can date that one, so now no wait ends on it (`no_wait_ends_on_a_heartbeat_that_cannot_be_dated`).
+The cost is that a wait hangs beside a link to the leader that works only one way, as it does beside one that does not work at all: for the grace period if the sender is a gateway with a disk, and for good if it is a node.

@@ -350,6 +350,29 @@ fn wait_never_takes_a_report_from_before_it_began_however_slow_the_link_of_a_gat
     }
 }
 
+/// The voter takes it to have been on its way for two leases, and it may have been for any time.
+#[test]
+fn no_wait_ends_on_a_heartbeat_that_cannot_be_dated() {
+    for is_from_gateway in [true, false] {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        let gateway = cluster.hello("g1", 1);
+        cluster.open(gateway).unwrap();
+        let (gateway, lease) = (Peer::Gateway(gateway.gateway), cluster.state.settings().lease);
+        let fresh =
+            ReceivedReport { age: Duration::ZERO, transit: Duration::ZERO, report: Report::default() };
+        cluster.reports.insert(gateway, fresh);
+        let ends = |cluster: &Cluster| {
+            Health::after_waiting(&cluster.state, &cluster.reports, lease * 3).is_settled(lease * 3)
+        };
+        assert!(ends(&cluster));
+
+        let sender = if is_from_gateway { gateway } else { Peer::Node(NodeId::of("n2")) };
+        cluster.reports.get_mut(&sender).unwrap().transit = lease * 2;
+        assert!(!ends(&cluster), "{sender:?}");
+        assert_eq!(cluster.health().slots.degraded, 0, "status takes a first heartbeat for a fault");
+    }
+}
+
 #[test]
 fn wait_needs_the_nodes_reports_from_after_a_hint_was_delivered() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);

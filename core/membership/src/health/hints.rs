@@ -79,6 +79,17 @@ pub(super) fn longest_silence(state: &State) -> Duration {
     2 * state.settings().lease
 }
 
+/// A heartbeat that cannot be dated counts as having been on its way for the longest silence, but may be older still.
+/// So once a wait nears that length, such a report counts as older than any wait. Status makes do with it until then,
+/// since each process's first one is of that kind.
+pub(super) fn dated_for_a_wait(state: &State, reports: &Reports, waited: Duration) -> Reports {
+    let (longest, mut reports) = (longest_silence(state), reports.clone());
+    if waited > longest / 2 {
+        reports.values_mut().filter(|it| it.transit >= longest).for_each(|it| it.transit = Duration::MAX);
+    }
+    reports
+}
+
 fn hosts_with_disks(state: &State) -> impl Iterator<Item = GatewayId> {
     state.disks().flat_map(|disk| disk.ownership.claims()).map(Claim::host)
 }

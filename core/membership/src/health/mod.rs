@@ -109,7 +109,7 @@ impl Health {
     /// The health as seen by somebody who has waited this long for the cluster to settle. After long enough,
     /// gateways' reports of missed writes are disregarded: see `hints.rs`.
     pub fn after_waiting(state: &State, reports: &Reports, waited: Duration) -> Self {
-        Self::find(state, reports, waited, BTreeSet::new())
+        Self::find(state, &hints::dated_for_a_wait(state, reports, waited), waited, BTreeSet::new())
     }
 
     /// The health with regard to every write that had been acknowledged `ago`. A write that no report covers yet counts

@@ -199,7 +199,7 @@ fn describe(report: &ClusterReport, health: membership::Health, admin: Option<&I
         catch_up_bytes_per_second: health.rates.catch_up_bytes_per_second,
         exceptions,
         settled,
-        heard_within_ms: health.longest_silence.map(|silence| milliseconds(silence) + 1),
+        heard_within_ms: health.longest_silence.map(|silence| milliseconds(silence).saturating_add(1)),
     }
 }
 
