@@ -31,6 +31,9 @@ A credential that is issued while no node answers does not work if its subject w
 
 `credential issue` took the highest serial that any node named. A revoked node that answered alone named a huge one, and the credential then outlived its own revocation.
 Now a node that no second one confirms is believed only up to the clock, if the admin knows three voters (`a_revoked_node_that_answers_alone_cannot_have_a_credential_issued_that_escapes_revocation`).
-To refuse it altogether would leave the last running node of an outage unable to let a once revoked name back in. So the lie still works if the issuing host's clock is fast as well, until the credential is first used.
+To refuse it altogether would leave the last running node of an outage unable to let a once revoked name back in. So the lie still worked if the issuing host's clock was fast as well, until the credential was first used.
+
+A second attack closed that. A node that answers alone now supplies no basis, which a subject that was never revoked does not need. If it says that the subject was revoked, the command refuses, and with `--force` believes it up to the clock as before
+(`a_node_that_answers_alone_gives_a_credential_no_basis_unless_the_operator_says_so`). Only the operator can tell that node from the last honest one of an outage, or a fast clock from a right one. The cost is that flag.
 
 By reading: every link, command, renewal and request of the web page checks the basis. A token's maker is checked by its serial alone, which is enough, since the log records that before it makes the token.

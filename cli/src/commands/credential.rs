@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use humantime::{format_duration, format_rfc3339_seconds, parse_duration};
-use paddock_admin_client::{AdminConfig, Client};
+use paddock_admin_client::{AdminConfig, Client, KnownSerials};
 use paddock_admin_types::{Kind, NewToken, Problem, Revocation};
 use paddock_credentials::{Authority, Credential, Role, Serial, Token, secret};
 use paddock_net::enrolment::{self, EnrolError};
@@ -96,6 +96,9 @@ pub(crate) enum Command {
         /// The cluster's signing key
         #[arg(long, default_value = "/etc/paddock/authority.pem", value_name = "FILE")]
         authority: PathBuf,
+        /// Believe a node that answers alone, for a subject that was once revoked
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -193,15 +196,15 @@ impl Command {
                 let lines: String = revocations.iter().map(line).collect();
                 context.show(&revocations, if lines.is_empty() { "nobody has been revoked" } else { &lines });
             }
-            Self::Issue { role, name, file, authority } => {
+            Self::Issue { role, name, file, authority, force } => {
                 let authority = Authority::load(&authority).map_err(failed("credential"))?;
-                let highest = highest_serial(context, &authority);
-                let basis = highest.unwrap_or_default();
+                let known = known_serials(context, &authority, &role.subject(&name));
+                let basis = known.map_or(Ok(0), |known| basis_from(known, force))?;
                 // A slow clock must not make the new credential look older than the subject's others.
-                let serial = Serial::now().max(Serial(basis.saturating_add(1)));
+                let serial = Serial::now().max(Serial(known.map_or(0, |it| it.highest.saturating_add(1))));
                 let credential = authority.issue_after(role, &name, serial, Serial(basis));
                 save(context, &credential.map_err(failed("credential"))?, &file)?;
-                if highest.is_none() {
+                if known.is_none() {
                     eprintln!(
                         "no node answered, so this credential does not work if {role} {name} was ever revoked\n  \
                          next:  in that case, issue it again with PADDOCK_CONFIG set, while a node runs"
@@ -238,11 +241,25 @@ impl TokenSource {
     }
 }
 
-/// The highest serial that the nodes know, if any answers.
-fn highest_serial(context: &Context, authority: &Authority) -> Option<u64> {
+/// Too high a basis would let the credential outlive its revocation, and this host's clock is no sure bound. So a node
+/// that answers alone supplies one only where it is needed, and only on the operator's word.
+fn basis_from(known: KnownSerials, force: bool) -> Outcome<u64> {
+    if !known.is_unconfirmed || (known.was_revoked && force) {
+        Ok(known.highest)
+    } else if known.was_revoked {
+        Err(Problem::new(Kind::Unsafe, "lone_node", "no credential was issued")
+            .because("the subject was once revoked, and no second node confirms the one that says so")
+            .next("start another node; or check this host's clock, and add --force"))
+    } else {
+        Ok(0)
+    }
+}
+
+/// `None` if no node answers.
+fn known_serials(context: &Context, authority: &Authority, subject: &str) -> Option<KnownSerials> {
     // The configured admin may be the one who is locked out, and any fixed name may have been revoked.
     let credential = authority.issue(Role::Admin, &format!("authority-{}", Serial::now().0)).ok()?;
-    Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()?.highest_serial()
+    Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()?.serials_for(subject)
 }
 
 fn load(file: &Path) -> Outcome<Credential> {

@@ -58,6 +58,17 @@ pub struct Client {
 
 type Result<T> = std::result::Result<T, Problem>;
 
+/// See [`Client::serials_for`].
+#[derive(Clone, Copy, Debug)]
+pub struct KnownSerials {
+    /// The highest serial that any node knows. One that is unconfirmed is believed only up to the clock.
+    pub highest: u64,
+    /// All the subject's credentials were revoked once, so a new one works only with a basis from after that.
+    pub was_revoked: bool,
+    /// A node has answered alone. It may be revoked, and name a basis that no revocation covers.
+    pub is_unconfirmed: bool,
+}
+
 impl Client {
     /// Reads an `admin.toml` and the credential that it names. No connection is made until the first request.
     pub fn open(config: &Path) -> Result<Self> {
@@ -289,19 +300,16 @@ impl Client {
         Ok(revoked)
     }
 
-    /// The highest serial that any node knows, if one answers. It needs no quorum.
-    ///
-    /// A node that answers alone may be revoked, and is believed only up to the clock. It could otherwise have a
-    /// credential made that no revocation covers.
-    pub fn highest_serial(&self) -> Option<u64> {
-        let request = Request::get("/self/credentials");
-        let Answers { bodies, is_unconfirmed } = self.ask_all(&request);
+    /// What the nodes know that bears on a new credential for the subject, if one answers. It needs no quorum.
+    pub fn serials_for(&self, subject: &str) -> Option<KnownSerials> {
+        let Answers { bodies, is_unconfirmed } = self.ask_all(&Request::get("/self/credentials"));
+        let answers = Vec::from_iter(bodies.iter().flat_map(|answer| parse::<KnownCredentials>(answer)));
         let limit = if is_unconfirmed { Serial::now().0 } else { u64::MAX };
-        bodies
-            .iter()
-            .flat_map(|answer| parse::<KnownCredentials>(answer))
-            .map(|known| known.highest_serial.min(limit))
-            .max()
+        Some(KnownSerials {
+            highest: answers.iter().map(|known| known.highest_serial.min(limit)).max()?,
+            was_revoked: answers.iter().any(|known| known.min_bases.get(subject) > Some(&0)),
+            is_unconfirmed,
+        })
     }
 
     pub fn revocations(&self) -> Result<Vec<Revocation>> {

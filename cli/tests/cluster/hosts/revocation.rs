@@ -473,6 +473,27 @@ fn a_revoked_node_that_answers_alone_cannot_have_a_credential_issued_that_escape
     });
 }
 
+/// The clock is the only other bound on the basis, so with a fast one any basis could outlast a revocation.
+#[test]
+fn a_node_that_answers_alone_gives_a_credential_no_basis_unless_the_operator_says_so() {
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.add_admin("away");
+        site.run("--config away/admin.toml disk list");
+        let lie = json!({ "highest_serial": 1_u64 << 62, "revocations": [], "min_bases": { "admin/bo": 1 } });
+        let _impostor = Impostor::alone(&mut site, lie.to_string());
+        let issue = "--config away/admin.toml credential issue --authority n1/authority.pem admin";
+        let basis = |file| Credential::load(&site.path(file)).unwrap().identity().basis;
+
+        site.run(&format!("{issue} ada ada.pem"));
+        assert_eq!(basis("ada.pem"), Serial(0));
+
+        assert!(site.refusal("", &format!("{issue} bo bo.pem")).contains("--force"));
+        site.run(&format!("{issue} bo bo.pem --force"));
+        assert!((Serial(1)..=Serial::now()).contains(&basis("bo.pem")));
+    });
+}
+
 #[test]
 fn an_admin_who_can_reach_only_a_revoked_node_and_never_heard_of_that_does_not_believe_it() {
     in_own_process(|| {
