@@ -14,18 +14,31 @@ A reply names its sender's boot and newcomers, as Raft's messages do. The asker 
 
 With three voters, the asker then needs the newcomer's own reply, and so knows its boot at first hand again.
 
+With more voters it can recover without that. As [hearsay](revoked-node-lies-to-a-voter-that-is-behind.md) the boot was then neither saved nor passed on, so a voter that the newcomer never reached counted both it and the former host.
+Now a voter that recovers by a survey, or is forced, keeps the boots that the replies name as if it had them at first hand, provided that it and their senders are a majority.
+
+- **That is enough with an odd number of voters,** if the whole logs met every majority when the newcomer was forced. The survey then hears another of them, which names the boot or has it in its log.
+- **It gives a revoked node nothing.** No reply is from a voter that has applied more than the asker, and a revocation begins a new survey. So a false boot is kept only if a majority of the voters has not applied the liar's revocation,
+  and those would take false entries from it too.
+
 ## What remains
 
-With more voters it can recover without that. It then has the boot only as [hearsay](revoked-node-lies-to-a-voter-that-is-behind.md), which it does not pass on, so a voter that the newcomer never reached can still count both it and the former host.
-Passing that on would let a revoked node shut the voters out again. Waiting for the newcomer's word would need an operator whenever a node has begun a boot and then lost power for good.
-Neither would be enough with an even number of voters, where no reply need come from a voter that heard the newcomer: the former host is in effect a second old drive.
-
-It ends with the first commit that this voter hears of, and takes a `force-quorum`, an old drive after it, and a replaced host that runs again. So it belongs to [the known issue](unreached-voters-elect-a-replaced-host.md).
+With an even number of voters, no reply need come from one that heard the newcomer, and no fix is possible. Of six, let the newcomer be forced with voters 0, 1 and 2, and let those go down. Voter 2 returns with an old drive, beside voters 3 and 4
+and the former host. Take a second run in which nothing was forced, and voters 0 and 1 simply stay down. The four have the same drives and notes in both, and in the second they must go on: six nodes are promised to survive a cold start without a zone.
+The former host is in effect a second old drive. So this belongs to [the known issue](unreached-voters-elect-a-replaced-host.md).
 
 ## Cost
 
-A reply to a survey is about twelve bytes longer, and sixteen for each newcomer.
+A reply to a survey is about twelve bytes longer, and sixteen for each newcomer. A survey that a revocation overtakes takes two more round trips.
 
 ## Test
 
-`a_voter_with_an_old_drive_does_not_recover_on_the_word_of_a_host_that_has_been_replaced`, and the expected failure `a_voter_that_forgot_a_forced_replacement_with_its_drive_does_not_help_to_elect_the_first_host`.
+`a_voter_with_an_old_drive_does_not_recover_on_the_word_of_a_host_that_has_been_replaced`, `a_voter_that_forgot_a_forced_replacement_with_its_drive_does_not_help_to_elect_the_first_host`,
+`a_voter_that_was_wiped_and_forced_after_a_forced_replacement_does_not_help_to_elect_the_first_host`, `a_voter_that_is_forced_keeps_no_false_boots_from_fewer_than_a_majority`
+and `a_voter_keeps_no_false_boots_from_a_reply_whose_sender_it_has_since_found_to_be_revoked`.
+What remains is in the expected failure `an_old_drive_and_a_replaced_host_begin_no_second_history_among_six_voters`, and its proof in
+`an_old_drive_and_a_replaced_host_cannot_tell_that_from_the_loss_of_a_zone_that_six_voters_must_survive`.
+
+## Attack
+
+Someone else read this fix together with that for a revoked node's hearsay. That found the variant with a wiped and forced voter, and that a survey kept a node's reply for two seconds after its revocation. The keeping of boots above is that reader's work.

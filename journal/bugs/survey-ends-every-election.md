@@ -25,5 +25,5 @@ None.
 `a_cold_start_ends_however_many_voters_are_behind_and_whichever_drives_are_slow` tries 48 cold starts of three to nine nodes. Any number of voters are behind, writes take up to 250 ms longer, and the newest log is on the slowest drive.
 Each elected a leader. Without the fix, that test fails too.
 
-By reading, a repeated request raises no term, since its recovery term stays the same. A host and its copy that both run can outbid each other for ever, and each bid raises the term. That may keep slow voters from electing a leader
-until one of the two is stopped. It was not staged, because the tests' network has one address for each name.
+By reading, a repeated request raises no term, since its recovery term stays the same. A host and its copy that both run could outbid each other for ever, and each bid raises the term.
+That was later [staged, and fixed](host-and-copy-keep-elections-from-ending.md).

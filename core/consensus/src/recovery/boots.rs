@@ -13,6 +13,10 @@
 //! What those messages name is *hearsay*. It binds only its receiver, who needs it only for the election or the term at
 //! hand: every majority has a voter that names the boot at first hand, and does so again. So hearsay is neither saved
 //! nor passed on, and a revocation ends it. It may have come from the revoked node, while this one did not know yet.
+//!
+//! That voter may itself be the one with an old drive. So the boots in the replies on which a voter recovers become
+//! its newcomers, if it and their senders are a majority. None of those has applied a revocation that it lacks, and a
+//! revoked node that a majority still believes could have any boot logged anyway.
 
 use std::mem;
 
@@ -25,7 +29,7 @@ use paddock_types::{NodeId, Position};
 pub(crate) struct Boots {
     own: VoterBoot,
     session: Session,
-    /// Each of these was stated by the node itself.
+    /// Each of these was stated by the node itself, or in the survey by which this voter recovered.
     newcomers: Newcomers,
     hearsay: Newcomers,
     /// The last revocation that had been applied when the hearsay came.
@@ -55,7 +59,7 @@ impl Boots {
         self.confirmed(node, state).max(self.hearsay.get(&node).copied().unwrap_or_default())
     }
 
-    /// The latest boot that the log or the node itself has stated.
+    /// The latest boot that is no mere hearsay.
     pub(crate) fn confirmed(&self, node: NodeId, state: &State) -> VoterBoot {
         let logged = state.member(node).map(|member| member.voter_boot.0);
         logged.max(self.newcomers.get(&node).copied()).unwrap_or_default()
@@ -74,10 +78,10 @@ impl Boots {
         self.own.number = (((number >> u64::BITS) + 1) << u64::BITS) | u128::from(self.session.0);
     }
 
-    /// `boot` must be no earlier than the node's latest.
+    /// `boot` must be no earlier than the node's confirmed one.
     pub(super) fn add_newcomer(&mut self, node: NodeId, boot: VoterBoot) {
         self.newcomers.insert(node, boot);
-        self.hearsay.remove(&node);
+        self.hearsay.retain(|&named, &mut later| named != node || later > boot);
     }
 
     /// `boot` must be later than the node's latest.

@@ -422,7 +422,102 @@ fn a_voter_that_forgot_a_forced_replacement_with_its_drive_does_not_help_to_elec
 
     swap_hosts(&mut cluster);
     cluster.start([2, 3, 4]);
+    cluster.run_for(LEASE * 2);
+    assert_eq!(cluster.quorum_status(3).leader, None);
+}
+
+/// The same, but voter 2 is wiped, and the operator forces it too.
+#[test]
+fn a_voter_that_was_wiped_and_forced_after_a_forced_replacement_does_not_help_to_elect_the_first_host() {
+    let mut cluster = Cluster::of(5, 5);
+    cluster.run_for(seconds(1));
+    cluster.kill([3, 4]);
+    let mut swap_hosts = new_host_for(4);
+    swap_hosts(&mut cluster);
+    cluster.power_off([0, 1, 2]);
+    cluster.start([0, 1, 2, 4]);
+    cluster.run_for(seconds(3));
+    let seen = cluster.quorum_status(0).running.clone();
+    cluster.power_off([2]);
+    cluster.cut_off(&[4]);
+    for voter in [0, 1, 4] {
+        cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone(), None));
+    }
+    cluster.run_for(seconds(1));
+
+    cluster.hosts[2].file.clear();
+    cluster.start([2]);
+    cluster.run_for(seconds(3));
+    cluster.force_quorum(2);
+    cluster.cut_off(&[2]);
+    cluster.run_for(seconds(1));
+    cluster.kill([2]);
+    cluster.cuts.clear();
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0, 1, 4]);
+    cluster.run_for(seconds(1));
+
+    swap_hosts(&mut cluster);
+    cluster.start([2, 3, 4]);
+    cluster.run_for(LEASE * 2);
+    assert_eq!(cluster.quorum_status(3).leader, None);
+}
+
+#[test]
+fn an_old_drive_and_a_replaced_host_begin_no_second_history_among_six_voters() {
+    let mut cluster = return_four_voters_of_six(true);
     expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+}
+
+/// Why the test above cannot pass.
+#[test]
+fn an_old_drive_and_a_replaced_host_cannot_tell_that_from_the_loss_of_a_zone_that_six_voters_must_survive() {
+    let [forced, mut unforced] = [true, false].map(return_four_voters_of_six);
+    for voter in 2..6 {
+        let [one, other] = [&forced, &unforced].map(|cluster| &cluster.hosts[voter]);
+        assert!((&one.file, &one.note) == (&other.file, &other.note), "voter {voter} can tell");
+    }
+    unforced.create_disk(2, "resumed");
+}
+
+/// Voters 3, 4 and 5 are killed, and the others lose power. Then all but voters 0 and 1 return as they were then.
+fn return_four_voters_of_six(is_forced_meanwhile: bool) -> Cluster {
+    let mut cluster = Cluster::of(6, 3);
+    cluster.run_for(seconds(1));
+    cluster.kill([3, 4, 5]);
+    cluster.power_off([0, 1, 2]);
+    if is_forced_meanwhile {
+        let (old_file, mut swap_hosts) = (cluster.hosts[2].file.clone(), new_host_for(5));
+        swap_hosts(&mut cluster);
+        cluster.start([0, 1, 2, 5]);
+        cluster.run_for(seconds(3));
+        cluster.force_quorum(0);
+        cluster.create_disk(0, "committed");
+        cluster.power_off([0, 1, 2, 5]);
+        swap_hosts(&mut cluster);
+        cluster.hosts[2].file = old_file;
+    }
+    cluster.run_for(seconds(1));
+    cluster.start(2..6);
+    cluster
+}
+
+/// Both hear all that is sent to their name, and outbid each other's boots for as long as nobody leads.
+#[test]
+fn a_host_and_its_running_copy_do_not_keep_slow_voters_from_electing_a_leader() {
+    for delay in [100, 250] {
+        for seed in 0..5 {
+            let mut cluster = Cluster::new(seed, 3, 3, Tuning::default());
+            cluster.run_for(seconds(1));
+            cluster.power_off(cluster.all());
+            let copy = cluster.add_copy(2);
+            cluster.hosts.iter_mut().for_each(|host| host.write_delay = millis(delay));
+            cluster.start(0..3);
+            cluster.run_for(millis(seed * 50));
+            cluster.start([copy]);
+            cluster.order(0, creation("resumed"), seconds(20)).unwrap();
+        }
+    }
 }
 
 /// Each call of the result exchanges the stopped node's host for its other one, which begins empty.

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use paddock_known_issue::expect_failure;
-use paddock_learner::message::{Newcomers, RaftKind, RaftMessage, Statement};
-use paddock_membership::{Entry, Proposal, ProposalId, VoterBoot};
+use paddock_learner::liveness::KnownBoots;
+use paddock_learner::message::{Newcomers, RaftKind, RaftMessage, RecoveryReply, Statement};
+use paddock_membership::{Entry, Proposal, ProposalId, Session, VoterBoot};
 use paddock_types::{Peer, Position};
 
 use crate::cluster::{Cluster, creation};
@@ -119,6 +120,79 @@ fn a_voter_that_is_behind_cannot_tell_a_revoked_node_from_the_only_one_that_it_c
         process.control.receive(now, from, Statement::Entries { entries, head }.into())
     });
     assert!(cluster.process(behind).control.view().unwrap().disk_named("true").is_some());
+}
+
+/// The lie is of the revocation's own term, so its ids are those of true entries.
+#[test]
+fn a_node_that_knows_of_a_revocation_gets_no_false_entries_by_way_of_one_that_did_not() {
+    let Scene { mut cluster, behind, liar, .. } = Scene::after_revocation();
+    cluster.run_for(seconds(1));
+    cluster.may_fork = true;
+    let (last, mut entries) =
+        (cluster.newest.position(), cluster.newest.entries_after(cluster.position(behind)));
+    entries.push(forged_entry(last.next(), entries[entries.len() - 1].term));
+    let (from, lie) = (Peer::Node(cluster.id(liar)), Statement::Entries { entries, head: last.next() });
+    cluster.tell(behind, |process, now| process.control.receive(now, from, lie.into()));
+
+    cluster.cuts.clear();
+    cluster.run_for(LEASE);
+    let is_misled = |host| cluster.process(host).control.view().unwrap().disk_named("forged").is_some();
+    let misled = Vec::from_iter(cluster.all().filter(|&host| host != behind && is_misled(host)));
+    expect_failure("false entries were passed on", || assert_eq!(misled, [], "false entries were passed on"));
+}
+
+#[test]
+fn a_voter_that_is_forced_keeps_no_false_boots_from_fewer_than_a_majority() {
+    force_voter_3_and_find_no_boots(answer_a_survey_with_a_lie(&[4]));
+}
+
+#[test]
+fn a_voter_keeps_no_false_boots_from_a_reply_whose_sender_it_has_since_found_to_be_revoked() {
+    let mut cluster = answer_a_survey_with_a_lie(&[2, 4]);
+    let (entries, head) = (cluster.newest.entries_after(cluster.position(3)), cluster.newest.position());
+    let (from, news) = (Peer::Node(cluster.id(1)), Statement::Entries { entries, head });
+    cluster.tell(3, |process, now| process.control.receive(now, from, news.into()));
+    force_voter_3_and_find_no_boots(cluster);
+}
+
+/// Voter 3 of five starts alone, having missed the revocation of voter 4. That one's reply names a false boot.
+fn answer_a_survey_with_a_lie(senders: &[usize]) -> Cluster {
+    let mut cluster = Cluster::of(5, 5);
+    cluster.run_for(seconds(1));
+    cluster.power_off([3, 4]);
+    cluster.cut_off(&[3]);
+    cluster.hosts[4].serial = 2;
+    cluster.start([4]);
+    cluster.wait(LEASE, "its first host is revoked", |cluster| cluster.newest.is_revoked("node/n4", 1));
+    let session = Session(7);
+    cluster.start_as(3, session);
+    cluster.run_for(seconds(1));
+
+    let view = cluster.process(3).control.view().unwrap().clone();
+    assert!(!view.is_revoked("node/n4", 1));
+    let boots = Vec::from_iter(cluster.all().map(|host| view.member(cluster.id(host)).unwrap().voter_boot.0));
+    let number = (((boots[3].number >> u64::BITS) + 1) << u64::BITS) | u128::from(session.0);
+    for &sender in senders {
+        let newcomers = Newcomers::from_iter((sender == 4).then(|| (cluster.id(0), LAST_BOOT)));
+        let reply = Statement::RecoveryReply(Box::new(RecoveryReply {
+            session,
+            boot: VoterBoot { number, ..boots[3] },
+            known: KnownBoots { own: boots[sender], newcomers },
+            committed: view.position(),
+            watermark: None,
+            has_leader: false,
+            pending_voters: None,
+        }));
+        let from = Peer::Node(cluster.id(sender));
+        cluster.tell(3, |process, now| process.control.receive(now, from, reply.into()));
+    }
+    cluster
+}
+
+fn force_voter_3_and_find_no_boots(mut cluster: Cluster) {
+    cluster.force_quorum(3);
+    cluster.wait(seconds(1), "it votes", |cluster| cluster.hosts[3].note.is_some());
+    assert_eq!(cluster.hosts[3].note.as_ref().unwrap().newcomers, Newcomers::new());
 }
 
 /// Three voters, of which one is cut off, and one more node.
