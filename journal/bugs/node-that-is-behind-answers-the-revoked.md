@@ -37,3 +37,6 @@ The node that was behind passed `force-quorum` on to voters that knew better. Th
 
 Someone else then checked the proof, by reading. It holds for a node that can reach no voter which knows. A node that can is not covered, and it does still show `/self/credentials`: the list of revocations, and the highest serial.
 That was left, since every command asks two nodes for that list, and would otherwise wait for the voters twice more. It gives its reader no command, token or credential.
+
+A third reader left it too, and built nothing. Asking the voters takes 0.4 s while none leads, and a command gives its witnesses 0.5 s, so in an outage honest nodes would often pass for unconfirmed.
+A node that has not applied the revocation can only show what the log held before it. No test shows the case, since a node that can reach a voter stays behind for milliseconds only.

@@ -5,3 +5,8 @@
 | The transcript `status` | One node of three answers in its last step. The verdict now [says that nothing confirms that node](../bugs/revoked-node-is-still-believed.md#attack). | Only that sentence differs, and it is still compared whole. |
 | `a_contact_is_known_by_name_once_it_has_answered_and_its_link_is_used_again` | It did not fail. A link's event has one more field, the peer's serial. | It compares the same sender and the same frame. |
 | `a_revoked_node_does_not_shut_voters_out_by_way_of_one_that_never_heard_of_the_revocation` | It was an expected failure, and has moved to `revoked_nodes.rs`. | Its steps and its message are the same. |
+
+## Review
+
+By someone who wrote none of these changes, from the differences. The three are as strict as before.
+One change was not listed: the new tests of a node that was down during a revocation went from four nodes to five, so that a quorum remains to revoke it. The one that starts alone pauses the fifth node too, and no assertion changed.
