@@ -50,3 +50,8 @@ No process can tell that from a client which still waits, and hanging up on ever
 *cluster* `a_write_of_a_guest_that_ended_at_a_destination_that_was_cut_off_does_not_take_the_disk`.
 
 `a_running_guest_s_write_goes_on_after_a_migration_that_its_source_has_missed` checks that a live guest loses nothing.
+
+## Attack
+
+The three rules were read against the daemon's order of events, with no finding. No seed had told a gateway of a hang-up ahead of the connection's requests, as the daemon does.
+Every other connection that a seed's guest gives up now ends that way. The 400 seeds of the test with reconnecting guests pass with that.

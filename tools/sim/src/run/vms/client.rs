@@ -170,7 +170,12 @@ impl Vms {
                 "vm {id} gives its connection up, with {} writes on their way",
                 writes.len()
             );
-            world.abandon_connection(connection);
+            // The gateway sees the end of every other one ahead of those writes.
+            if connection.0.is_multiple_of(2) {
+                world.hang_up_on_gateway(connection);
+            } else {
+                world.abandon_connection(connection);
+            }
             self.note_unseen_end(id);
             let arrival = world.now() + self.rng.any_scale(self.reconnect_gap.min(world.lease() * 4) * 2);
             self.actions.at(arrival, Action::LateWrites(host, connection, writes));
