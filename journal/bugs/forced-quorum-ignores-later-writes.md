@@ -34,4 +34,4 @@ The stories in `forced_quorums.rs`, `a_node_of_the_abandoned_history_stops_howev
 
 The two siblings were staged as stories, and fixed. The mutant `forced_history_reuses_ids` was applied by hand, and its story failed.
 A store that had only recorded an epoch of the abandoned history [passed for current](store-with-an-abandoned-epoch-passes-for-current.md) too.
-Writes that went to a disk or a layer that only the abandoned history had are lost, as `force-quorum` warns.
+Writes that went to a disk or a layer that only the abandoned history had are lost, as `force-quorum` warns. For a layer, [status now says so](given-up-change-loses-writes-in-silence.md).

@@ -1,10 +1,12 @@
 //! What an operator gives up with `accept-loss`, and whose data that changes (no-silent-loss rule).
 //!
-//! A slot that [is lost](State::is_lost) waits for the operator, for one of two reasons:
+//! A slot that [is lost](State::is_lost) waits for the operator, for one of three reasons:
 //!
 //! - Fewer than two copies are left that the cluster trusts. The other two may have been alone with some writes,
-//!   so its data [counts as lost](State::lacks_trusted_copies), and its clients must get an error. So it does if one of
+//!   so its data [counts as lost](State::has_lost_data), and its clients must get an error. So it does if one of
 //!   two is excluded or left out, and the other may lack what that one has.
+//! - A replica has acted on entries that a forced quorum gave up. The other two verify against it, and may so get its
+//!   later writes into a snapshot. Its data counts as lost too, as it does if such entries may have handed it over.
 //! - Two trusted copies are left, but one waits for a verifier that is out or has lost its data. Nothing is
 //!   known to be lost. The operator vouches for the drives, and the clients go on.
 
@@ -76,7 +78,7 @@ impl State {
         for (slot, replicas) in
             state.slots().filter(|&(slot, it)| is_covered(slot, it) && state.is_lost(slot))
         {
-            let is_data_lost = state.lacks_trusted_copies(slot);
+            let is_data_lost = state.has_lost_data(slot);
             if is_data_lost { &mut plan.lost_slots } else { &mut plan.unverified_slots }.push(slot);
             let is_damaged = |node| {
                 !state.is_missed(node, slot) && state.damage_on(node).iter().any(|it| it.object.slot == slot)
@@ -114,9 +116,29 @@ impl State {
         Ok(LossPlan { fingerprint: hasher.digest(), ..plan })
     }
 
+    /// Whether accepting the slot's loss may change what its disks and snapshots show.
+    pub fn has_lost_data(&self, slot: SlotId) -> bool {
+        self.lacks_trusted_copies(slot)
+            || (self.is_lost(slot)
+                && (self.abandoned_copies(slot).next().is_some() || self.may_miss_write_after_handover(slot)))
+    }
+
+    /// Whether a replica is missed that may have shared a write with an incoming one alone, after a handover that a forced
+    /// quorum gave up. No other store need have recorded that.
+    fn may_miss_write_after_handover(&self, slot: SlotId) -> bool {
+        let Some(&outgoing) = self.moves_when_forced.get(&slot) else { return false };
+        let replicas = || self.slots.nodes(slot).into_iter().flatten();
+        let is_unverified_since_forced = |node| {
+            !self.is_verified(node, slot)
+                && self.expect_member(node).continuity.complete_before == Epoch::default()
+        };
+        replicas().any(|node| node != outgoing && self.is_missed(node, slot))
+            && replicas().any(is_unverified_since_forced)
+    }
+
     /// Whether the slot is lost even if every drive that the cluster has no evidence against is intact, or can get its
     /// data only from a copy that does not count.
-    pub fn lacks_trusted_copies(&self, slot: SlotId) -> bool {
+    pub(crate) fn lacks_trusted_copies(&self, slot: SlotId) -> bool {
         let counts = |node| !self.is_out(node) && (self.trusts(node, slot) || self.is_accepted(slot));
         self.slots.nodes(slot).is_some_and(|replicas| !ReplicaSet::new(replicas).has_enough_copies(counts))
             || (self.is_lost(slot)

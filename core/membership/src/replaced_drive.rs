@@ -49,6 +49,8 @@ impl State {
             |&it: &NodeId| it != node && (self.trusts(it, slot) || self.has_returned_copy(it, slot));
         let sources = Vec::from_iter(replicas.into_iter().filter(is_source));
         let is_whole = [(a, b), (a, c), (b, c)].into_iter().all(|pair| self.have_shared_writes(pair, slot));
+        // The operator must learn that a snapshot may change.
+        let is_whole = is_whole && self.abandoned_copies(slot).next().is_none();
         // A source that waits for this node may lack the very write that the other drive took with it.
         (is_whole && !sources.iter().any(|&it| self.has_lost_verifier(it, slot, node))).then_some(sources)
     }

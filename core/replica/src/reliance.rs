@@ -1,16 +1,16 @@
-//! Keeps a forced quorum from giving up an exclusion unnoticed (unclean-disk rule).
+//! Keeps a forced quorum from giving up, unnoticed, an entry on which an answer has relied (voter-recovery rule).
 //!
-//! A read that relies on an exclusion leaves no trace on the replicas. If the log then lost that entry, the orphan
+//! A read that relies on an exclusion (unclean-disk rule) leaves no trace on the replicas. If the log then lost that entry, the orphan
 //! write which it ruled out would show. So a replica answers such a read only once its store has recorded the entry.
 //! A store that has recorded an entry which the log has not had is untrusted (voter-recovery rule).
 //!
 //! The same goes for a reconciliation that has left a replica out, and for what a gateway may have hidden there.
 //!
-//! It also goes for the removal of a snapshot, once its layer is written again. The snapshot would come back, and show
-//! later data (sealed-layer rule).
+//! It also goes for each entry that changes where writes go. A removed snapshot would come back, and show later data
+//! (sealed-layer rule). Writes to a new layer, beyond a disk's old end or to new replicas would vanish.
 
 use paddock_membership::{Disk, Era, State, Writers};
-use paddock_types::{Epoch, Generation, LayerId, Position, SlotId};
+use paddock_types::{Epoch, Generation, LayerId, Peer, Position, SlotId};
 
 use crate::fencing::Blocked;
 
@@ -44,13 +44,7 @@ impl Reliance {
         {
             return Err(Blocked::Behind);
         }
-        match excluded.and(disk.history.exclusion.as_ref()) {
-            Some(exclusion) if exclusion.logged_at > self.recorded => {
-                self.wanted = self.wanted.max(exclusion.logged_at);
-                Err(Blocked::AwaitsRecord)
-            }
-            _ => Ok(()),
-        }
+        excluded.and(disk.history.exclusion.as_ref()).map_or(Ok(()), |it| self.require(it.logged_at))
     }
 
     /// The same for a read of a snapshot, or of a disk that was rolled back to one, through these layers.
@@ -71,13 +65,7 @@ impl Reliance {
                 && layers.contains(&layer)
                 && state.left_out(layer, slot).is_some()
         });
-        match relied_on.map(|(_, left_out)| left_out.logged_at).max() {
-            Some(logged_at) if logged_at > self.recorded => {
-                self.wanted = self.wanted.max(logged_at);
-                Err(Blocked::AwaitsRecord)
-            }
-            _ => Ok(()),
-        }
+        relied_on.map(|(_, left_out)| left_out.logged_at).max().map_or(Ok(()), |it| self.require(it))
     }
 
     /// Whether a consistency check may be told the slot's digests. It may go on to exclude an absent replica, so this
@@ -91,20 +79,47 @@ impl Reliance {
         Ok(())
     }
 
-    /// Whether a write may be stored in one of the disk's layers, which a snapshot may once have shown.
+    /// Whether a gateway's write may be stored in one of the disk's layers. A disk whose creation is given up vanishes
+    /// with all its writes, which needs no record.
     pub(crate) fn check_write(&mut self, state: &State, disk: &Disk, layer: LayerId) -> Result<(), Blocked> {
+        let (_, top_since) = Era::and_position(state.oldest_writable_generation(disk));
+        let changed_at = top_since.max(disk.history.grown_at);
+        if layer == disk.top && changed_at > disk.created {
+            self.require(changed_at)?;
+        }
+        self.check_overwrite(state, disk, layer)
+    }
+
+    /// Whether anything may be stored in the layer, by a resync too, if a snapshot may once have shown it.
+    pub(crate) fn check_overwrite(
+        &mut self,
+        state: &State,
+        disk: &Disk,
+        layer: LayerId,
+    ) -> Result<(), Blocked> {
         let coalesced = disk.history.transfer.filter(|_| disk.history.coalesced_into(layer).is_some());
         let reopened =
             state.layer(layer).filter(|it| layer == disk.top && it.sealed_at != Generation::default());
-        let Some(since) = reopened.map(|it| it.writable_since).or(coalesced.map(|it| it.since)) else {
-            return Ok(());
-        };
-        let (_, logged_at) = Era::and_position(since);
-        if logged_at > self.recorded {
-            self.wanted = self.wanted.max(logged_at);
+        let since = reopened.map(|it| it.writable_since).or(coalesced.map(|it| it.since));
+        since.map_or(Ok(()), |since| self.require(Era::and_position(since).1))
+    }
+
+    /// Whether the slot's incoming replica may resync from this one. After two handovers, a write need be on none of
+    /// the replicas that a forced quorum goes back to. One of those is a source of the second backfill.
+    pub(crate) fn check_backfill(&mut self, state: &State, slot: SlotId, asker: Peer) -> Result<(), Blocked> {
+        let moving = state.slot(slot).and_then(|slot| slot.moving);
+        if moving.is_some_and(|it| asker == Peer::Node(it.incoming_replica) && self.recorded_epoch < it.epoch)
+        {
+            self.wanted = self.wanted.max(state.position());
             return Err(Blocked::AwaitsRecord);
         }
         Ok(())
+    }
+
+    /// Whether the store has recorded this entry. If not, it is asked to.
+    fn require(&mut self, entry: Position) -> Result<(), Blocked> {
+        self.wanted = self.wanted.max(entry);
+        if entry > self.recorded { Err(Blocked::AwaitsRecord) } else { Ok(()) }
     }
 
     /// Whether a request waits for a record.

@@ -27,7 +27,13 @@ impl Change<'_> {
             self.give_up_verifiers(slot);
         }
         for &slot in &plan.lost_slots {
-            self.rebuild_from_what_is_left(slot);
+            // The trusted copies must have all that an abandoned one has before they are read, or it must be discarded.
+            let is_discarded = self.state.abandoned_copies(slot).any(|node| self.state.is_out(node));
+            if is_discarded || self.state.lacks_trusted_copies(slot) {
+                self.rebuild_from_what_is_left(slot);
+            } else {
+                self.give_up_verifiers(slot);
+            }
         }
         self.cut_off_clients(&plan);
         self.review_transfers_after_loss(

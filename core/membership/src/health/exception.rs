@@ -164,7 +164,7 @@ impl ExceptionList<'_> {
         for (node, slot, verifier) in state.unverified_copies() {
             // A copy whose verifier is running, and has its data, is only catching up.
             let cannot_verify = !state.is_present(verifier) || state.has_lost_verifier(node, slot, verifier);
-            if cannot_verify && state.is_present(node) && !state.lacks_trusted_copies(slot) {
+            if cannot_verify && state.is_present(node) && !state.has_lost_data(slot) {
                 unverified.insert(node);
                 awaited.insert(verifier);
             }

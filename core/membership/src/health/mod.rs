@@ -203,7 +203,7 @@ impl Health {
         for &slot in &stalled {
             let replicas = state.slots.nodes(slot).expect("the slot is in use");
             findings.stalls_for_absent_node |= replicas.iter().any(|&node| !state.is_present(node));
-            if state.lacks_trusted_copies(slot) {
+            if state.has_lost_data(slot) {
                 self.slots.lost += 1;
                 for node in replicas {
                     if state.is_out(node) {

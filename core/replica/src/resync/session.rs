@@ -162,7 +162,7 @@ impl Session {
                     let op = Op::Refute { slot, layers: smallvec![layer], index, blocks, stamps_suffice };
                     self.submit(cx, Step::Confirm { object, theirs }, op);
                 } else if theirs.is_complete() && with_data {
-                    self.store(cx, object, theirs);
+                    self.store(cx, object, theirs)?;
                 } else if with_data {
                     return Err(Failure::Source);
                 } else {
@@ -206,18 +206,17 @@ impl Session {
                     theirs = compare::good_copies_of_damage(&ours, &theirs);
                 }
                 if self.is_stamps_only {
-                    self.store(cx, object, theirs);
-                    return Ok(());
+                    return self.store(cx, object, theirs);
                 }
                 let missing = compare::missing(&ours, &theirs, cx.tuning.page_blocks);
                 let fetches = missing.to_fetch.into_iter().rev();
                 self.queries.extend(fetches.map(|range| Query::Blocks { object, range, with_data: true }));
                 if let Some(without_data) = missing.without_data {
-                    self.store(cx, object, without_data);
+                    self.store(cx, object, without_data)?;
                 }
             }
             (Step::Confirm { object, theirs }, Done::Blocks(verdicts)) => {
-                self.write(cx, object, compare::confirmed(&theirs, &verdicts))
+                self.write(cx, object, compare::confirmed(&theirs, &verdicts))?
             }
             (Step::Store { .. }, _) => {}
             (step, done) => unreachable!("the store answered {step:?} with {done:?}"),
@@ -309,9 +308,14 @@ impl Session {
 
     /// Writes fetched blocks to the store, leaving out the damaged stamps that the task has not chosen to
     /// copy.
-    fn store(&mut self, cx: &mut Context<impl BlockStore>, object: ObjectId, mut blocks: Blocks) {
+    fn store(
+        &mut self,
+        cx: &mut Context<impl BlockStore>,
+        object: ObjectId,
+        mut blocks: Blocks,
+    ) -> Result<(), Failure> {
         if cx.view.layer(object.layer).is_none() || self.is_left_out(cx, object) {
-            return;
+            return Ok(());
         }
         for span in blocks.spans.iter_mut().filter(|span| span.version.content == Content::Damaged) {
             self.saw_damage = true;
@@ -333,14 +337,26 @@ impl Session {
             }
             blocks.data.clear();
         }
-        self.write(cx, object, blocks);
+        self.write(cx, object, blocks)
     }
 
-    fn write(&mut self, cx: &mut Context<impl BlockStore>, object: ObjectId, blocks: Blocks) {
-        if cx.view.layer(object.layer).is_some() {
+    /// If the store must first record an entry, the blocks are compared again instead. See [`crate::reliance`].
+    fn write(
+        &mut self,
+        cx: &mut Context<impl BlockStore>,
+        object: ObjectId,
+        blocks: Blocks,
+    ) -> Result<(), Failure> {
+        let Some(disk) = cx.view.disk_of_layer(object.layer) else { return Ok(()) };
+        if cx.reliance.check_overwrite(&cx.view, disk, object.layer).is_ok() {
             let write = Op::Write { object, blocks, reserve_access: self.reason.reserve_access() };
             self.submit(cx, Step::Store { since: cx.now }, write);
+        } else if cx.store.waits_for_space() {
+            return Err(Failure::Store(OpError::AwaitsSpace));
+        } else {
+            self.queries.push(Query::Blocks { object, range: blocks.range(), with_data: false });
         }
+        Ok(())
     }
 
     /// Whether the source is left out of the object's layer. It then supplies only the very data that is damaged here,

@@ -124,7 +124,7 @@ impl Step<'_> {
                     let mut slots = self.later.losses_accepted_since(self.earlier);
                     // No client is cut off where nothing is known to be lost.
                     slots.retain(|&slot| {
-                        self.earlier.lacks_trusted_copies(slot)
+                        self.earlier.has_lost_data(slot)
                             || self.later.slot(slot).is_some_and(|slot| slot.loss_accepted)
                     });
                     self.earlier.disks_using(&slots).iter().any(|it| it.id == disk.id)

@@ -1,11 +1,9 @@
 //! A forced quorum that gives entries up, beside stores that were written under those (voter-recovery rule).
 
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent};
-use paddock_sim::story::{Backup, Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
+use paddock_sim::story::{Backup, Block, Cluster, Ending, HostId, Sim, Traffic};
 
-use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
-use crate::{MOMENT, minutes, monday};
+use crate::{minutes, monday};
 
 /// Two of three nodes go on for a while, and then lose their logs. The operator forces a quorum with the third.
 fn lose_the_entries_of(cluster: &mut Cluster, block: Block, events: impl FnOnce(&mut Cluster, HostId)) {
@@ -14,7 +12,7 @@ fn lose_the_entries_of(cluster: &mut Cluster, block: Block, events: impl FnOnce(
 }
 
 /// The others go on without the `stale` voter, and then all lose their logs.
-fn go_back_to(cluster: &mut Cluster, stale: HostId, events: impl FnOnce(&mut Cluster)) {
+pub(crate) fn go_back_to(cluster: &mut Cluster, stale: HostId, events: impl FnOnce(&mut Cluster)) {
     cluster.stop(stale, Ending::PowerLoss);
     events(cluster);
     for host in cluster.everyone() {
@@ -90,60 +88,6 @@ fn a_store_that_deleted_a_disk_under_entries_that_were_given_up_is_not_trusted()
     });
 
     assert!(!cluster.state().trusts(cluster.id(ahead), slot));
-}
-
-/// A voter that is not a replica misses the removal of a snapshot that says "monday", and the writes into its layer.
-/// Only the first `writers` replicas get those. The quorum is then forced back to that voter. Resyncs are held.
-fn give_up_a_removal(is_reopened: bool, writers: usize) -> (Cluster, Block, Interception) {
-    let (mut cluster, guest, block) = monday(Sim::new().nodes(6));
-    let layer = take_snapshot(&mut cluster, block, "first");
-    if !is_reopened {
-        cluster.write(guest, block, "tuesday");
-        take_snapshot(&mut cluster, block, "second");
-    }
-    finish_transfers(&mut cluster);
-    cluster.settle();
-    let replicas = cluster.replicas(block);
-    let stale =
-        cluster.nodes_but(&replicas).into_iter().find(|&node| Some(node) != cluster.leader()).unwrap();
-    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]);
-    let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    let writes = cluster.intercept(Traffic::Writes, &cluster.everyone(), &replicas[writers..]);
-    remove_snapshot(&mut cluster, block, "first");
-    if is_reopened {
-        cluster.wait_until(|cluster| cluster.disk(block).top == layer);
-        cluster.begin_write(guest, block, "tuesday");
-    }
-    cluster.run_for(MOMENT);
-    go_back_to(&mut cluster, stale, |cluster| {
-        cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
-        cluster.lose(entries);
-        cluster.lose(writes);
-    });
-    assert!(cluster.disk(block).history.snapshot_named("first").is_some());
-    (cluster, block, resyncs)
-}
-
-#[test]
-fn a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_is_not_trusted() {
-    for (is_reopened, writers) in [(true, 3), (true, 1), (false, 1)] {
-        let (cluster, block, _) = give_up_a_removal(is_reopened, writers);
-        for &node in &cluster.replicas(block)[..writers] {
-            assert!(!cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
-        }
-    }
-}
-
-#[test]
-fn a_snapshot_whose_removal_was_given_up_does_not_show_a_write_that_reached_one_replica() {
-    let (mut cluster, block, resyncs) = give_up_a_removal(false, 1);
-    cluster.lose(resyncs);
-    cluster.accept_loss();
-    cluster.settle();
-    cluster.run_for(MOMENT);
-    let layer = cluster.disk(block).history.snapshot_named("first").unwrap().layer;
-    let (_, word) = cluster.layer_at(cluster.replicas(block)[0], layer, block);
-    expect_failure("the snapshot has changed", || assert_eq!(word, "monday", "the snapshot has changed"));
 }
 
 #[test]

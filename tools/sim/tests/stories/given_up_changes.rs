@@ -1,0 +1,260 @@
+//! A forced quorum gives up a change to a disk or a slot, on which stores have acted. No node has left meanwhile, so
+//! they have recorded no epoch (voter-recovery rule).
+
+use paddock_membership::{Command, Intent};
+use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
+use paddock_types::{LayerId, OBJECT_BLOCKS, OBJECT_BYTES};
+use paddock_wire::RequestBody;
+
+use crate::forced_quorums::go_back_to;
+use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
+use crate::{MOMENT, minutes, monday, set_intent};
+
+/// Nothing is deleted during a story, since that leaves a record too.
+fn six_nodes() -> Sim {
+    Sim::new().nodes(6).tune(|tunings| tunings.replica.reclaim_delay = minutes(10))
+}
+
+/// A voter that is not one of the block's replicas, and gets no entries from now on.
+fn leave_a_voter_behind(cluster: &mut Cluster, block: Block) -> (HostId, Interception) {
+    cluster.settle();
+    let others = cluster.nodes_but(&cluster.replicas(block));
+    let stale = others.into_iter().find(|&node| Some(node) != cluster.leader()).unwrap();
+    (stale, cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]))
+}
+
+/// After a blackout, which ends the interceptions, only that voter has its log.
+fn force_back_to(cluster: &mut Cluster, stale: HostId, held: &[Interception]) {
+    go_back_to(cluster, stale, |cluster| {
+        cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+        for &interception in held {
+            cluster.lose(interception);
+        }
+    });
+}
+
+/// Whether status reports lost data, and `accept-loss` names the disk.
+fn is_reported_lost(cluster: &mut Cluster, block: Block) -> bool {
+    cluster.wait_until(|cluster| cluster.leader().is_some());
+    cluster.health(cluster.leader().unwrap()).slots.lost > 0
+        && cluster.state().plan_loss(&[]).unwrap().disks.contains(&block.disk)
+}
+
+/// A voter misses the removal of a snapshot that says "monday", and the writes into its layer. Only the first
+/// `writers` replicas get those. Returns that voter and the interceptions. Resyncs are held too.
+fn remove_and_overwrite(is_reopened: bool, writers: usize) -> (Cluster, Block, HostId, [Interception; 3]) {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(6));
+    let layer = take_snapshot(&mut cluster, block, "first");
+    if !is_reopened {
+        cluster.write(guest, block, "tuesday");
+        take_snapshot(&mut cluster, block, "second");
+    }
+    finish_transfers(&mut cluster);
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let writes = cluster.intercept(Traffic::Writes, &cluster.everyone(), &cluster.replicas(block)[writers..]);
+    remove_snapshot(&mut cluster, block, "first");
+    if is_reopened {
+        cluster.wait_until(|cluster| cluster.disk(block).top == layer);
+        cluster.begin_write(guest, block, "tuesday");
+    }
+    cluster.run_for(MOMENT);
+    (cluster, block, stale, [entries, writes, resyncs])
+}
+
+/// What each replica has in the snapshot, and whether the snapshot is marked as having lost data.
+fn first_snapshot(cluster: &mut Cluster, block: Block) -> ([&'static str; 3], bool) {
+    cluster.run_for(MOMENT);
+    let snapshot = cluster.disk(block).history.snapshot_named("first").unwrap().clone();
+    let words = cluster.replicas(block).map(|node| cluster.layer_at(node, snapshot.layer, block).1);
+    (words, snapshot.has_lost_data)
+}
+
+#[test]
+fn a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_is_not_trusted() {
+    for (is_reopened, writers) in [(true, 3), (true, 1), (false, 1)] {
+        let (mut cluster, block, stale, [entries, writes, _]) = remove_and_overwrite(is_reopened, writers);
+        force_back_to(&mut cluster, stale, &[entries, writes]);
+        assert!(cluster.disk(block).history.snapshot_named("first").is_some());
+        for &node in &cluster.replicas(block)[..writers] {
+            assert!(!cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_a_write_reached_only_one_replica() {
+    for is_reopened in [false, true] {
+        let (mut cluster, block, stale, held) = remove_and_overwrite(is_reopened, 1);
+        force_back_to(&mut cluster, stale, &held);
+        assert!(is_reported_lost(&mut cluster, block), "the snapshot will change unannounced");
+
+        cluster.accept_loss();
+        cluster.settle();
+        let ([first, second, third], has_lost_data) = first_snapshot(&mut cluster, block);
+        assert!(has_lost_data && first == second && second == third);
+    }
+}
+
+#[test]
+fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_only_a_resync_s_copy_of_a_write_is_left() {
+    let (mut cluster, block, stale, [entries, writes, resyncs]) = remove_and_overwrite(false, 1);
+    let [writer, copier, _] = cluster.replicas(block);
+    cluster.release(resyncs);
+    cluster.ask_as(writer, copier, RequestBody::Hint { slots: vec![cluster.slot_id(block)] });
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.layer_at(copier, LayerId(block.disk.0), block).1, "tuesday");
+    cluster.wipe(writer);
+    force_back_to(&mut cluster, stale, &[entries, writes]);
+
+    assert!(is_reported_lost(&mut cluster, block), "the snapshot will change unannounced");
+}
+
+/// The operator gives the replica up while it is away, so nothing is known to be lost, and nothing may change later.
+#[test]
+fn a_snapshot_whose_removal_was_given_up_does_not_show_the_write_of_a_replica_that_returns_late() {
+    let (mut cluster, block, stale, held) = remove_and_overwrite(false, 1);
+    let [writer, ..] = cluster.replicas(block);
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    for interception in held {
+        cluster.lose(interception);
+    }
+    for node in cluster.nodes_but(&[stale]) {
+        cluster.lose_log(node);
+    }
+    let running = cluster.nodes_but(&[writer]);
+    for &node in &running {
+        cluster.launch(node);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(stale);
+    let id = cluster.id(writer);
+    cluster.wait_until(|cluster| {
+        running.iter().all(|&node| cluster.takes_requests(node)) && !cluster.state().is_present(id)
+    });
+    let backfills =
+        cluster.intercept(Traffic::Resyncs, &cluster.nodes_but(&cluster.replicas(block)), &running);
+    cluster.accept_loss_of(&[writer]);
+    cluster.run_for(MOMENT);
+
+    cluster.start(writer);
+    cluster.wait_until(|cluster| cluster.state().trusts(id, cluster.slot_id(block)));
+    assert_eq!(first_snapshot(&mut cluster, block), (["monday"; 3], false));
+    cluster.release(backfills);
+}
+
+#[test]
+fn writes_after_a_snapshot_whose_creation_was_given_up_are_reported_lost() {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    take_snapshot(&mut cluster, block, "given-up");
+    cluster.write(guest, block, "tuesday");
+    force_back_to(&mut cluster, stale, &[entries]);
+
+    assert!(is_reported_lost(&mut cluster, block), "a write is lost in silence");
+}
+
+#[test]
+fn writes_after_a_roll_back_that_was_given_up_are_reported_lost() {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block, "tuesday");
+    cluster.close(guest);
+    finish_transfers(&mut cluster);
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    let top = cluster.disk(block).top;
+    cluster.command(Command::RollBack { disk: block.disk, snapshot: "first".into() });
+    cluster.wait_until(|cluster| cluster.disk(block).top != top);
+    let guest = cluster.open(guest.gateway, block);
+    cluster.write(guest, block, "wednesday");
+    force_back_to(&mut cluster, stale, &[entries]);
+
+    assert!(is_reported_lost(&mut cluster, block), "a write is lost in silence");
+}
+
+/// A block is written beyond the disk's old end, in the slot of its first.
+fn give_up_a_growth() -> (Cluster, Block) {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    cluster.close(guest);
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    cluster.command(Command::GrowDisk { disk: block.disk, size: 17 * OBJECT_BYTES });
+    cluster.wait_until(|cluster| cluster.disk(block).size > OBJECT_BYTES);
+    let (guest, beyond) = (cluster.open(guest.gateway, block), block.plus(16 * u64::from(OBJECT_BLOCKS)));
+    cluster.write(guest, beyond, "tuesday");
+    force_back_to(&mut cluster, stale, &[entries]);
+    (cluster, block)
+}
+
+#[test]
+fn writes_after_a_growth_that_was_given_up_are_reported_lost() {
+    let (mut cluster, block) = give_up_a_growth();
+    assert!(is_reported_lost(&mut cluster, block), "a write is lost in silence");
+}
+
+#[test]
+fn a_snapshot_is_reconciled_although_a_growth_that_was_given_up_has_left_an_object_beyond_the_end() {
+    let (mut cluster, block) = give_up_a_growth();
+    cluster.accept_loss();
+    take_snapshot(&mut cluster, block, "daily");
+    finish_transfers(&mut cluster);
+}
+
+/// Both nodes that acknowledge the write have come into the slot in the entries that are given up.
+#[test]
+fn writes_after_two_handovers_that_were_given_up_are_reported_lost() {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    let [first, second, staying] = cluster.replicas(block);
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    for node in [stale, first, second] {
+        set_intent(&mut cluster, node, Intent::Drain);
+    }
+    cluster.wait_until(|cluster| cluster.replicas(block).iter().all(|node| ![first, second].contains(node)));
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let writes = cluster.intercept(Traffic::Writes, &[guest.gateway], &[staying]);
+    cluster.write(guest, block, "tuesday");
+    force_back_to(&mut cluster, stale, &[entries, writes, resyncs]);
+
+    assert!(is_reported_lost(&mut cluster, block), "a write is lost in silence");
+}
+
+/// The forced log has the move, but not its end. The write's other replica comes back empty.
+#[test]
+fn a_write_that_only_the_incoming_replica_of_a_handover_that_was_given_up_has_is_reported_lost() {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    let [outgoing, partner, behind] = cluster.replicas(block);
+    let reports = cluster.intercept_all(Traffic::Notices);
+    set_intent(&mut cluster, outgoing, Intent::Drain);
+    cluster.wait_until(|cluster| cluster.has_intercepted(reports));
+    let (_, moving) = cluster.state().moves().next().unwrap();
+    let is_apart =
+        |&node: &HostId| cluster.id(node) != moving.incoming_replica && Some(node) != cluster.leader();
+    let stale = cluster.nodes_but(&cluster.replicas(block)).into_iter().find(is_apart).unwrap();
+    cluster.run_for(MOMENT);
+    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]);
+    cluster.release(reports);
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&outgoing));
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let writes = cluster.intercept(Traffic::Writes, &[guest.gateway], &[behind]);
+    cluster.write(guest, block, "tuesday");
+    cluster.wipe(partner);
+    force_back_to(&mut cluster, stale, &[entries, writes, resyncs]);
+
+    assert!(is_reported_lost(&mut cluster, block), "a write is lost in silence");
+}
+
+/// Its copies keep their stamps, so the clone reads what it did.
+#[test]
+fn a_forced_quorum_may_give_up_a_flattening() {
+    let (mut cluster, _, block) = monday(six_nodes());
+    take_snapshot(&mut cluster, block, "first");
+    let clone = cluster.clone_disk(block, "first", "web-2");
+    finish_transfers(&mut cluster);
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, clone);
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.wait_until(|cluster| cluster.state().base(cluster.disk(clone).top).is_none());
+    force_back_to(&mut cluster, stale, &[entries]);
+
+    assert!(cluster.state().lost_slots().is_empty());
+    let guest = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(cluster.read(guest, clone), "monday");
+}
