@@ -33,4 +33,12 @@ A step that an epoch interrupts is not pruned until a later pass or the end of t
 ## Test
 
 `removing_a_snapshot_frees_its_space_although_a_replica_that_lost_power_is_too_full_to_catch_up` and `removing_a_snapshot_frees_its_space_although_a_replica_is_too_full_to_be_rebuilt`.
-`a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken` stages the read above, and has a mutant. The first step of the argument has no test of its own.
+`a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken` stages the read above, and has a mutant. `a_step_that_an_epoch_interrupts_between_its_copy_and_its_pruning_prunes_nothing` checks the first step, with a mutant.
+
+## Attack
+
+No loss was found. The story of the stale read fails under its mutant. The first step got its story, which shows that it is kept, and not a loss without it: by reading, that would take both drives that acknowledged the copy.
+The membership's random histories now assert that no copy becomes trusted or verified without an epoch.
+
+Only read: a rebuild, a rebuild of stamps alone, a returned drive and a backfill that a pruning overtakes; a block in the pruned range that the step did not copy; two copiers of one source; a consistency check beside an unverified replica.
+The new wait lies within the README's, that reads need an unverified replica's verifiers. It is wider than needed for a hidden layer with two children, which is never coalesced.

@@ -21,6 +21,11 @@ Say that X is away, that F can store nothing more, and that A alone shows versio
 A and F cannot tell these apart, and the first run forces a reader to be given version 2. Now let A's drive die and X return, which is one fault. In the second run no drive has version 2, and the snapshot has changed or lost a block under a clone that has read it.
 So that answer needs a second copy, just as a guest's write does (promise 4). A stamp on F, where even that fits, would only turn the change into a lost block.
 
+## What remains
+
+That proof covers only the blocks that F lacks. But a layer is reconciled as a whole, so other hosts also wait for the blocks that A and F both have, and for the disk's other slots.
+Serving those would need a replica to be left out of a part of a layer, before the reconciliation has ended. That was not tried.
+
 ## Cost
 
 That wait. A coalesce of such a layer waits with it, so removing the snapshot frees nothing until then. Removing a disk does.
@@ -28,6 +33,7 @@ That wait. A coalesce of such a layer waits with it, so removing the snapshot fr
 ## Test
 
 *sim* `another_host_reads_a_new_snapshot_although_a_replica_is_too_full_to_catch_up`, and for the wait `a_snapshot_waits_for_space_or_for_the_third_replica_while_one_is_away_and_another_is_too_full_to_catch_up`.
+`another_host_reads_a_block_that_a_full_replica_has_while_a_third_is_away` is expected to fail.
 
 ## Attack
 

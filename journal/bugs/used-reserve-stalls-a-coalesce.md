@@ -26,3 +26,9 @@ Nothing is lent beyond what the file system has. If another program has filled i
 ## Test
 
 `a_coalesce_that_needs_no_space_in_the_end_gets_on_although_over_half_of_the_reserve_is_gone`, with a mutant, and *store* `a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned`.
+
+## Attack
+
+Only by reading. Nothing bounds the coalesces of one store but its disks, so the bound is 2 MiB, or eight extents, for each disk in its slots. That is about 6 GB for 3,000 disks.
+The file system, the objects and the extents keep their ceilings, so only the setting is passed. But many loans together can take all of the reserve, and a read's repair then waits until they are pruned.
+An epoch that interrupts a step leaves its loan open. Once eight are, the steps that need one are skipped, and the next pass prunes those blocks.

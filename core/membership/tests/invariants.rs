@@ -200,6 +200,11 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
         before.slots().map(|(id, _)| (id, before.slot(id).unwrap(), after.slot(id).unwrap()))
     {
         assert!(made_epoch || old.all_replicas().eq(new.all_replicas()));
+        // A read must start again once a copy's answer counts by itself (pruning rule).
+        let standing = |state: &State| {
+            old.old_replicas().map(|node| (state.trusts(node, id), state.is_verified(node, id)))
+        };
+        assert!(made_epoch || standing(before) == standing(after));
         for AssignedReplica { node, assignment } in new.replicas {
             let said = |event: &Event| matches!(event, Event::Backfilled { node: n, moves, .. } if *n == node && moves.contains(&(id, assignment)));
             let backfilled = old.moving.is_some_and(|moving| {

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Code, Command, Event, Intent, MemberState, Reports, reason_not_to_stop};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, HostId, Sim, Traffic};
 use paddock_types::{Content, LayerId, Version};
@@ -896,7 +897,19 @@ fn a_snapshot_waits_for_space_or_for_the_third_replica_while_one_is_away_and_ano
     reconcile_beside_a_full_replica(|cluster, _, full| cluster.set_capacity(full, 64 << 20));
 }
 
-fn reconcile_beside_a_full_replica(way_out: impl Fn(&mut Cluster, HostId, HostId)) {
+/// No later answer could differ for this block, which all three replicas have.
+#[test]
+fn another_host_reads_a_block_that_a_full_replica_has_while_a_third_is_away() {
+    let (mut cluster, block, _) = snapshot_beside_a_full_replica();
+    let clone = cluster.clone_disk(block, "daily", "web-2");
+    let reader = cluster.open(cluster.gateway(2), clone);
+    let read = cluster.begin_read(reader, clone);
+    let stalls = cluster.stalls(read);
+    expect_failure("the read waits for space", || assert!(!stalls, "the read waits for space"));
+}
+
+/// The first of the block's replicas is away, and the last has no room for the hundred blocks after it.
+fn snapshot_beside_a_full_replica() -> (Cluster, Block, LayerId) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [away, _, full] = cluster.replicas(block);
     cluster.stop(full, Ending::Goodbye);
@@ -907,7 +920,12 @@ fn reconcile_beside_a_full_replica(way_out: impl Fn(&mut Cluster, HostId, HostId
     cluster.wait_until(|cluster| cluster.takes_requests(full));
     cluster.stop(away, Ending::Goodbye);
     let layer = take_snapshot(&mut cluster, block, "daily");
+    (cluster, block, layer)
+}
 
+fn reconcile_beside_a_full_replica(way_out: impl Fn(&mut Cluster, HostId, HostId)) {
+    let (mut cluster, block, layer) = snapshot_beside_a_full_replica();
+    let [away, _, full] = cluster.replicas(block);
     let is_reconciled = |cluster: &Cluster| cluster.state().is_reconciled(layer);
     let has_ended = cluster.comes_within(cluster.lease() * 10, is_reconciled);
     assert!(!has_ended, "a block of the snapshot counts on one drive only");

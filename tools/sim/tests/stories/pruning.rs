@@ -6,7 +6,7 @@ use paddock_types::{BlockRange, Blocks, OBJECT_BLOCKS, ObjectIndex, Version};
 use paddock_wire::{FencingToken, RequestBody};
 
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
-use crate::{MOMENT, monday, set_intent, seven_nodes};
+use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
 
 /// Each is one step of the coalesce.
 const BLOCKS: u64 = 12;
@@ -157,6 +157,33 @@ fn a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken() {
         cluster.release(held);
     }
     assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_step_that_an_epoch_interrupts_between_its_copy_and_its_pruning_prunes_nothing() {
+    let (mut cluster, guest, block) = monday(seven_nodes().tune(|it| it.replica.reclaim_delay = minutes(1)));
+    take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block, "tuesday");
+    take_snapshot(&mut cluster, block, "second");
+    cluster.settle();
+    let replicas = cluster.replicas(block);
+    let copies = cluster.intercept(Traffic::Writes, &cluster.nodes(), &cluster.nodes());
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.wait_until(|cluster| cluster.intercepted(copies) >= replicas.len());
+    cluster.release(copies);
+    let acknowledgements = hold_transfers(&mut cluster);
+    cluster.wait_until(|cluster| cluster.intercepted(acknowledgements) >= replicas.len());
+    cluster.release(acknowledgements);
+    let prunings = hold_transfers(&mut cluster);
+    cluster.wait_until(|cluster| cluster.intercepted(prunings) >= replicas.len());
+
+    let (epoch, bystander) = (cluster.state().epoch(), cluster.nodes_but(&replicas)[0]);
+    cluster.stop(bystander, Ending::Goodbye);
+    cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
+    cluster.lose(prunings);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    assert_eq!(replicas.map(|node| cluster.objects_on(node)), [2; 3], "the source was pruned");
+    assert_eq!(cluster.read(guest, block), "tuesday");
 }
 
 #[test]
