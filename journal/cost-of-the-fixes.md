@@ -5,23 +5,35 @@ This is what they cost together.
 
 ## Speed
 
-cdf07e0 against 25426621, in turn and three times each, on an idle machine with 32 cores. The cluster was `paddock dev up` with six nodes in memory, and the load
-`paddock verify --duration 8s --span 128M --skew 0` on four disks. That load checks every answer, so these are not the peaks of [speed.md](../docs/speed.md).
+cdf07e0 against 0c22c8af, in turn and three times each, on an otherwise idle machine with 32 cores and data in memory. No run had an error or a wrong answer.
 
-| Median, and range | Before | After |
-| --- | --- | --- |
-| 4 KiB writes a second, at depth 32 | 105,000 (105,000 to 112,000) | 103,000 (100,000 to 109,000) |
-| 4 KiB reads a second, beside 5% writes | 139,000 (138,000 to 151,000) | 141,000 (132,000 to 143,000) |
-| 1 MiB writes a second, at depth 4 | 1,130 (1,090 to 1,130) | 1,140 (1,110 to 1,190) |
-| Longest stall while a zone is stopped and started, at 2,000 operations a second | 5.9 ms (5.8 to 6.2) | 5.5 ms (4.5 to 10.0) |
-| CPU for all four, the load's included | 302 s (298 to 304) | 316 s (311 to 318) |
+```sh
+paddock-bench compare --system paddock --jobs write-latency,read-latency,write-peak,read-peak,write-stream --runs 1 --duration 5s --disk-size 256M
+paddock-bench wave --scenarios stop,kill --away 8s --disk-size 64M --rate 20000
+paddock-bench month --quick --nodes 60 --outage 2s --events blackout   # at cdf07e0, which keeps no notes: cold-start
+```
 
-Only the CPU, 5% more, is outside the noise. Real drives, where all I/O is now direct, and the time to serve again after a blackout were not measured.
+| Median, and range | Before | After | |
+| --- | --- | --- | --- |
+| Peak of 4 KiB writes a second, six nodes | 169,000 (162,000 to 173,000) | 146,000 (143,000 to 148,000) | **13% fewer** |
+| CPU for each, µs | 90 (89 to 93) | 99 (98 to 101) | 10% more |
+| Peak of 4 KiB reads a second | 363,000 (352,000 to 373,000) | 324,000 (263,000 to 345,000) | **11% fewer** |
+| CPU for each, µs | 44 (44 to 45) | 49 (47 to 54) | 11% more |
+| 1 MiB writes a second | 2,030 (1,900 to 2,040) | 2,010 (1,930 to 2,190) | |
+| A lone write, µs | 206 (200 to 206) | 214 (204 to 220) | |
+| A lone read, µs | 181 (167 to 187) | 194 (189 to 206) | 7% longer |
+| Longest stall while a zone of 30 nodes' five is stopped or killed, ms | 12.8 (11.1 to 14.6) | 12.0 (9.9 to 24.2) | |
+| From its return to three copies, the slower of the two, s | 1.8 (1.5 to 2.2) | 2.5 (2.5 to 2.6) | longer |
+| After a blackout of 60 nodes: until every disk is served, s | 1.26 (1.24 to 1.26) | 2.10 (2.10 to 2.10) | **1.7 times** |
+| The same, until three copies, s | 2.0 (1.9 to 2.1) | 4.8 (4.6 to 5.7) | 2.3 times |
+| Creating 4,000 disks, s | 0.25 (0.21 to 0.30) | 0.53 (0.49 to 0.55) | twice |
 
-The fixes since ef3fbdf6 have not been measured. Those that may cost speed are the order of answers over vhost-user-blk, one more round trip and commit for each step of a coalesce,
-one request for each connection to the API, and a round trip to the voters before the first read after an attach.
+The slowest of the three runs for reads and for the stall is one run, in which the machine's host was short of processors. We did not trace the 13% to single fixes.
+Real drives, where all I/O is now direct, and vhost-user-blk were not measured. [With 600 nodes](../docs/scale.md#after-the-fixes-for-correctness) a blackout costs much more.
+
+An earlier comparison, of cdf07e0 with 25426621 under a load that checks every answer, found 5% more CPU and no other difference.
 
 ## Formats
 
-Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 3, and earlier ones are refused. Nodes need new credentials, which carry the key
-of the digests. Events, the state, heartbeats, tokens and the messages between gateways and replicas all have new encodings.
+Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 4, and earlier ones are refused. Nodes need new credentials, which carry the key
+of the digests. Events, the state, heartbeats, tokens and the messages between gateways and replicas all have new encodings, and the protocol between processes has version 2.
