@@ -24,6 +24,9 @@ Each command takes one more barrier: with the check for revoked nodes, the media
 1,000 disks are under way at once. A roll-back or removal is refused if the last client closes after it was given. Of two changes to one setting that cross, one is refused.
 The encodings of commands, disks and the state have changed.
 
+Every process compares a command with those that have passed it, and does so again when it replays its log. That made a batch of new disks quadratic: over half of a starting node's processor time, with 20,000 disks.
+Creating a disk and taking a snapshot, which nothing voids, now skip the comparison.
+
 ## Test
 
 `core/membership/tests/late_commands.rs`, `a_roll_back_that_reaches_a_node_late_spares_what_was_written_since` and

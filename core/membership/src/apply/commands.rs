@@ -99,7 +99,7 @@ impl State {
         let mut later = self.outcomes.after(seen).filter_map(|record| record.command.as_ref());
         command.disk().and_then(|disk| self.disk(disk)).is_some_and(|disk| disk.created > seen)
             || self.has_new_users(command, seen)
-            || later.any(|later| later.voids(command))
+            || (command.can_be_voided() && later.any(|later| later.voids(command)))
     }
 
     /// Whether the command would hit a client, a bar or a reservation that its caller cannot have known of.
@@ -187,6 +187,12 @@ impl Command {
     /// Whether [`Self::voids`] can be true. Other commands need not be kept.
     pub(crate) fn can_void_others(&self) -> bool {
         !matches!(self, Self::CreateDisk { .. } | Self::AcceptLoss { .. } | Self::BeginMaintenance { .. })
+    }
+
+    /// False for the commands that come in thousands and that nothing [voids](Self::voids). Each would otherwise be
+    /// compared with all the others, by every process, and again at its next start.
+    fn can_be_voided(&self) -> bool {
+        !matches!(self, Self::CreateDisk { .. } | Self::Snapshot { .. })
     }
 
     /// The disk for which the command decides which host may have it.
