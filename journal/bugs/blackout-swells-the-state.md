@@ -12,7 +12,7 @@ Each wait was an entry of a set, and a rejoin did not count towards an entry's b
 
 The waits of a slot are three bytes in one row. Rejoins and reports of verified slots count as work, so an entry holds about 27 rejoins at that size.
 Measured on the state alone, in a release build: the snapshot grows from 5.0 to 6.4 MB. A rejoin took 5 ms of processor time and the health report 1.5 s, on a machine with three times as many
-runnable threads as cores. A running cluster of that size was not measured.
+runnable threads as cores. A running cluster of that size was [measured later](blackout-swamps-the-voters.md).
 
 ## Cost
 

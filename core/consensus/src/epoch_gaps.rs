@@ -17,6 +17,9 @@ const ROUND_TRIPS_PER_GAP: u32 = 2;
 const ORDINARY_GAP_LEASES: u32 = 2;
 /// The longest gap before the changes to a disk, for which an operator's command waits.
 const MAX_DISK_GAP: Duration = Duration::from_secs(2);
+/// The least gap before an epoch that only records verified slots, for each member of the cluster. After a blackout
+/// such reports never stop coming, and each epoch wastes the answers of the very resyncs that they report.
+const VERIFICATION_GAP_PER_MEMBER: Duration = Duration::from_millis(5);
 /// An older report may be of a process that has ended.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(4);
 
@@ -64,7 +67,10 @@ impl EpochGaps {
             {
                 ordinary
             }
-            _ => ordinary.max(self.for_resyncs).max(self.long_gap(state).unwrap_or_default()),
+            _ => {
+                let asked = ordinary.max(self.for_resyncs).max(self.long_gap(state).unwrap_or_default());
+                asked.max(verification_gap(event, state))
+            }
         }
     }
 
@@ -105,6 +111,16 @@ fn is_recovery(event: &Event) -> bool {
             | Event::Rebalance(_)
             | Event::Retire { .. }
     )
+}
+
+fn verification_gap(event: &Event, state: &State) -> Duration {
+    match *event {
+        Event::Rebuilt { node, .. } if state.distrusted_slots(node).next().is_none() => {
+            let members = u32::try_from(state.members().len()).unwrap_or(u32::MAX);
+            (VERIFICATION_GAP_PER_MEMBER * members).min(longest_ordinary(state))
+        }
+        _ => Duration::ZERO,
+    }
 }
 
 fn longest_ordinary(state: &State) -> Duration {

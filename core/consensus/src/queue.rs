@@ -112,9 +112,13 @@ impl ProposalQueue {
 
     /// Drops those that have waited for longer than `span`.
     pub(crate) fn expire(&mut self, now: Time, span: Duration) {
-        let is_old = |waiting: &Waiting| now - waiting.since > span;
-        if self.waiting.iter().any(is_old) {
-            for Waiting { origin, proposal, .. } in self.take(is_old) {
+        self.discard(|waiting| now - waiting.since > span);
+    }
+
+    /// Drops the unwanted ones, and accepts repeats of them.
+    pub(crate) fn discard(&mut self, is_unwanted: impl Fn(&Waiting) -> bool) {
+        if self.waiting.iter().any(&is_unwanted) {
+            for Waiting { origin, proposal, .. } in self.take(is_unwanted) {
                 self.known.remove(&(proposal.id, origin));
             }
         }

@@ -9,6 +9,8 @@ pub struct Counters {
     pub writes: u64,
     pub stale_epoch_refusals: u64,
     pub resync_received_bytes: ResyncBytes,
+    /// How often a resync task has been asked what to do next.
+    pub resync_task_steps: u64,
     /// Damaged blocks found by reads and scrubs. A block counts again each time it is found.
     pub damaged_blocks: u64,
     pub scrubbed_bytes: u64,

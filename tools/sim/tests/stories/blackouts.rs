@@ -1,0 +1,117 @@
+//! After a blackout every node verifies every slot at once. That work must not grow for being slow.
+
+use std::time::Duration;
+
+use paddock_membership::{Event, Proposal};
+use paddock_sim::story::{Cluster, Ending, HostId, Interception, Sim, Traffic};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A cluster with about a thousand slots whose nodes have lost power and rejoined. Their resyncs are held.
+fn after_a_blackout(nodes: usize) -> (Cluster, Interception) {
+    let mut cluster = Sim::new().nodes(nodes).start();
+    cluster.create_disk_of("web-1", 4 << 40);
+    cluster.settle();
+    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.nodes().into_iter().for_each(|node| cluster.launch(node));
+    cluster.wait_until(|cluster| cluster.nodes().iter().all(|&node| cluster.takes_requests(node)));
+    (cluster, resyncs)
+}
+
+fn unverified(cluster: &Cluster) -> usize {
+    cluster.state().unverified_copies().count()
+}
+
+fn learner(cluster: &Cluster) -> HostId {
+    cluster.nodes_but(&cluster.voters())[0]
+}
+
+/// How much the count grows in ten seconds.
+fn growth(cluster: &mut Cluster, count: impl Fn(&Cluster) -> u64) -> u64 {
+    let before = count(cluster);
+    cluster.run_for(10 * SECOND);
+    count(cluster) - before
+}
+
+#[test]
+fn reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still() {
+    let (mut cluster, resyncs) = after_a_blackout(9);
+    let node = learner(&cluster);
+    cluster.run_for(SECOND);
+    let ordering = cluster.intercept(Traffic::Events, &cluster.voters(), &cluster.voters());
+    cluster.nodes().into_iter().for_each(|node| cluster.limit_resyncs_to(node, 400));
+    cluster.lose(resyncs);
+    cluster.run_for(5 * SECOND);
+
+    let received = cluster.counters(node).resync_received_bytes.total();
+    let [first, _, last] =
+        [(); 3].map(|()| growth(&mut cluster, |cluster| cluster.control_bytes(node) as u64));
+
+    assert!(cluster.counters(node).resync_received_bytes.total() > 2 * received, "the catch-up went on");
+    assert!(last < first * 3 / 2, "the node sent {first} bytes at first, and then {last}");
+    cluster.lose(ordering);
+    cluster.wait_until(|cluster| unverified(cluster) == 0);
+}
+
+#[test]
+fn a_node_that_lags_behind_the_log_has_its_report_ordered_only_once() {
+    let (mut cluster, resyncs) = after_a_blackout(9);
+    let node = learner(&cluster);
+    cluster.run_for(SECOND);
+    let notices = cluster.intercept(Traffic::Notices, &[node], &[]);
+    cluster.lose(resyncs);
+    let id = cluster.id(node);
+    cluster.wait_until(|cluster| cluster.state().unverified_copies().all(|(of, ..)| of == id));
+    cluster.run_for(10 * SECOND);
+    let (entries, before) =
+        (cluster.intercept(Traffic::Events, &cluster.nodes(), &[node]), unverified(&cluster));
+    cluster.release(notices);
+    cluster.wait_until(|cluster| unverified(cluster) < before);
+    cluster.run_for(SECOND);
+    let since = cluster.state().position();
+    cluster.run_for(5 * SECOND);
+
+    let leader = cluster.control(cluster.leader().unwrap()).unwrap();
+    let later = leader.view().unwrap().entries_after(since);
+    let is_report = |proposal: &&Proposal| matches!(proposal.event, Event::Rebuilt { .. });
+    assert!(!later.is_empty());
+    assert_eq!(later.iter().flat_map(|entry| &entry.proposals).filter(is_report).count(), 0);
+    cluster.lose(entries);
+    cluster.wait_until(|cluster| unverified(cluster) == 0);
+}
+
+#[test]
+fn verification_leaves_long_gaps_between_epochs_in_a_large_cluster() {
+    let (mut cluster, resyncs) = after_a_blackout(30);
+    let node = learner(&cluster);
+    cluster.intercept_all(Traffic::Notices);
+    cluster.lose(resyncs);
+    cluster.run_for(5 * SECOND);
+    let (id, rejoin_epoch, as_of) =
+        (cluster.id(node), cluster.member(node).rejoin_epoch, cluster.state().epoch());
+
+    // One node's reports come in three seconds as those of many would.
+    for slot in Vec::from_iter(cluster.state().slots_of(id).take(60)) {
+        cluster.propose_as_node(node, Event::Rebuilt { node: id, rejoin_epoch, as_of, slots: vec![slot] });
+        cluster.run_for(SECOND / 20);
+    }
+
+    let epochs = cluster.state().epoch().0 - as_of.0;
+    assert!((10..=21).contains(&epochs), "{epochs} epochs");
+}
+
+#[test]
+fn slots_that_wait_for_a_verifier_are_not_tried_more_often_for_being_many() {
+    let (mut cluster, resyncs) = after_a_blackout(3);
+    let [node, _, verifier] = cluster.nodes()[..] else { unreachable!() };
+    cluster.stop(verifier, Ending::Goodbye);
+    cluster.lose(resyncs);
+    cluster.run_for(20 * SECOND);
+
+    let steps = growth(&mut cluster, |cluster| cluster.counters(node).resync_task_steps);
+
+    assert!(unverified(&cluster) > 1000 && steps < 10_000, "{steps} steps");
+    cluster.start(verifier);
+    cluster.wait_until(|cluster| unverified(cluster) == 0);
+}
