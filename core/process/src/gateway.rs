@@ -24,9 +24,7 @@ impl From<Output> for GatewayEffect {
             Output::Request { to, request } => Self::Request { to, request },
             Output::Propose(event) => Self::ToControl(ControlRequest::Propose(event)),
             Output::Offer(entries) => Self::ToControl(ControlRequest::Offer(entries)),
-            Output::Behind { position, hint } => {
-                Self::ToControl(ControlRequest::Behind { position, hint: Some(hint) })
-            }
+            Output::Behind { position, hint } => Self::ToControl(ControlRequest::Behind { position, hint }),
             Output::Opened { client, result } => Self::Opened { client, result },
             Output::Done { client, tag, result } => Self::Done { client, tag, result },
             Output::Superseded { client, tag } => Self::Superseded { client, tag },

@@ -27,6 +27,8 @@ pub(super) struct Opening {
     /// If the disk's owner is being probed for this connection: the disk's generation, and its count of
     /// probes before that.
     probed: Option<(Generation, u64)>,
+    /// Some view has had a reason to refuse the connection.
+    has_met_obstacle: bool,
 }
 
 enum Decision {
@@ -41,16 +43,19 @@ pub(crate) struct Answers {
     pub opened: Vec<(ClientId, Result<Admission, OpenError>)>,
     /// When to decide again on the connections that wait.
     pub deadline: Option<Time>,
+    /// A connection has begun to wait for an event that may be in the log already.
+    pub wants_entries: bool,
 }
 
 impl Opening {
     pub(super) fn new(arrived: Time, serial: u64) -> Self {
-        Self { arrived, serial, probed: None }
+        Self { arrived, serial, probed: None, has_met_obstacle: false }
     }
 
     /// Refuses the connection, but only after a short wait, because the event that lets it in may be on its
     /// way to this gateway.
-    fn refuse_after_timeout(&self, cx: &Context, error: OpenError) -> Decision {
+    fn refuse_after_timeout(&mut self, cx: &Context, error: OpenError) -> Decision {
+        self.has_met_obstacle = true;
         let due = self.arrived + cx.tuning.open_timeout;
         if cx.now >= due { Decision::Refuse(error) } else { Decision::Wait(Some(due)) }
     }
@@ -60,7 +65,7 @@ impl Claimant {
     /// Decides on each connection that waits to be admitted. None is admitted while the disk `is_detaching`,
     /// since its first request would then have to wait for the voters.
     pub(crate) fn answer_openings(&mut self, cx: &Context, is_detaching: bool) -> Answers {
-        let mut answers = Answers { opened: Vec::new(), deadline: None };
+        let mut answers = Answers { opened: Vec::new(), deadline: None, wants_entries: false };
         let mut index = 0;
         while let Some(Connection { id, identity, state, .. }) = self.connections.get(index) {
             let (id, identity) = (*id, *identity);
@@ -68,7 +73,7 @@ impl Claimant {
                 index += 1;
                 continue;
             };
-            let probed_before = opening.probed;
+            let before = opening;
             match self.decide(cx, &self.connections[index], &mut opening) {
                 Decision::Admit(..) if is_detaching => {
                     self.connections[index].state = ConnectionState::Opening(opening)
@@ -87,11 +92,12 @@ impl Claimant {
                     continue;
                 }
                 Decision::Wait(until) => {
-                    if opening.probed != probed_before {
+                    if opening.probed != before.probed {
                         // A probe that was logged before this connection came proves nothing for it, so a new
                         // one is proposed at once.
                         self.proposals.forget();
                     }
+                    answers.wants_entries |= opening.has_met_obstacle && !before.has_met_obstacle;
                     answers.deadline = answers.deadline.into_iter().chain(until).min();
                     self.connections[index].state = ConnectionState::Opening(opening);
                 }

@@ -158,6 +158,10 @@ impl Gateway {
         let disk = disk.map(|disk| disk.id);
         let answers = claimant.answer_openings(&self.cx, is_detaching);
         let demand = claimant.demand(&self.cx);
+        if answers.wants_entries {
+            // The voter that pushes entries may have fallen silent, and the next heartbeat would show that too late.
+            self.cx.out.push_back(Output::Behind { position: self.cx.view.position().next(), hint: None });
+        }
         if let Some(at) = answers.deadline {
             self.claim_timers.insert((at, name.to_owned()));
         }

@@ -5,7 +5,7 @@ use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Traffic};
 
 use crate::layers::{finish_transfers, hold_transfers};
-use crate::{MOMENT, monday, seven_nodes};
+use crate::{MOMENT, minutes, monday, seven_nodes};
 
 const WORDS: [&str; 4] = ["tuesday", "wednesday", "thursday", "friday"];
 const BLOCKS: u64 = 3;
@@ -26,10 +26,7 @@ struct Mix {
 #[test]
 fn no_answer_is_wrong_whatever_happens_while_a_replica_is_excluded_or_left_out() {
     for seed in 0..16 {
-        println!("seed {seed}");
-        let (cluster, guest, first) = monday(seven_nodes());
-        let (away, held, snapshots, has_drained) = Default::default();
-        let mut mix = Mix { cluster, guest, first, random: seed, away, held, snapshots, has_drained };
+        let mut mix = Mix::new(seed);
         for step in 0..40 {
             mix.step(step);
         }
@@ -37,7 +34,46 @@ fn no_answer_is_wrong_whatever_happens_while_a_replica_is_excluded_or_left_out()
     }
 }
 
+#[test]
+fn no_answer_is_wrong_if_a_quorum_is_forced_while_a_replica_is_excluded_or_left_out() {
+    for seed in 0..8 {
+        let mut mix = Mix::new(seed);
+        for step in 0..30 {
+            mix.step(step);
+            if step == 20 {
+                mix.force_quorum();
+            }
+        }
+        mix.end();
+    }
+}
+
 impl Mix {
+    fn new(seed: u64) -> Self {
+        println!("seed {seed}");
+        let (cluster, guest, first) = monday(seven_nodes());
+        let (away, held, snapshots, has_drained) = Default::default();
+        Self { cluster, guest, first, random: seed, away, held, snapshots, has_drained }
+    }
+
+    /// A blackout takes every log but the leader's.
+    fn force_quorum(&mut self) {
+        let cluster = &mut self.cluster;
+        cluster.wait_until(|cluster| cluster.leader().is_some());
+        let (survivor, away) = (cluster.leader().unwrap(), Vec::from_iter(self.away.take()));
+        cluster.stop_all(&cluster.nodes_but(&away), Ending::PowerLoss);
+        for node in cluster.nodes_but(&[survivor]) {
+            cluster.lose_log(node);
+        }
+        for node in cluster.nodes() {
+            cluster.launch(node);
+        }
+        cluster.run_for(minutes(1));
+        cluster.force_quorum_back_to(survivor);
+        cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+        self.reopen(self.guest.gateway);
+    }
+
     fn step(&mut self, step: usize) {
         let (block, node) = (self.first.plus(self.below(BLOCKS)), self.any_replica());
         let word = WORDS[step % WORDS.len()];
@@ -88,11 +124,6 @@ impl Mix {
         self.cluster.run_for(MOMENT);
         self.cluster.wait_until(|cluster| cluster.disk(self.first).ownership.owner().is_none());
         self.cluster.readmit(gateway, self.first);
-        let position = self.cluster.state().position();
-        self.cluster.wait_until(|cluster| {
-            cluster.control(gateway).and_then(|it| it.view()).is_some_and(|view| view.position() >= position)
-        });
-        self.cluster.run_for(MOMENT);
         self.guest = self.cluster.open(gateway, self.first);
     }
 

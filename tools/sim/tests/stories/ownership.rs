@@ -19,6 +19,21 @@ fn gateway_down() -> (Cluster, Guest, Block) {
     (cluster, guest, block)
 }
 
+#[test]
+fn a_host_that_has_been_readmitted_opens_the_disk_at_once_although_a_voter_has_just_fallen_silent() {
+    let (mut cluster, Guest { gateway, .. }, block) = monday(Sim::new());
+    for voter in cluster.voters().repeat(8) {
+        cluster.command(Command::TakeOver { disk: block.disk });
+        cluster.run_for(MOMENT);
+        let entries = cluster.intercept(Traffic::Events, &[voter], &[gateway]);
+        cluster.readmit(gateway, block);
+
+        cluster.open(gateway, block);
+
+        cluster.release(entries);
+    }
+}
+
 /// The guest's disk is migrating to the second gateway, where a client has it open.
 fn migrating() -> (Cluster, [Guest; 2], Block) {
     let (mut cluster, source, block) = monday(Sim::new());

@@ -1,0 +1,23 @@
+# An open was refused as barred after `readmit` had returned
+
+## How it showed
+
+In three of about 2,000 seeds of `no_answer_is_wrong_whatever_happens_while_a_replica_is_excluded_or_left_out`. It was first taken for a race in that story, which was given a wait.
+In each, the gateway's view lacked the one entry that had readmitted it. In the one that was traced, voters had just lost power, and the gateway got entries only after each heartbeat.
+
+## Cause
+
+An open that would be refused waits 400 ms for an entry that may be on its way. But the gateway only waited for its one source to push it. If that voter is silent, it finds out from its next heartbeat, up to 625 ms later.
+The same went for every other refusal, such as that of a disk which has just been created.
+
+## Fix
+
+When an open begins that wait, the gateway asks the other voters for the next entry.
+
+## Cost
+
+An open that is refused causes up to about twenty small requests to the voters. A gateway that hears no voter with the entry within 400 ms still refuses by what it knows.
+
+## Test
+
+*sim* `a_host_that_has_been_readmitted_opens_the_disk_at_once_although_a_voter_has_just_fallen_silent`, with a mutant. The random story has lost its wait again.
