@@ -17,7 +17,7 @@ From then on, a version on C is *ruled out* if it is in the top layer, of a gene
 2. **A and B have no orphan of their own,** since they agree, and the generations before *g* are fenced. An incoming replica is heard like the others.
 3. **C cannot pass an orphan on before everybody knows.** The event is refused unless C has been absent since the check began. C's return is a later epoch, and reads and resyncs drop the answers of other epochs.
 4. **Every replica but C stays complete.** A rebuild needs both others, and a backfill two of the three, so each has a complete source. A drive that goes back is verified from a replica that was present then.
-   One that goes back to before C left [is untrusted](bugs/exclusion-rules-out-the-last-copy.md), since it could not get back what it shared with C.
+   One that goes back to before C left [is untrusted](bugs/exclusion-rules-out-the-last-copy.md), since it could not get back what it shared with C. The voters [check](bugs/unchecked-exclusion-distrusts-intact-drives.md) that each replica has recorded C's departure.
    A node that is given the slot later begins empty, and is not excluded.
 5. **So no right answer is ruled out.** Every read quorum has a complete replica, and whatever C has above that one's version was neither acknowledged nor read. C's copy still counts when it has the same stamp, as when the others are damaged.
 6. **No orphan shows.** Reads and resyncs are the only ways out of C. The exclusion ends with a check of all replicas, whose restamps outrank C's orphans on a quorum. That check too waits for writes under way.

@@ -22,10 +22,13 @@ Logging the watermarks with the exclusion, as [a reconciliation does](inspection
 ## Cost
 
 An epoch for each exclusion in the state. A check beside an absent replica waits for one commit after any node has left or rejoined, and so for space if a file system is full.
-In the second case above, `accept-loss` now cuts clients off even if the unverified drive was intact. A gateway that logs an exclusion without checking can have a replica rebuilt that lost power together with the excluded one.
-If all three did, while the voters ran on, the slot then needs `accept-loss`.
+In the second case above, `accept-loss` now cuts clients off even if the unverified drive was intact. It does so for every disk of the slot, also for those without an exclusion.
 
 ## Test
 
 *sim* `a_write_that_only_the_excluded_replica_still_has_is_not_ruled_out`, with two mutants, and `a_replica_that_cannot_record_a_departure_takes_part_in_no_exclusion`, with one.
 `an_exclusion_outlasts_a_blackout_that_follows_it_at_once` shows that intact drives need no operator.
+
+## Attack
+
+Two stories broke the fix, and both faults are fixed. [A forced quorum turned the check off](forced-quorum-hides-a-drive-from-before-an-exclusion.md), and [a hostile gateway could aim it at intact drives](unchecked-exclusion-distrusts-intact-drives.md).

@@ -15,7 +15,7 @@ use std::ops::Range;
 use paddock_types::{Epoch, Generation, LayerId, NodeId, Position, SlotId, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, MemberState, State};
+use crate::{Disk, Event, MemberState, State, StoreReport};
 
 /// What a consistency check has found that had to do without some nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +92,37 @@ impl State {
             }
         }
         slots
+    }
+
+    /// The epoch in which the last of these nodes left, for an exclusion whose check began in `since`.
+    pub(crate) fn last_departure_of(&self, nodes: &[NodeId], since: Epoch) -> Epoch {
+        let members = nodes.iter().filter_map(|&node| self.member(node));
+        members.map(|member| member.continuity.left_at.min(since)).max().unwrap_or_default()
+    }
+
+    /// Whether the event is an exclusion for which a replica has yet to report its record of the departure. A drive
+    /// without that record would pass for an old one, so no gateway's word for it is enough.
+    pub fn is_premature_exclusion(
+        &self,
+        event: &Event,
+        report_of: impl Fn(NodeId) -> Option<StoreReport>,
+    ) -> bool {
+        let &Event::Excluded { disk, since, ref nodes, .. } = event else { return false };
+        if since > self.epoch() || !nodes.iter().all(|&node| self.has_stayed_absent(node, since)) {
+            return true;
+        }
+        let left_at = self.last_departure_of(nodes, since);
+        // A node that has rejoined since records that epoch before it answers anything.
+        let has_recorded = |node| {
+            self.expect_member(node).rejoin_epoch >= left_at
+                || report_of(node).is_some_and(|store| store.recorded >= left_at)
+        };
+        let slots = self.disk(disk).into_iter().flat_map(Disk::slots).filter_map(|slot| self.slot(slot));
+        slots.filter(|slot| slot.old_replicas().iter().any(|node| nodes.contains(node))).any(|slot| {
+            let was_heard =
+                |node: &NodeId| !nodes.contains(node) && slot.assignment(*node).is_some_and(|it| it <= since);
+            !slot.all_replicas().filter(was_heard).all(has_recorded)
+        })
     }
 
     /// Whether an excluded replica may have the last copy of a write in the slot, because no other is known to be whole.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{DiskId, GatewayId, NodeId, Peer, Position, SlotId, Time, Utilization, Watermark};
+use paddock_types::{DiskId, Epoch, GatewayId, NodeId, Peer, Position, SlotId, Time, Utilization, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Format, State, Traffic};
@@ -115,6 +115,10 @@ pub struct StoreReport {
     pub watermark: Watermark,
     /// How far the node has installed the log for the purpose of refusing requests (fencing rule).
     pub installed: Position,
+    /// The last epoch that this process has durably recorded on its drive, since its rejoin (unclean-disk rule).
+    pub recorded: Epoch,
+    /// A consistency check has relied on that record, so an exclusion may be waiting for this report.
+    pub is_record_awaited: bool,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     /// Slots in which the node knows that it lacks writes, moves aside. A disk that a gateway writes although

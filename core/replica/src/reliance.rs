@@ -9,6 +9,8 @@
 //! It also goes for each entry that changes where writes go. A removed snapshot would come back, and show later data
 //! (sealed-layer rule). Writes to a new layer, beyond a disk's old end or to new replicas would vanish.
 
+use std::mem;
+
 use paddock_membership::{Disk, Era, State, Writers};
 use paddock_types::{Epoch, Generation, LayerId, Peer, Position, SlotId};
 
@@ -19,6 +21,8 @@ use crate::fencing::Blocked;
 pub(crate) struct Reliance {
     recorded: Position,
     recorded_epoch: Epoch,
+    /// The last recorded epoch on which a consistency check has relied.
+    checked_epoch: Epoch,
     wanted: Position,
 }
 
@@ -70,13 +74,27 @@ impl Reliance {
 
     /// Whether a consistency check may be told the slot's digests. It may go on to exclude an absent replica, so this
     /// store must first have recorded that one's departure. A drive without that record is then known to be old.
-    pub(crate) fn check_digests(&mut self, state: &State, slot: SlotId) -> Result<(), Blocked> {
+    ///
+    /// The voters log the exclusion only once they have heard of the record. Returns whether to tell them now.
+    pub(crate) fn check_digests(&mut self, state: &State, slot: SlotId) -> Result<bool, Blocked> {
         let mut replicas = state.slot(slot).into_iter().flat_map(|slot| slot.old_replicas());
-        if replicas.any(|node| !state.is_present(node)) && self.recorded_epoch < state.last_departure() {
+        if replicas.all(|node| state.is_present(node)) {
+            return Ok(false);
+        }
+        if self.recorded_epoch < state.last_departure() {
             self.wanted = self.wanted.max(state.position());
             return Err(Blocked::AwaitsRecord);
         }
-        Ok(())
+        Ok(mem::replace(&mut self.checked_epoch, self.recorded_epoch) < self.recorded_epoch)
+    }
+
+    pub(crate) fn recorded_epoch(&self) -> Epoch {
+        self.recorded_epoch
+    }
+
+    /// Whether a consistency check has relied on the last recorded epoch.
+    pub(crate) fn is_record_awaited(&self) -> bool {
+        self.checked_epoch == self.recorded_epoch && self.checked_epoch != Epoch::default()
     }
 
     /// Whether a gateway's write may be stored in one of the disk's layers. A disk whose creation is given up vanishes

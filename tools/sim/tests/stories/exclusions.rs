@@ -2,7 +2,7 @@
 //! orphan write on that replica (unclean-disk rule).
 
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Code, Command, History, Intent, MemberState};
+use paddock_membership::{Code, Command, Event, History, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Traffic};
 use paddock_types::{BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectIndex};
 use paddock_wire::{FencingToken, RequestBody};
@@ -539,6 +539,74 @@ fn a_write_that_only_the_excluded_replica_still_has_is_not_ruled_out() {
         let newest = cluster.take_over(new.gateway, block);
         assert_eq!(cluster.read(newest, block), "tuesday", "{old_drives:?}");
         cluster.settle();
+    }
+}
+
+/// The log keeps the exclusion, but no drive counts as proven any more.
+#[test]
+fn a_forced_quorum_does_not_hide_drives_that_have_gone_back_to_before_an_exclusion() {
+    let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
+    let (mut cluster, old, block) = monday(sim);
+    let [first, second, absent] = cluster.replicas(block);
+    cluster.run_for(cluster.lease() * 2);
+    let backups = [first, second].map(|node| (node, cluster.back_up(node)));
+    cluster.write(old, block, "tuesday");
+    cluster.wait_for_copy(absent, block, "tuesday");
+    cluster.stop(old.gateway, Ending::Kill);
+    cluster.stop(absent, Ending::Goodbye);
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    cluster.run_for(MOMENT);
+
+    let survivor = cluster.voters().into_iter().find(|it| !cluster.replicas(block).contains(it)).unwrap();
+    cluster.stop(new.gateway, Ending::PowerLoss);
+    cluster.stop_all(&cluster.nodes_but(&[absent]), Ending::PowerLoss);
+    for (node, backup) in backups {
+        cluster.restore(node, cluster.back_up(node).with_store_of(backup));
+    }
+    for node in cluster.nodes_but(&[survivor]) {
+        cluster.lose_log(node);
+    }
+    for host in cluster.nodes().into_iter().chain([new.gateway]) {
+        cluster.launch(host);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(survivor);
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    if cluster.state().is_lost(cluster.slot_id(block)) {
+        cluster.accept_loss();
+    }
+
+    let newest = cluster.take_over(new.gateway, block);
+    assert_eq!(cluster.read(newest, block), "tuesday");
+    cluster.settle();
+}
+
+/// The three replicas lose power together, and one of them is reported gone before the others.
+#[test]
+fn a_gateway_that_logs_an_exclusion_without_checking_does_not_make_the_slot_need_an_operator() {
+    for is_logged_late in [true, false] {
+        let (mut cluster, old, block) = monday(Sim::new().nodes(9));
+        let replicas @ [first, second, excluded] = cluster.replicas(block);
+        cluster.intercept_all(Traffic::ConsistencyChecks);
+        cluster.stop(old.gateway, Ending::Kill);
+        let hostile = cluster.take_over(cluster.gateway(2), block).gateway;
+        cluster.stop(excluded, Ending::PowerLoss);
+        cluster.run_for(cluster.lease() / 2);
+        cluster.stop_all(&[first, second], Ending::PowerLoss);
+        cluster.wait_until(|cluster| !cluster.member(excluded).state.is_present());
+        let (since, generation) = (cluster.state().epoch(), cluster.disk(block).generation);
+        if is_logged_late {
+            cluster.wait_until(|cluster| replicas.iter().all(|&it| !cluster.member(it).state.is_present()));
+        }
+        let nodes = [cluster.id(excluded)].into();
+        cluster.propose_as(hostile, Event::Excluded { disk: block.disk, generation, since, nodes });
+        cluster.run_for(cluster.lease() * 2);
+
+        for node in replicas {
+            cluster.start(node);
+        }
+        assert!(!cluster.state().is_lost(cluster.slot_id(block)), "the slot is lost");
     }
 }
 
