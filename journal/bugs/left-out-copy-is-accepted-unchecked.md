@@ -15,11 +15,11 @@ A damaged copy keeps its checksum. The inspection sends such blocks to the other
 A coalesce that [fetches a block from that replica](coalesce-and-inspection-wait-for-each-other.md) checks it in the same way.
 
 A replica that is rebuilt or backfilled gets a damaged stamp without its checksum, so the hole stayed open if both damaged drives were replaced before the inspection. Checksums cannot travel, since each store keys its own.
-Instead the honest case no longer gets that far, and what does get there is refused:
+Instead the honest case no longer gets that far, and what does get there is not shown:
 
 1. **A damaged replica repairs itself from the one that is left out,** if its own checksum confirms the data.
 2. **It shows its damage to a rebuild or a backfill only after it has tried that.** So an honest copy has been used before the last checksum is gone.
-3. **Once neither replica that was reconciled is left, a copy that nobody confirms counts as other data,** and the block reads as `EIO`. While one is left and has no checksum, the block had no data at the reconciliation,
+3. **Once neither replica that was reconciled is left, a copy that nobody confirms [waits for the operator](unconfirmed-last-copy-is-destroyed.md).** While one is left and has no checksum, the block had no data at the reconciliation,
    so the copy contradicts no read. It is then accepted, by the inspection and by that replica's repair.
 4. **After an accepted loss of the slot's data the copy is accepted too.** The snapshot then counts as having lost data. A slot in which only the left-out replica has more than stamps now counts as such a loss.
 
@@ -31,7 +31,7 @@ A new request between nodes, and a new operation of the store. An inspection sen
 An epoch for each such layer in the state. A resync now compares stamps with a replica that is left out.
 
 A rebuild or a backfill that meets damage in such a layer waits until its source has resynced the slot from the left-out replica, and so for space if that source is too full to catch up.
-If the left-out drive could not read its copy at that time either, and both others are then replaced, that copy is refused although it may be good.
+If the left-out drive could not read its copy at that time either, and both others are then replaced, that copy waits for the operator although it may be good.
 
 ## Test
 
@@ -43,4 +43,7 @@ If the left-out drive could not read its copy at that time either, and both othe
 ## Attack
 
 The first fix checked only the case in which the other replicas are damaged. With the damage on the hiding replica instead, [the hidden data came back later](unreadable-copy-escapes-comparison.md). That is fixed.
-The four rules above are the attacker's own, and nobody else has attacked them. A first version of them lacked the second, and lost an honest block in a story when one answer to a repair was lost.
+The four rules above are that attacker's own. A first version of them lacked the second, and lost an honest block in a story when one answer to a repair was lost.
+
+A later attack staged two faults of these rules, both fixed. The third rule [destroyed an honest last copy](unconfirmed-last-copy-is-destroyed.md). The fourth took every drive for one of stamps alone [after a forced quorum](forced-quorum-passes-for-a-loss-of-data.md).
+The wait of the second rule was read for hangs, and none was found: a replica that counts is always shown the damage, so no two repairs wait for each other.

@@ -35,3 +35,7 @@ If a node has run on an older copy of its own store, putting the newer one back 
   Even a process that ran throughout may have been replaced, in the lost entries, by another host of its name. The runbooks name the step.
 - **The audit's** `forcing_a_quorum_of_sound_drives_loses_nothing` and `two_voters_of_three_are_replaced` pass unchanged. So does the outside check's scenario with two wiped voters, also with every kill a loss of power,
   and its mix with old drives and losses of power, in which the operator forced a quorum.
+
+## Attack beside exclusions and replicas that are left out
+
+Two other fixes went by the recorded epoch that this one discards. One then [lost a write](forced-quorum-hides-a-drive-from-before-an-exclusion.md), and the other [cut guests off](forced-quorum-passes-for-a-loss-of-data.md). Both are fixed.

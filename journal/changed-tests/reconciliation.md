@@ -36,3 +36,17 @@ Unlike that story, this one has no counterpart in which no read has relied on th
 | `a_read_waits_for_the_only_good_copy_although_its_replica_is_left_out` | It failed, because the damaged replicas now repair themselves from the one that is left out, so the read no longer waited. | That repair's data is held up for good. The assertions are the same, and `read_ignores_left_out_copy` is still caught. |
 | `a_left_out_replica_s_other_data_does_not_replace_a_block_of_which_only_stamps_are_left` | It is fixed. | Only `expect_failure` is gone. |
 | `a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation` | It had been judged weaker, above. | It keeps its staging and assertions, with one more write, and goes on to accept the loss and read from every quorum. It reads a new clone, because the checker forgives an accepted loss only in a disk's own slots. `a_forced_quorum_may_give_up_a_reconciliation_on_which_no_read_has_relied` is the counterpart that was missing. |
+
+## Review of the changes after the second attack
+
+- `a_read_waits_for_the_only_good_copy_although_its_replica_is_left_out` is as strict. Only the staging changed: the repair that would end the wait is held up, and the read must still stall and then return the data.
+- `a_hidden_block_stays_hidden_although_a_forced_quorum_gives_up_the_reconciliation` keeps its assertions, and now requires an error for the waiting read, a marked snapshot, one content from every quorum and the acknowledged write.
+  It cannot ask for the earlier content, which the log no longer has. Its counterpart fails if the slot needs the operator without cause.
+- `an_orphan_write_stays_ruled_out_although_a_forced_quorum_gives_up_the_exclusion` only gained a write and assertions.
+- **Not listed, and weaker:** `no_answer_is_wrong_whatever_happens_while_a_replica_is_excluded_or_left_out` had been given a wait before each open, after some seeds were refused. That hid [a bug](../bugs/open-is-refused-by-an-old-view.md), which is fixed. The wait is gone.
+
+## After the third attack
+
+| Test | Why it changed | What is now as strict |
+| --- | --- | --- |
+| `a_left_out_replica_s_other_data_does_not_replace_a_block_of_which_only_stamps_are_left` | It waited for the inspection to end by itself, which [destroyed an honest copy](../bugs/unconfirmed-last-copy-is-destroyed.md) in the same state. | It requires that the block still waits for the operator after two minutes, and replaces the hiding drive. The last assertion is the same. Nobody else has checked this change. |

@@ -11,13 +11,13 @@
 //! The third keeps its copy all the same, and catches up as usual. The others repair damage from it if their checksums
 //! confirm its data. An *inspection* takes it back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use paddock_types::{Epoch, Generation, LayerId, NodeId, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AssignedReplica, Disk, State, Transfer, TransferSource, Writers};
+use crate::{AssignedReplica, BlockId, Continuity, Disk, State, Transfer, TransferSource, Writers};
 
 /// The replicas that are left out of one layer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub struct LeftOut {
     pub logged_at: Position,
     /// A replica that has lost data in this epoch or a later one, or is assigned in one, is not as that end found it.
     pub since: Epoch,
+    /// The operator has accepted that the layer may change to data which only those replicas have.
+    pub is_believed: bool,
     /// An entry means nothing once its assignment has ended.
     pub replicas: BTreeMap<SlotId, AssignedReplica>,
 }
@@ -76,13 +78,15 @@ impl State {
     }
 
     /// Whether a gateway may have given the layer's replicas different data under one stamp, and the snapshot must not
-    /// change for that. It may once the operator has accepted the loss of the slot's data.
+    /// change for that. It may once the operator has accepted that, or the loss of the slot's data.
     pub fn may_have_forged_data(&self, layer: LayerId, slot: SlotId) -> bool {
         let Some(it) = self.layer(layer) else { return false };
         let left_out = self.disk_of(it.lineage).and_then(|disk| disk.history.left_out.get(&layer));
         it.writers != Writers::None
             || left_out.is_some_and(|left_out| {
-                left_out.writers != Writers::None && self.data_given_up_at(slot) < Some(left_out.since)
+                left_out.writers != Writers::None
+                    && !left_out.is_believed
+                    && self.data_given_up_at(slot) < Some(left_out.since)
             })
     }
 
@@ -97,12 +101,40 @@ impl State {
             && self.expect_member(node).continuity.lost_at < since
     }
 
+    /// The blocks of which only a replica that is left out has a copy, which no checksum is left to confirm. Each comes
+    /// with its disk and the layer of which that replica is left out. Its inspection waits for the operator.
+    pub fn unconfirmed_blocks(&self) -> impl Iterator<Item = (&Disk, LayerId, BlockId)> {
+        BTreeSet::from_iter(self.damage.values().flatten()).into_iter().filter_map(|&block| {
+            let disk = self.disk_of(self.layer(block.object.layer)?.lineage)?;
+            let layer = disk.history.left_out.keys().find(|&&layer| self.is_unconfirmed(layer, block))?;
+            Some((disk, *layer, block))
+        })
+    }
+
+    fn is_unconfirmed(&self, layer: LayerId, block: BlockId) -> bool {
+        let slot = block.object.slot;
+        let Some(left_out) = self.left_out(layer, slot) else { return false };
+        let is_damaged_on = |node| self.damage_on(node).contains(&block);
+        let replicas = self.slots.nodes(slot).into_iter().flatten();
+        let others = Vec::from_iter(replicas.filter(|&node| node != left_out && !self.is_out(node)));
+        self.may_have_forged_data(layer, slot)
+            && self.chain(layer).any(|it| it == block.object.layer)
+            && self.is_source(left_out, slot)
+            && !is_damaged_on(left_out)
+            && !others.is_empty()
+            && others
+                .into_iter()
+                .all(|node| is_damaged_on(node) && !self.has_reconciled_copy(node, layer, slot))
+    }
+
     /// Whether a replica that is left out may have the last data in the slot, because no other has more than stamps.
     /// Its copy could then be checked against nothing.
     pub(crate) fn may_leave_out_last_data(&self, slot: SlotId) -> bool {
-        // A rebuild that has stored only stamps leaves its copy unverified for all epochs.
+        // A rebuild that has stored only stamps leaves its copy unverified for all epochs. So does a forced quorum, but
+        // that takes no data away.
         let has_data = |node| {
-            let is_of_stamps = self.expect_member(node).continuity.complete_before == Epoch::default();
+            let Continuity { complete_before, lost_at, .. } = self.expect_member(node).continuity;
+            let is_of_stamps = complete_before == Epoch::default() && lost_at >= self.forced_at();
             self.has_trusted_copy(node, slot) && (self.is_verified(node, slot) || !is_of_stamps)
         };
         let replicas = || self.slots.nodes(slot).into_iter().flatten();

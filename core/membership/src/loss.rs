@@ -9,6 +9,9 @@
 //!   later writes into a snapshot. Its data counts as lost too, as it does if such entries may have handed it over.
 //! - Two trusted copies are left, but one waits for a verifier that is out or has lost its data. Nothing is
 //!   known to be lost. The operator vouches for the drives, and the clients go on.
+//!
+//! The operator also decides about a [last copy that nobody can confirm](State::unconfirmed_blocks). To accept it may
+//! change that disk's snapshots, and leaves the slot's other disks alone.
 
 use std::collections::BTreeSet;
 use std::iter;
@@ -32,7 +35,7 @@ pub(crate) struct AcceptedLoss {
 pub struct LossPlan {
     /// The nodes that the operator has named. Those that are absent are removed.
     pub named: Vec<NodeId>,
-    /// The nodes that are no longer waited for, because they are out or have lost data.
+    /// The nodes that are no longer waited for, because they are out, or have lost data or its checksums.
     pub given_up: BTreeSet<NodeId>,
     /// The slots in which nothing is known to be lost.
     pub unverified_slots: Vec<SlotId>,
@@ -41,7 +44,9 @@ pub struct LossPlan {
     pub damaged_slots: Vec<SlotId>,
     /// The slots whose blocks may go back to older data or to zeroes.
     pub lost_slots: Vec<SlotId>,
-    /// The disks that show data of `lost_slots`, in order of name.
+    /// The layers of which a replica that is left out gets to supply blocks unchecked, with the slots of those blocks.
+    pub unconfirmed: BTreeSet<(LayerId, SlotId)>,
+    /// The disks that show data of `lost_slots` or `unconfirmed`, in order of name.
     pub disks: Vec<DiskId>,
     /// The snapshots that do.
     pub snapshots: Vec<(DiskId, SnapshotId)>,
@@ -56,7 +61,7 @@ impl LossPlan {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.unverified_slots.is_empty() && self.lost_slots.is_empty()
+        self.unverified_slots.is_empty() && self.lost_slots.is_empty() && self.unconfirmed.is_empty()
     }
 }
 
@@ -96,7 +101,16 @@ impl State {
                 numbers.extend([node.0.into(), left_at, continuity.lost_at.0]);
             }
         }
-        let lineages = state.lineages_in(&plan.lost_slots);
+        let mut lineages = state.lineages_in(&plan.lost_slots);
+        for (disk, layer, block) in state.unconfirmed_blocks().filter(|_| named.is_empty()) {
+            if plan.unconfirmed.insert((layer, block.object.slot)) {
+                lineages.insert(disk.lineage);
+                let is_damaged = |&node: &NodeId| state.damage_on(node).contains(&block);
+                plan.given_up
+                    .extend(state.slots.nodes(block.object.slot).into_iter().flatten().filter(is_damaged));
+                numbers.extend([layer.0, block.object.slot.0.into()]);
+            }
+        }
         for disk in state.disks().filter(|_| !lineages.is_empty()) {
             if state.shows_any_of(disk.top, &lineages) {
                 plan.disks.push(disk.id);

@@ -65,7 +65,8 @@ impl Operation {
             return Ok(None);
         }
         if let TransferSource::Layer(_) = transfer.from {
-            let salvaged = comparison.salvage(&self.damaged.take().expect("a salvage begins with damage"));
+            let damaged = self.damaged.take().expect("a salvage begins with damage");
+            let salvaged = comparison.salvage(cx, &damaged).ok_or(IoError::Damaged)?;
             return self.write_outcome(cx, Some(salvaged));
         }
         if !copy {
@@ -140,6 +141,9 @@ impl Operation {
         suspects: &Suspects,
         shown: &Blocks,
     ) -> Result<Option<PieceResult>, IoError> {
+        if suspects.await_operator(shown) {
+            return Err(IoError::Damaged);
+        }
         self.write_outcome(cx, outrank(suspects, shown))
     }
 

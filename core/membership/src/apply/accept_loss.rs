@@ -35,6 +35,9 @@ impl Change<'_> {
                 self.give_up_verifiers(slot);
             }
         }
+        for &(layer, _) in &plan.unconfirmed {
+            self.believe_left_out_data(layer);
+        }
         self.cut_off_clients(&plan);
         self.review_transfers_after_loss(
             &plan.unverified_slots.iter().chain(&plan.lost_slots).copied().collect(),

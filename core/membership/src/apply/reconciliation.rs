@@ -39,7 +39,7 @@ impl Change<'_> {
             let (generations, logged_at) = (since..layer.sealed_at, self.state.position);
             let since = outsiders.iter().filter_map(|it| self.first_change(it)).fold(self.epoch, Epoch::min);
             let writers = layer.writers;
-            let left_out = LeftOut { generations, writers, logged_at, since, replicas };
+            let left_out = LeftOut { generations, writers, logged_at, since, is_believed: false, replicas };
             self.disk_mut(id).history.left_out.insert(transfer.into, left_out);
         }
         self.change_layer(transfer.into, |layer| {
@@ -68,6 +68,13 @@ impl Change<'_> {
                 (it.unreconciled_since, it.writers) = (Some(generations.start), writers)
             });
         }
+    }
+
+    /// Lets the layer's inspection accept the last copy of a block although no checksum confirms it.
+    pub(super) fn believe_left_out_data(&mut self, layer: LayerId) {
+        let id = self.state.disk_of_layer(layer).expect("the plan lists layers that exist").id;
+        let left_out = self.disk_mut(id).history.left_out.get_mut(&layer);
+        left_out.expect("the plan lists layers with a replica that is left out").is_believed = true;
     }
 
     /// Follows an accepted loss in these slots.

@@ -212,6 +212,16 @@ impl ExceptionList<'_> {
         self.add(Code::BlocksLost, !places.is_empty(), || {
             format!("no good copy is left of {}: {}", count(places.len(), "block"), list(&places))
         });
+        let unconfirmed = self.state.unconfirmed_blocks().map(|(disk, _, block)| place((disk, block)));
+        let unconfirmed = Vec::from_iter(unconfirmed);
+        // Each code is shown once, so these wait their turn.
+        if places.is_empty() && !unconfirmed.is_empty() {
+            self.add(Code::BlocksLost, true, || {
+                let blocks = count(unconfirmed.len(), "block");
+                format!("no checksum is left to confirm the last copy of {blocks}: {}", list(&unconfirmed))
+            });
+            self.advise(Code::BlocksLost, "paddock accept-loss uses that copy");
+        }
     }
 
     /// Names the disks that wait although enough of their replicas are thought to be running. Only their

@@ -1,8 +1,8 @@
 //! Has this node repair its damage from a replica that is left out, before it passes that damage on (reconciliation rule).
 //!
 //! A replica that is rebuilt or backfilled gets a damaged block's stamp without its checksum. Once both replicas that
-//! count are of that kind, nothing can confirm the third one's copy, and its inspection refuses it. So whoever still has
-//! the checksum tries that copy first, and an honest one is not lost.
+//! count are of that kind, nothing can confirm the third one's copy, and its inspection waits for the operator. So
+//! whoever still has the checksum tries that copy first.
 
 use std::collections::BTreeMap;
 

@@ -5,6 +5,7 @@
 //! successor's data. No host may be barred for any other reason.
 
 use std::collections::BTreeMap;
+use std::iter;
 use std::time::Duration;
 
 use paddock_membership::{Access, Claim, Command, Disk, Event, Hold, State, View};
@@ -127,7 +128,12 @@ impl Step<'_> {
                         self.earlier.has_lost_data(slot)
                             || self.later.slot(slot).is_some_and(|slot| slot.loss_accepted)
                     });
+                    let shows = |of: &Disk| {
+                        let mut layers = iter::successors(Some(disk.top), |&it| self.earlier.base(it));
+                        layers.any(|it| self.earlier.layer(it).is_some_and(|it| it.lineage == of.lineage))
+                    };
                     self.earlier.disks_using(&slots).iter().any(|it| it.id == disk.id)
+                        || self.earlier.unconfirmed_blocks().any(|(of, ..)| shows(of))
                 }
                 Event::HoldsElapsed(ref holds) => holds.iter().any(|reading| {
                     claim.hold == Hold::Running(reading.since)

@@ -384,6 +384,35 @@ fn a_hidden_block_does_not_show_when_the_operator_gives_up_a_verifier() {
 }
 
 #[test]
+fn giving_up_a_verifier_after_a_forced_quorum_cuts_nobody_off_although_a_replica_is_left_out() {
+    let mut scene = Scene::new(Trick::SameStamp);
+    let Scene { ref mut cluster, block, hider, others: [_, dead], .. } = scene;
+    let survivor = cluster.voters().into_iter().find(|it| !cluster.replicas(block).contains(it)).unwrap();
+    cluster.run_for(MOMENT);
+    cluster.stop_all(&cluster.nodes_but(&[hider]), Ending::PowerLoss);
+    for node in cluster.nodes_but(&[survivor]) {
+        cluster.lose_log(node);
+    }
+    let inspection = hold_transfers(cluster);
+    for node in cluster.nodes_but(&[dead]) {
+        cluster.launch(node);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(survivor);
+    cluster.wait_until(|cluster| cluster.nodes_but(&[dead]).into_iter().all(|it| cluster.takes_requests(it)));
+    cluster.wait_until(|cluster| !cluster.member(dead).state.is_present());
+
+    let plan = cluster.state().plan_loss(&[cluster.id(dead)]).unwrap();
+    assert_eq!(plan.disks, []);
+    cluster.accept_loss_of(&[dead]);
+
+    cluster.release(inspection);
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&dead));
+    scene.reader = scene.cluster.open(scene.reader.gateway, scene.clone);
+    scene.reads_monday_for_ever();
+}
+
+#[test]
 fn a_snapshot_has_one_content_after_an_accepted_loss_has_taken_a_replica_back() {
     let mut scene = Scene::new(Trick::SameStamp);
     let (cluster, [old, wiped]) = (&mut scene.cluster, scene.others);
@@ -497,6 +526,13 @@ fn stays_damaged(are_replaced: bool) {
         scene.cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
     }
     scene.cluster.release(inspection);
+    if are_replaced {
+        // The inspection waits for the operator, who gives the copy up.
+        scene.cluster.run_for(minutes(2));
+        assert_eq!(scene.cluster.state().unconfirmed_blocks().count(), 1, "the snapshot has changed");
+        scene.cluster.wipe(scene.hider);
+        scene.cluster.start(scene.hider);
+    }
     finish_transfers(&mut scene.cluster);
 
     scene.cluster.run_for(minutes(1));
@@ -524,7 +560,7 @@ fn a_repair_does_not_take_a_left_out_replica_s_other_data() {
     assert_eq!(others.map(|node| cluster.copy_on(node, block)), [None; 2]);
 }
 
-/// The inspection would find no checksum, and refuse the copy. So the damaged replicas must have used it before.
+/// The inspection would find no checksum, and wait for the operator. So the damaged replicas must have used it before.
 #[test]
 fn a_left_out_replica_s_good_copy_outlasts_the_replacement_of_both_damaged_drives() {
     let (mut cluster, guest, block) = monday(seven_nodes());
@@ -559,6 +595,49 @@ fn a_left_out_replica_s_good_copy_outlasts_the_replacement_of_both_damaged_drive
     finish_transfers(&mut cluster);
 
     assert_eq!(cluster.read(guest, block), "monday");
+}
+
+/// Nothing can tell that copy from a hostile gateway's, so it neither shows nor is destroyed.
+#[test]
+fn a_left_out_replica_s_good_copy_that_nobody_can_confirm_is_kept_for_the_operator() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, others @ ..] = cluster.replicas(block);
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    for node in others {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(node, block);
+    }
+    cluster.fail_reads_of(away, block);
+    for node in cluster.replicas(block) {
+        cluster.start(node);
+    }
+    for node in others {
+        cluster.run_for(cluster.lease());
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+    }
+    cluster.restore_reads(away);
+    cluster.scrub(away);
+    cluster.run_for(minutes(2));
+    assert_eq!(cluster.copy_on(away, block), Some("monday"), "the only good copy is gone");
+
+    let health = cluster.health(cluster.leader().unwrap());
+    assert!(health.exceptions.iter().any(|it| it.code == Code::BlocksLost));
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    let plan = cluster.state().plan_loss(&[]).unwrap();
+    assert_eq!((&plan.disks, &plan.lost_slots), (&vec![block.disk], &Vec::new()));
+    cluster.command(plan.command());
+
+    assert!(cluster.finish(read).is_err());
+    assert!(cluster.state().snapshot_named("web-1@daily").is_some_and(|(_, it)| it.has_lost_data));
+    finish_transfers(&mut cluster);
+    let guest = cluster.take_over(guest.gateway, block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.settle();
 }
 
 /// No reader can have seen other data, since the block had no good copy when it was reconciled.

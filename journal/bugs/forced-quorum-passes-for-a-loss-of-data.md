@@ -1,0 +1,21 @@
+# After a forced quorum, giving up a verifier cut guests off if a replica was left out
+
+## How it showed
+
+In a story. One replica was left out of a snapshot, a quorum was forced, and a second replica never returned. `accept-loss` would have cut off the slot's guests and marked its snapshots as having lost data, although the third was intact.
+
+## Cause
+
+A copy that is unverified for all epochs passed for one [of stamps alone](left-out-copy-is-accepted-unchecked.md). After [a forced quorum](old-drive-matches-a-forced-log.md) every copy is.
+
+## Fix
+
+It passes for that only if its node has lost data since the forced quorum. One that got its stamps earlier now counts as having data. The left-out copy then [waits for a second `accept-loss`](unconfirmed-last-copy-is-destroyed.md), and is not lost.
+
+## Cost
+
+None.
+
+## Test
+
+*sim* `giving_up_a_verifier_after_a_forced_quorum_cuts_nobody_off_although_a_replica_is_left_out`, with a mutant.
