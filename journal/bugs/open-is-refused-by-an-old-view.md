@@ -12,7 +12,10 @@ The same went for every other refusal, such as that of a disk which has just bee
 
 ## Fix
 
-When an open begins that wait, the gateway asks the other voters for the next entry.
+After a quarter of that wait, the gateway asks the other voters for the next entry.
+
+A first version asked at once, and so for most opens of a new disk. With those messages `a_resync_gets_on_beside_a_rebalance_although_one_page_takes_longer_than_two_leases` stored five pages, where it needs six.
+That story was not changed, and why its result depends so much on the timing of its start was not found out.
 
 ## Cost
 

@@ -27,8 +27,8 @@ pub(super) struct Opening {
     /// If the disk's owner is being probed for this connection: the disk's generation, and its count of
     /// probes before that.
     probed: Option<(Generation, u64)>,
-    /// Some view has had a reason to refuse the connection.
-    has_met_obstacle: bool,
+    /// An event that would let the connection in should have been pushed to this gateway by now.
+    is_overdue: bool,
 }
 
 enum Decision {
@@ -43,19 +43,23 @@ pub(crate) struct Answers {
     pub opened: Vec<(ClientId, Result<Admission, OpenError>)>,
     /// When to decide again on the connections that wait.
     pub deadline: Option<Time>,
-    /// A connection has begun to wait for an event that may be in the log already.
+    /// A connection has waited a while for an event that may be in the log already.
     pub wants_entries: bool,
 }
 
 impl Opening {
     pub(super) fn new(arrived: Time, serial: u64) -> Self {
-        Self { arrived, serial, probed: None, has_met_obstacle: false }
+        Self { arrived, serial, probed: None, is_overdue: false }
     }
 
     /// Refuses the connection, but only after a short wait, because the event that lets it in may be on its
     /// way to this gateway.
     fn refuse_after_timeout(&mut self, cx: &Context, error: OpenError) -> Decision {
-        self.has_met_obstacle = true;
+        let overdue_at = self.arrived + cx.tuning.open_timeout / 4;
+        if cx.now < overdue_at {
+            return Decision::Wait(Some(overdue_at));
+        }
+        self.is_overdue = true;
         let due = self.arrived + cx.tuning.open_timeout;
         if cx.now >= due { Decision::Refuse(error) } else { Decision::Wait(Some(due)) }
     }
@@ -97,7 +101,7 @@ impl Claimant {
                         // one is proposed at once.
                         self.proposals.forget();
                     }
-                    answers.wants_entries |= opening.has_met_obstacle && !before.has_met_obstacle;
+                    answers.wants_entries |= opening.is_overdue && !before.is_overdue;
                     answers.deadline = answers.deadline.into_iter().chain(until).min();
                     self.connections[index].state = ConnectionState::Opening(opening);
                 }
