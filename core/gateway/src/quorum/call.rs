@@ -17,7 +17,7 @@ use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
 
 use crate::context::{Context, OperationId};
-use crate::quorum::tracker::{ReplicaTracker, RequestStatus};
+use crate::quorum::tracker::{ReplicaTracker, RequestStatus, Turn};
 use crate::{CallStatus, Need, WaitReason};
 
 #[derive(Debug)]
@@ -38,6 +38,8 @@ struct ReplicaCall {
     first: Option<RequestId>,
     state: CallState,
     tries: u32,
+    /// Set once the replica has been asked.
+    next_turn: Option<Turn>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,23 +108,25 @@ impl QuorumCall {
         if !due || !cx.view.is_present(node) {
             return false;
         }
+        let turn = entry.next_turn.unwrap_or(Turn::first_of(operation));
         if let CallState::Asked { request, again_at } = &mut entry.state {
             if let Some(until) = tracker.queued_until(cx, *request) {
                 *again_at = until;
                 return false;
             }
             if tracker.may_be_in_transit(node, *request) {
-                tracker.wait_for(cx, node, operation);
+                tracker.wait_for(cx, node, (operation, turn));
                 return false;
             }
         }
-        let Some(request) = tracker.send(cx, node, operation, ask()) else {
+        let Some(request) = tracker.send(cx, node, (operation, turn), ask()) else {
             entry.state = CallState::Waiting;
             return false;
         };
         entry.state = CallState::Asked { request, again_at: cx.now + backoff(cx.tuning.resend, entry.tries) };
         entry.first.get_or_insert(request);
         entry.tries += 1;
+        entry.next_turn = Some(tracker.turn_after(request));
         true
     }
 
@@ -283,7 +287,7 @@ impl QuorumCall {
 
 impl ReplicaCall {
     fn new(node: NodeId) -> Self {
-        Self { node, first: None, state: CallState::Unasked, tries: 0 }
+        Self { node, first: None, state: CallState::Unasked, tries: 0, next_turn: None }
     }
 }
 

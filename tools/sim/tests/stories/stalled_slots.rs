@@ -83,6 +83,24 @@ fn reads_that_wait_for_a_verifier_do_not_fill_the_window_of_their_disk() {
 }
 
 #[test]
+fn reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_full() {
+    let sim = seven_nodes().tune(|tuning| tuning.gateway.window_bytes = 64 << 10);
+    let Scene { mut cluster, guest, stalled, sound, verifier } = after_a_blackout_during_a_reboot(sim);
+    let blocks = (0..OBJECTS).map(|object| stalled.plus(object * OBJECT_BYTES / BLOCK_BYTES as u64));
+    let blocks = Vec::from_iter(blocks.filter(|&block| cluster.replicas(block).contains(&verifier)));
+    let mut reads = Vec::new();
+    for block in blocks {
+        reads.extend((0..8).map(|number| cluster.begin_long_read(guest, block.plus(number * 8), 8)));
+    }
+    cluster.run_for(MOMENT);
+
+    let write = cluster.begin_write(guest, sound, "tuesday");
+    let has_ended = cluster.comes_within(cluster.lease() * 2, |cluster| cluster.has_ended(write));
+    assert!(has_ended, "a write to a sound slot waits for the stalled ones");
+    assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
+}
+
+#[test]
 fn writes_that_wait_for_a_second_replica_do_not_fill_the_window_and_outlast_their_client() {
     let mut cluster = with_a_small_window().start();
     let stalled = cluster.create_disk_of("web-1", OBJECTS * OBJECT_BYTES);
