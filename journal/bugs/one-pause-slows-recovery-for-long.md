@@ -19,3 +19,8 @@ None
 ## Test
 
 `one_long_pause_does_not_slow_recovery_down_for_longer_than_its_figure_warrants`, `two_long_round_trips_in_a_row_are_believed_although_short_ones_come_between`
+
+## Attack
+
+**The fix let a very slow link starve again.** If long round trips overlapped, each replaced the last, so none ever followed another. With answers over 2 s apart the figure lapsed between them, and stayed at 200 ms.
+Overlapping round trips now count as one, which ends with the first. Test: `long_round_trips_that_overlap_are_believed_although_each_figure_lapses_before_the_next_answer`.

@@ -40,13 +40,16 @@ impl Overtaken {
         }
         // This outlasts the figure, which would otherwise never grow to a very long round trip.
         let last = self.last.filter(|&(took, ended)| now < ended + memory_of(took));
-        // Two long round trips, one after the other, are no single pause.
-        if let Some((took, ended)) = last
-            && ended + round_trip / 2 <= now
-        {
-            self.limit = self.limit.max(took);
-        }
-        self.last = last.filter(|&(took, _)| round_trip < took / 2).or(Some((round_trip, now)));
+        self.last = Some(match last {
+            // Two long round trips, one after the other, are no single pause.
+            Some((took, ended)) if ended + round_trip / 2 <= now => {
+                self.limit = self.limit.max(took);
+                if round_trip < took / 2 { (took, ended) } else { (round_trip, now) }
+            }
+            // Those that overlap count as one, which ended with the first. Otherwise none would ever follow another.
+            Some((took, ended)) => (took.max(round_trip), ended),
+            None => (round_trip, now),
+        });
         self.longest = longest.max(round_trip.min(self.limit));
         self.until = now + memory_of(self.longest);
     }
@@ -73,6 +76,17 @@ mod tests {
         overtaken.observe(end, Epoch(1), PAUSE);
         assert_eq!(overtaken.longest(end), GROWTH);
         assert_eq!(overtaken.longest(end + MIN_MEMORY), Duration::ZERO);
+    }
+
+    #[test]
+    fn long_round_trips_that_overlap_are_believed_although_each_figure_lapses_before_the_next_answer() {
+        let (mut overtaken, mut now) = (Overtaken::default(), Time::ZERO + PAUSE);
+        // Three replicas share a link, and answer in turn.
+        for epoch in 1..=6 {
+            now = now + PAUSE / 3;
+            overtaken.observe(now, Epoch(epoch), PAUSE);
+        }
+        assert_eq!(overtaken.longest(now), PAUSE);
     }
 
     #[test]
