@@ -16,8 +16,15 @@ A process that loads a snapshot with more than eight proposals open then has onl
 
 ## Cost
 
-After a snapshot, a ninth open event waits until the process has applied another event.
+After a snapshot, a ninth open event waits until the process has applied another event. Steps of moves and rebuilds are not counted.
 
 ## Test
 
 `a_process_that_has_loaded_a_snapshot_does_not_move_the_log_on_faster_than_it_follows`
+
+## Attack
+
+The test fails without the limit.
+
+**The eight could all be steps of a move or a rebuild,** which the leader may hold back for minutes. A rejoin or an attachment then waited behind them, unless something else was logged.
+Those steps no longer count, since the leader's pacing already keeps them from moving the log on fast. Test: `no_event_waits_after_a_snapshot_behind_those_that_the_leader_holds_back`.

@@ -60,7 +60,7 @@ impl EpochGaps {
             Event::Arrive(_) | Event::Leave { .. } | Event::CaughtUp { .. } | Event::Quiesced { .. } => {
                 Duration::ZERO
             }
-            _ if !is_recovery(event) => wanted.min(MAX_DISK_GAP),
+            _ if !event.is_recovery() => wanted.min(MAX_DISK_GAP),
             // Guests wait for these.
             Event::Rebuilt { slots, .. } | Event::RebuiltStamps { slots, .. }
                 if wanted > ordinary && slots.iter().any(|&slot| state.is_stalled(slot)) =>
@@ -82,7 +82,7 @@ impl EpochGaps {
         state: &State,
         mut events: impl Iterator<Item = &'a Event>,
     ) {
-        if !events.any(is_recovery) {
+        if !events.any(Event::is_recovery) {
             return;
         }
         // This goes by what has happened, because a gateway can change its request at any moment.
@@ -99,18 +99,6 @@ impl EpochGaps {
         let gap = self.for_gateways.min(state.settings().grace);
         self.denied_since.is_some_and(|since| since + gap <= self.last_batch_at).then_some(gap)
     }
-}
-
-/// Whether the event is a step of a move or a rebuild.
-fn is_recovery(event: &Event) -> bool {
-    matches!(
-        event,
-        Event::Rebuilt { .. }
-            | Event::RebuiltStamps { .. }
-            | Event::Backfilled { .. }
-            | Event::Rebalance(_)
-            | Event::Retire { .. }
-    )
 }
 
 fn verification_gap(event: &Event, state: &State) -> Duration {

@@ -15,7 +15,7 @@ use crate::codec::{budget, size_of};
 /// How many proposals a process sends ahead of their outcomes.
 pub const MAX_IN_FLIGHT: usize = 1024;
 /// The same after a snapshot that finds more open. It doubles with each proposal that the process sees in the log, or
-/// abandons.
+/// abandons. Steps of recovery do not count: the leader paces them, and a rejoin must not wait behind them.
 const IN_FLIGHT_AFTER_SNAPSHOT: usize = 8;
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_RETRY_TIMEOUT: Duration = Duration::from_millis(600);
@@ -147,8 +147,7 @@ impl Proposer {
             self.retry_at =
                 self.sent.values().map(|(at, _)| *at + self.retry_timeout).min().unwrap_or(Time::NEVER);
         }
-        let free = self.max_in_flight.saturating_sub(self.sent.len()).min(self.unsent.len());
-        let new: Vec<_> = self.unsent.drain(..free).collect();
+        let new: Vec<_> = self.unsent.drain(..self.sendable()).collect();
         for Proposal { id, event } in &new {
             self.sent.insert(*id, (now, event.clone()));
             self.retry_at = self.retry_at.min(now + self.retry_timeout);
@@ -167,6 +166,20 @@ impl Proposer {
             self.sent.is_empty() || self.retry_at != Time::NEVER,
             "a lost proposal would never be sent again"
         );
+    }
+
+    /// How many of the unsent proposals there is room for in flight.
+    fn sendable(&self) -> usize {
+        let room = (MAX_IN_FLIGHT - self.sent.len()).min(self.unsent.len());
+        if room == 0 || self.max_in_flight == MAX_IN_FLIGHT {
+            return room;
+        }
+        let mut counted = self.sent.values().filter(|(_, event)| !event.is_recovery()).count();
+        let fits = |proposal: &&Proposal| {
+            counted += usize::from(!proposal.event.is_recovery());
+            counted <= self.max_in_flight
+        };
+        self.unsent.iter().take(room).take_while(fits).count()
     }
 
     fn batches(&self, mut rest: Vec<Proposal>, attempt: usize) -> impl Iterator<Item = Batch> {
@@ -206,7 +219,9 @@ impl ProposalIds {
 
 #[cfg(test)]
 mod tests {
-    use paddock_membership::Settings;
+    use std::iter;
+
+    use paddock_membership::{Rebalance, Settings};
 
     use super::*;
 
@@ -226,5 +241,17 @@ mod tests {
         assert_eq!(first.len(), IN_FLIGHT_AFTER_SNAPSHOT);
         assert!(first.iter().all(|proposal| proposer.ordered(proposal)));
         assert_eq!(poll(&mut proposer).len(), 300 - first.len());
+    }
+
+    #[test]
+    fn no_event_waits_after_a_snapshot_behind_those_that_the_leader_holds_back() {
+        let (mut proposer, mut ids) = (Proposer::new(usize::MAX), ProposalIds::new(Session(1)));
+        let paced = iter::repeat_n(Event::Rebalance(Rebalance::default()), 2 * IN_FLIGHT_AFTER_SNAPSHOT);
+        for event in paced.chain([Event::Barrier]) {
+            proposer.propose(Proposal { id: ids.draw(), event });
+        }
+        assert_eq!(proposer.settle(&State::genesis(Settings::default())), []);
+        let mut sent = proposer.poll(Time::ZERO).into_iter().flat_map(|batch| batch.proposals);
+        assert!(sent.any(|proposal| proposal.event == Event::Barrier));
     }
 }
