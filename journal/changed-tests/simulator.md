@@ -52,3 +52,22 @@ The seeded test of `steady-load` has since got its strict assertion back, as an 
 | The epochs of a drive that went back | The simulator notes the store's watermark when a drive has had time for an epoch. An old drive goes back to the latest epoch whose watermark it covers, and not to zero. |
 | An unfinished backfill | A version whose last data is on an incoming replica counts as erased only once that move is called off, and only if that drive still has the data then. A move that goes on excuses nothing. |
 | The lapsed acceptance | The trial allows the wait only if the slot is lost and two of its own copies began empty at an acceptance, as its row says. Retired hosts and open losses no longer count there. |
+
+## Review of those
+
+By someone who did not write them, from the differences.
+
+| Change | Verdict |
+| --- | --- |
+| The seeded tests of `steady-load` | As strict as at first. `tests/seeds.rs` is what it was in e6db51be, and the trial differs by one simplified expression. |
+| The deleted story | Nothing is lost. Its sibling makes the same run, with eight writes under way, and asks for more. |
+| The epochs of a drive that went back | Narrower. It needs the same store, and a watermark that is no lower. A blank drive still goes back to zero. |
+| An unfinished backfill | Narrower. It takes the cluster's word that the move is off, but the data is read from the drive. |
+| The lapsed acceptance | Narrower, and as its row says. |
+
+## Later changes
+
+| Check | Why it was wrong | What is as strict now |
+| --- | --- | --- |
+| The trial beside a paused node (111 of `late-rollbacks`, at f8fac4f2) | It paused one of four voters while another, 100 ms after a loss of power, had not recovered. No majority was left, and a first read [waits for one](../../docs/promises.md). | The trial still runs. If it fails, and the other recovered voters were no majority when it began, it is made once more when they are. Nothing excuses a second failure. |
+| The record of erased versions (31100290 of `late-rollbacks`) | A full replica had only a block's stamp. The data was overwritten on the others, and those were then given up. The record knew only the newer stamp, and the read found the older. | When a version's last data is erased, the older stamps without data of the same block and layer are recorded with it, from the drives. The error still needs an acceptance, no data anywhere and no later write. |

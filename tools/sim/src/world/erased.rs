@@ -45,16 +45,41 @@ impl World {
     /// from its host.
     pub(super) fn note_erased(&mut self, drive: &Media) {
         self.note_last_data(with_data(drive));
+        self.note_overwritten(drive);
     }
 
     /// Records the versions whose last data was in these copies, which an operator has just given up.
     pub(super) fn note_given_up(&mut self, copies: &BTreeSet<(NodeId, SlotId)>) {
-        let mut versions = BTreeSet::new();
+        let (mut versions, mut drives) = (BTreeSet::new(), Vec::new());
         for (host, node) in self.nodes().filter(|&(_, node)| copies.iter().any(|copy| copy.0 == node)) {
             let had = with_data(&self.host(host).media).into_iter();
             versions.extend(had.filter(|version| copies.contains(&(node, version.slot))));
+            drives.push(self.host(host).media.clone());
         }
         self.note_last_data(versions);
+        for drive in drives {
+            self.note_overwritten(&drive);
+        }
+    }
+
+    /// Records the older stamps without data, on any node, of the blocks whose last data was erased with this drive.
+    /// Their own data had been overwritten, and they are what a read finds now.
+    fn note_overwritten(&mut self, drive: &Media) {
+        let mut erased = BTreeMap::new();
+        for (object, it) in drive.blocks().into_iter().flatten() {
+            let version = BlockVersion::new(object, it.block, it.version.stamp);
+            let next_tag = self.erased.everywhere.get(&version);
+            erased.extend(next_tag.map(|&next_tag| ((object, it.block), (version.stamp, next_tag))));
+        }
+        for (host, _) in Vec::from_iter(self.nodes().filter(|_| !erased.is_empty())) {
+            for (object, older) in without_data(&self.host(host).media) {
+                if let Some(&(stamp, next_tag)) = erased.get(&(object, older.block))
+                    && older.stamp < stamp
+                {
+                    self.erased.everywhere.entry(older).or_insert(next_tag);
+                }
+            }
+        }
     }
 
     /// Records those of the versions whose data no old replica keeps.
@@ -123,10 +148,7 @@ impl World {
         if !self.erased.everywhere.keys().any(is_accepted) {
             return Vec::new();
         }
-        let blocks = self.host(host).media.blocks().into_iter().flatten();
-        blocks
-            .filter(|(_, it)| it.version.content == Content::Damaged)
-            .map(|(object, it)| (object, BlockVersion::new(object, it.block, it.version.stamp)))
+        without_data(&self.host(host).media)
             .filter(|(_, version)| self.erased.everywhere.contains_key(version) && is_accepted(version))
             .collect()
     }
@@ -138,4 +160,11 @@ fn with_data(drive: &Media) -> BTreeSet<BlockVersion> {
         .filter(|(_, it)| it.intact && it.version.content == Content::Data)
         .map(|(object, it)| BlockVersion::new(object, it.block, it.version.stamp))
         .collect()
+}
+
+fn without_data(drive: &Media) -> impl Iterator<Item = (ObjectId, BlockVersion)> + use<> {
+    let blocks = drive.blocks().into_iter().flatten();
+    blocks
+        .filter(|(_, it)| it.version.content == Content::Damaged)
+        .map(|(object, it)| (object, BlockVersion::new(object, it.block, it.version.stamp)))
 }

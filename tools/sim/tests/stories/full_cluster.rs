@@ -464,8 +464,8 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_sp
     assert_eq!(cluster.copy_on(wiped[0], block.plus(99)), Some("tuesday"));
 }
 
-#[test]
-fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_overwritten() {
+/// After an accepted loss only the first replica has the block's data, and the two small ones have its stamp.
+fn with_the_data_on_one_replica() -> (Cluster, Block, [HostId; 3]) {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
     for number in 1..=100 {
         cluster.write(guest, block.plus(number), "tuesday");
@@ -482,11 +482,41 @@ fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_over
     cluster.wait_until(|cluster| small.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
     let lacks_data = |&block: &Block| small.iter().all(|&node| cluster.copy_on(node, block).is_none());
     let erased = (1..=100).map(|number| block.plus(number)).find(lacks_data).unwrap();
+    (cluster, erased, [last, small[0], small[1]])
+}
 
-    cluster.wipe(last);
-    cluster.start(last);
-    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(last), slot));
+fn wipe_and_rebuild(cluster: &mut Cluster, node: HostId, block: Block) {
+    cluster.wipe(node);
+    cluster.start(node);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
+}
+
+#[test]
+fn a_block_reads_as_an_error_if_its_last_data_is_overwritten_and_then_erased() {
+    let (mut cluster, block, [last, small @ ..]) = with_the_data_on_one_replica();
+    cluster.intercept(Traffic::ResyncData, &cluster.nodes(), &small);
+    for node in small {
+        cluster.set_capacity(node, 1 << 30);
+    }
     let guest = cluster.open(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &small);
+    cluster.begin_write(guest, block, "wednesday");
+    cluster.wait_for_copy(last, block, "wednesday");
+    cluster.stop(guest.gateway, Ending::Kill);
+    wipe_and_rebuild(&mut cluster, last, block);
+
+    let guest = cluster.take_over(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_overwritten() {
+    let (mut cluster, erased, [last, small @ ..]) = with_the_data_on_one_replica();
+    wipe_and_rebuild(&mut cluster, last, erased);
+    let guest = cluster.open(cluster.gateway(2), erased);
     let read = cluster.begin_read(guest, erased);
     assert_eq!(cluster.finish(read), Err(IoError::Damaged));
 
