@@ -188,7 +188,7 @@ verifier of the unverified replica, but it would then return older data if that 
 
 ## After the renaming, at e6a9d88
 
-Of seeds 600,000,000 to 600,199,999, none gave a wrong answer, and one failed: 600148922 got an `EIO` that no fault explains, after an accepted loss. The error was right, since wipes had erased all of that block's data. The check lost track of the block when a consistency check restamped it. It has no rule for that yet, so such a run may still fail it.
+Of seeds 600,000,000 to 600,199,999, none gave a wrong answer, and one failed: 600148922 got an `EIO` that no fault explains, after an accepted loss. The error was right, since wipes had erased all of that block's data. The check lost track of the block when a consistency check restamped it. It has no rule for that yet, so such a run may still fail it. A rule was drafted and left out, since two attempts to stage the case failed, and it would have been an untested excuse.
 
 The audit passed 115 of its 116 scenarios. `vhost_migrations_in_a_random_mix` failed, and its log was not kept. In 105 more runs it failed twice, each time with `DATA_LOST`.
 With seed 501 a node had rejoined before the voters that remembered it had answered, which [is fixed](old-drives.md). With seed 603 every voter had restarted and a node was wiped. That
@@ -297,7 +297,7 @@ From 200,000,000 on: 12,000 ordinary ones, 2,400 of `late-rollbacks`, and 120 to
 | --- | --- | --- |
 | 200009341 | A voter never caught up. | [Its own events kept it loading snapshots](bugs/proposals-keep-a-node-loading-snapshots.md). Fixed. |
 | 200018955 | Moves were too slow. | [Lost pages counted as slow ones](bugs/lost-queries-count-as-slow.md). Fixed. |
-| 200028527 | The same | After the faults a node reported a round trip of 11.7 s for over a minute, as in the last seed. Its queries were not traced. |
+| 200028527 | The same | The same. Pages that had been lost for 12 to 32 s were answered within 20 ms of their last repeats, and the next batch of moves waited for 47 s. |
 
 The fixes change those runs from the start, so each has a test of its own. While they were made, these seeds ran, and none failed:
 
@@ -309,3 +309,11 @@ The fixes change those runs from the start, so each has a test of its own. While
 | With every fix | 500 ordinary from 215,000,000 |
 
 211000083 took minutes, in a full cluster with slices of one block, as 700004415 did.
+
+## The last runs at d9d823ea, and the first at f8fac4f2
+
+| Commit | Seed | Failure | Outcome |
+| --- | --- | --- | --- |
+| d9d823ea | 200074954 | I/O waited for a hung node. | [Stalled reads kept a window full](bugs/stalled-reads-keep-a-window-full.md). Fixed. |
+| A draft on 30137015 | 31100290 of `late-rollbacks` | `EIO` that no fault explains | The error was right, since the operator had given up the block's last data. [The check was wrong](changed-tests/simulator.md#later-changes). |
+| f8fac4f2 | 111 of `late-rollbacks`, in the seeded tests | I/O waited for a paused node. | No majority of the voters was left. [The check was wrong](changed-tests/simulator.md#later-changes). |

@@ -26,3 +26,5 @@ The first test fails without the fix. But **a gateway could still save a gap up,
 What it had earned then never lapsed, and could hold the next rebuild up for a grace period, days later. A long gap now lapses once it has passed unused. The second test fails without that.
 
 A failure within a grace period of a long recovery can still meet a gap that was earned in it. That is within the bound: over both, a gateway at most halves the pace.
+
+A second attacker only read the lapse, and found nothing. It comes after the gap has passed, so it takes nothing from a gateway for which a batch is waiting.

@@ -19,3 +19,7 @@ None
 ## Test
 
 `pages_that_were_lost_for_long_do_not_slow_down_the_moves_after_them`
+
+## Attack
+
+By reading only. If a slow source answers the first request, and an epoch has begun since the last repeat, the round trip is taken for shorter than it was. The gaps that this figure earns make such an epoch rarer, and the whole time counts then.

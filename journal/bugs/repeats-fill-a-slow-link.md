@@ -36,3 +36,12 @@ and gets hints for the writes that the other two acknowledge meanwhile. What is 
 
 `repeats_leave_most_of_a_slow_link_to_the_guest_while_epochs_follow_each_other`, `writes_end_although_their_queue_on_a_slow_link_is_longer_than_any_gap_between_epochs`, and the simulator's aim `steady-load`,
 whose test again tolerates no starved run.
+
+## Attack
+
+Two stories held. In `a_lost_write_is_repeated_although_no_request_follows_it` the repeat comes within two pings of its usual time, beside a hung replica.
+`a_slow_start_holds_up_no_read_while_the_replicas_have_no_space_for_an_earlier_write` tries to make the pings wait while reads can be served.
+
+Beside stalled slots, [an older bug](stalled-reads-keep-a-window-full.md) let their repeats take every turn. It is fixed.
+
+By reading only: a ping waits for earlier writes, so a replica whose syncs hang answers none. It then gets nothing but pings, as any silent replica did before. Pings go every 25 ms however many are unanswered, as they did before.

@@ -91,6 +91,40 @@ fn one_dropped_request_while_a_replica_is_away_does_not_open_the_window_of_a_dis
 }
 
 #[test]
+fn a_lost_write_is_repeated_although_no_request_follows_it() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [hung, unlucky, _] = cluster.replicas(block);
+    cluster.pause(hung, &[Thread::Data]);
+    let lost = cluster.intercept(Traffic::Io, &[guest.gateway], &[unlucky]);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    cluster.wait_until(|cluster| cluster.has_intercepted(lost));
+    cluster.lose(lost);
+
+    let Tuning { resend, retry, .. } = Tuning::default();
+    assert!(cluster.comes_within(resend + retry * 2, |cluster| cluster.has_ended(write)));
+}
+
+#[test]
+fn a_slow_start_holds_up_no_read_while_the_replicas_have_no_space_for_an_earlier_write() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [hung, ..] = cluster.replicas(block);
+    let disk = cluster.create_disk("other").disk;
+    cluster.pause(hung, &[Thread::Data]);
+    for node in cluster.nodes_but(&[hung]) {
+        cluster.exhaust_drive(node);
+    }
+    cluster.begin_long_write(guest, block.plus(1), 64, "tuesday");
+    cluster.run_for(Tuning::default().resend * 3 / 5);
+    let epoch = cluster.state().epoch();
+    cluster.command(Command::GrowDisk { disk, size: cluster.disk(block).size * 2 });
+    cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
+
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.stalls(read));
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
 fn a_guest_on_a_slow_link_makes_progress_while_a_rebalance_makes_epochs() {
     write_beside_a_rebalance(1 << 40, |_| Duration::from_millis(600));
 }
