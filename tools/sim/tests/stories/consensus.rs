@@ -180,3 +180,21 @@ fn voters_that_all_lost_power_wait_for_each_other_or_for_the_operator() {
     let guest = cluster.open(cluster.gateway(1), block);
     assert_eq!(cluster.read(guest, block), "monday");
 }
+
+#[test]
+fn a_new_node_becomes_a_voter_although_it_learns_of_its_own_join_from_a_snapshot() {
+    let mut cluster = Sim::new().tune(|it| it.consensus.log_entries = 4).start();
+    let (others, node) = (cluster.nodes(), cluster.add_node());
+    cluster.launch(node);
+    cluster.wait_until(|cluster| cluster.control(node).is_some_and(|control| control.view().is_some()));
+    let entries = cluster.intercept(Traffic::Events, &others, &[node]);
+    cluster.wait_until(|cluster| cluster.state().member(cluster.id(node)).is_some());
+    for weight in 101..120 {
+        cluster.command(Command::SetWeight { node: cluster.id(others[0]), weight });
+        cluster.wait_until(|cluster| cluster.member(others[0]).weight == weight);
+    }
+    cluster.lose(entries);
+
+    let votes = cluster.comes_within(cluster.lease() * 4, |cluster| cluster.voters().contains(&node));
+    assert!(votes, "the node never counts as recovered");
+}

@@ -1,0 +1,21 @@
+# A new node that learns of its own join from a snapshot is never made a voter
+
+## How it showed
+
+In seed 210008961, at f8fac4f2, three nodes joined a founder whose log was short. None of them ever became a voter, so the founder put off every new disk for good.
+
+## Cause
+
+A node has recovered once it installs a proposal of its own, and for a new node that is its join. These nodes skipped that entry with a snapshot. The leader had logged their boots for them, so they had nothing else to propose, and only voters proposed a barrier.
+
+## Fix
+
+A node that has joined and has not recovered proposes a barrier.
+
+## Cost
+
+One more event in that case.
+
+## Test
+
+`a_new_node_becomes_a_voter_although_it_learns_of_its_own_join_from_a_snapshot`
