@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use paddock_admin_types::NodeState;
 use paddock_dev::Options;
@@ -109,7 +109,9 @@ fn maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced() {
     let rig = with_a_small_node();
     fill_the_small_node(&rig);
 
+    let began = Instant::now();
     let refusal = rig.attempt("maintenance begin n1");
+    assert!(began.elapsed() >= Duration::from_secs(15), "n3 was given no time to catch up");
     assert_eq!(refusal.status.code(), Some(3));
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("n3, in another zone"), "{refusal:?}");
     rig.run("maintenance begin n1 --force");

@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use paddock_admin_client::Client;
 use paddock_admin_types::{Kind, MaintenanceReservation, Node, NodeState, Problem};
@@ -15,13 +15,12 @@ use serde_json::json;
 use super::service::Service;
 use super::storage::StorageArgs;
 use super::{DEFAULT_NODE_CONFIG, absolute};
+use crate::commands::maintenance;
 use crate::commands::recovery::{self, Goal};
 use crate::context::{Confirmation, Context, Outcome, failed};
 use crate::format::size;
 
 const RESERVATION_TIME: Duration = Duration::from_secs(120);
-/// How long a replica that misses writes is waited for. With the default lease that is three tries.
-const MISSED_WRITES_WAIT: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("new").args(["device", "data"]).multiple(true).required(true)))]
@@ -188,22 +187,9 @@ impl Cluster {
             renew: left.is_some(),
             ..MaintenanceReservation::default()
         };
-        self.reserve(&reservation)?;
+        // A gateway does not say which node misses its writes. It may be this one, if it has only just died.
+        maintenance::reserve(&self.client, &reservation)?;
         if reservation.renew { work() } else { work().and(self.client.end_maintenance(&reservation.nodes)) }
-    }
-
-    /// A gateway does not say which node misses its writes. It may be this one, if it has only just died, and that
-    /// passes once it has been reported gone.
-    fn reserve(&self, reservation: &MaintenanceReservation) -> Outcome {
-        let began = Instant::now();
-        loop {
-            match self.client.begin_maintenance(reservation) {
-                Err(problem)
-                    if problem.code == MaintenanceReservation::REPLICA_BEHIND
-                        && began.elapsed() < MISSED_WRITES_WAIT => {}
-                outcome => return outcome,
-            }
-        }
     }
 
     fn addresses(&self) -> Vec<String> {

@@ -8,6 +8,7 @@ use humantime::format_duration;
 use serde_json::json;
 
 use self::reservation::ReservationArgs;
+pub(crate) use self::reservation::reserve;
 use self::roll::Roll;
 use crate::context::{Context, Outcome};
 use crate::format::{list, table};
@@ -52,7 +53,7 @@ impl Command {
             Self::Begin { nodes, reservation } => {
                 let (names, lasts) = (list(&nodes), format_duration(reservation.lasts));
                 let reservation = reservation.for_nodes(&nodes);
-                client.begin_maintenance(&reservation)?;
+                reserve(&client, &reservation)?;
                 let end = format!("paddock maintenance end {}", nodes.join(" "));
                 context.show(
                     &reservation,

@@ -1,9 +1,15 @@
-//! The options of a maintenance reservation, which `begin` and `roll` share.
+//! Asking for a maintenance reservation, and its options, which `begin` and `roll` share.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use humantime::parse_duration;
+use paddock_admin_client::Client;
 use paddock_admin_types::MaintenanceReservation;
+
+use crate::context::Outcome;
+
+/// How long a replica that misses writes is waited for. With the default lease that is three tries.
+const MISSED_WRITES_WAIT: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub(crate) struct ReservationArgs {
@@ -28,5 +34,45 @@ impl ReservationArgs {
             force: self.force,
             ..MaintenanceReservation::default()
         }
+    }
+}
+
+/// Asks for the reservation, and waits a little for a replica that is behind, since that often passes: a busy node
+/// catches up, and one that has only just died is reported gone. Each try is checked in full, and the wait overrules
+/// no gateway.
+pub(crate) fn reserve(client: &Client, reservation: &MaintenanceReservation) -> Outcome {
+    repeat_while_behind(MISSED_WRITES_WAIT, || client.begin_maintenance(reservation))
+}
+
+/// Needs no pause, since a node waits for heartbeats before it refuses.
+fn repeat_while_behind(limit: Duration, mut ask: impl FnMut() -> Outcome) -> Outcome {
+    let began = Instant::now();
+    loop {
+        match ask() {
+            Err(problem)
+                if problem.code == MaintenanceReservation::REPLICA_BEHIND && began.elapsed() < limit => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_admin_types::{Kind, Problem};
+
+    use super::*;
+
+    /// Whether a cluster approves that first gives these refusals.
+    fn is_approved(limit: Duration, codes: &[&'static str]) -> bool {
+        let mut refusals = codes.iter().map(|&code| Problem::new(Kind::Unsafe, code, "cannot stop n1"));
+        repeat_while_behind(limit, || refusals.next().map_or(Ok(()), Err)).is_ok()
+    }
+
+    #[test]
+    fn only_a_replica_that_is_behind_is_waited_for_and_only_until_the_limit() {
+        let behind = MaintenanceReservation::REPLICA_BEHIND;
+        assert!(is_approved(Duration::MAX, &[behind, behind]));
+        assert!(!is_approved(Duration::MAX, &[behind, "unsafe_to_stop"]));
+        assert!(!is_approved(Duration::ZERO, &[behind]));
     }
 }
