@@ -83,7 +83,7 @@ mod tests {
         let (mut overtaken, mut now) = (Overtaken::default(), Time::ZERO + PAUSE);
         // Three replicas share a link, and answer in turn.
         for epoch in 1..=6 {
-            now = now + PAUSE / 3;
+            now += PAUSE / 3;
             overtaken.observe(now, Epoch(epoch), PAUSE);
         }
         assert_eq!(overtaken.longest(now), PAUSE);
