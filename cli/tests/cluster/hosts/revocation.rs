@@ -216,6 +216,26 @@ fn a_node_that_is_behind_and_can_reach_a_voter_tells_a_revoked_admin_nothing() {
     }
 }
 
+/// The node may hang up before it has read the request, so several admins try.
+#[test]
+fn a_node_that_is_behind_and_can_reach_a_voter_shows_a_revoked_admin_no_list_of_revocations() {
+    let site = Site::with_nodes(3);
+    let thieves = ["ada", "bo", "cy"].map(|name| (name, site.add_admin(name)));
+    expect_failure("the revoked admin is shown the list", move || {
+        for (name, thief) in thieves {
+            let begun = thief.begin("GET /self/credentials", &[], "{}");
+            site.set_admins_nodes("n1", &[site.address("n2")]);
+            site.signal(&["n1"], Signal::STOP);
+            site.run(&format!("credential revoke admin {name} --yes"));
+
+            let answer = thread::spawn(|| begun.finish());
+            site.signal(&["n1"], Signal::CONT);
+
+            assert!(answer.join().unwrap().0 != 200, "the revoked admin is shown the list");
+        }
+    });
+}
+
 #[test]
 fn a_revocation_that_matches_nobody_says_so_and_changes_nothing() {
     let mut site = Site::with_nodes(1);
