@@ -40,3 +40,8 @@ The reports of backfills and of rebuilds without data are still repeated with ch
 ## Test
 
 The stories in `blackouts.rs`, each with a mutant; `one_pass_serves_all_rejoins_of_an_entry_until_the_slots_change`; and `a_blackout_adds_little_to_the_state_and_its_rejoins_count_as_work`.
+
+## Attack
+
+By reading only, and nothing was found. An open report cannot be refused for ever, since a slot leaves it with the view that changes its assignment. The watermark that is repeated is taken after the rejoin is durable.
+A leader that drops a report by an older state gets it again. The slots' digest changes with each replica, also within an entry, so no rejoin goes by an old list.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 *sim* `a_forced_quorum_does_not_hide_drives_that_have_gone_back_to_before_an_exclusion`, with a mutant.
+
+## Attack
+
+By reading only, and nothing was found. A drive that skips the check is proven for the forced log's last rejoin, or has not served since that.

@@ -35,3 +35,8 @@ The stories in `given_up_changes.rs` that end in `reported_lost`, and `a_snapsho
 A flattening changes no read (`a_forced_quorum_may_give_up_a_flattening`). A disk's removal is [recorded by its deletions](store-deleted-data-in-an-abandoned-history.md), and a new disk vanishes as a whole.
 By reading: the ids of disks, layers and snapshots carry their era. An assignment's epoch can be used again, but a replica empties the slots that the log does not give it when it rejoins, and a rejoin calls off its moves.
 A roll-back that nobody has written after, and whose old layer no store has deleted yet, is undone like any other command that is given up.
+
+## Attack
+
+By reading only, and nothing was found. A resync that must wait for the record asks for the same range again, so its session cannot end without those blocks. Every layer that exists has a disk, so no write is skipped for the lack of one.
+A disk never shrinks, so ending a listing at its size hides nothing that a snapshot or a clone shows.

@@ -20,3 +20,7 @@ Such a process may take eight seconds longer to vote while nobody leads, and a `
 ## Test
 
 `a_host_and_its_running_copy_do_not_keep_slow_voters_from_electing_a_leader`
+
+## Attack
+
+By reading only. The delay begins at the third time that one process is outbid, so no ordinary start meets it. The count is never reset, which costs such a process eight seconds at most for each later survey.

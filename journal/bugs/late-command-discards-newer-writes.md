@@ -37,3 +37,5 @@ Creating a disk and taking a snapshot, which nothing voids, now skip the compari
 Every command was read against the tables of what voids it, with the rules for holds, bars, migrations and copies. No late command was found that loses a write. Two faults
 [in revocations](revocation-is-kept-out-or-comes-late.md) were found and fixed, and [a gateway can keep its eviction out of date](gateway-keeps-its-eviction-out-of-date.md). The guard that withdraws a
 proposal when its caller hangs up is checked by `an_event_is_withdrawn_when_the_last_of_its_callers_stops_waiting`.
+
+Skipping the comparison was checked by reading only: no case of `voids` has the creation of a disk or a snapshot as its late command.

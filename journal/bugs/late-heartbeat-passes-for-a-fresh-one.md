@@ -33,3 +33,5 @@ A third person read the second form. The arithmetic holds: a sender or a voter w
 But [three other kinds of old report](old-report-passes-for-a-fresh-one.md) passed for fresh ones, which is fixed.
 That left a heartbeat with no echo that is on its way for over two leases, while other voters keep its sender from being reported gone. Nothing can date that one, so now no wait ends on it (`no_wait_ends_on_a_heartbeat_that_cannot_be_dated`).
 The cost is that a wait hangs beside a link to the leader that works only one way, as it does beside one that does not work at all: for the grace period if the sender is a gateway with a disk, and for good if it is a node.
+
+That last change was checked by reading only. Every sum that takes the undated report's time saturates or is capped first, and a wait goes on with the sender's first dated heartbeat.

@@ -39,4 +39,7 @@ Someone else then checked the proof, by reading. It holds for a node that can re
 That was left, since every command asks two nodes for that list, and would otherwise wait for the voters twice more. It gives its reader no command, token or credential.
 
 A third reader left it too, and built nothing. Asking the voters takes 0.4 s while none leads, and a command gives its witnesses 0.5 s, so in an outage honest nodes would often pass for unconfirmed.
-A node that has not applied the revocation can only show what the log held before it. No test shows the case, since a node that can reach a voter stays behind for milliseconds only.
+A node that has not applied the revocation can only show what the log held before it.
+
+A fourth gave the case an expected failure, `a_node_that_is_behind_and_can_reach_a_voter_shows_a_revoked_admin_no_list_of_revocations`. The request begins before the revocation, and ends as the paused node resumes.
+This route checks its caller only at the head. So, by reading, such a request may also get the list of a node that has just caught up, in the second for which the connection outlives its credential.

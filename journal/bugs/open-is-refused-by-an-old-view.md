@@ -24,3 +24,7 @@ An open that is refused causes up to about twenty small requests to the voters. 
 ## Test
 
 *sim* `a_host_that_has_been_readmitted_opens_the_disk_at_once_although_a_voter_has_just_fallen_silent`, with a mutant. The random story has lost its wait again.
+
+## Attack
+
+By reading only, and nothing was found. An open asks once, and is still refused at the same time as before.

@@ -58,3 +58,6 @@ The four cases were found by two readers of the first fix. A third attacked the 
 - No lost wake-up was found by reading. The test with a single kick was added. It also passes without the further turn after an answer, since the memory that is freed wakes the worker too.
 - By reading, a stale or hostile `avail_event` makes at most the queued requests pass for repeats, which can misorder only that guest's own overlapping requests. With event indices, the field never passes a request that the guest must still kick for.
 - The tests with a real QEMU guest on two queues pass, through restarts of the gateway and migrations. So do two of the audit's scenarios, whose hypervisor enables its queues one by one.
+
+A fourth looked for guests that the count of queues would hang, by reading only, and found none. Firmware followed by a kernel, a kexec and a reset all stop every ring, which forgets the counts, and then set up new rings.
+A processor that is plugged in changes no queue of a running device. The virtio specification has a driver zero its rings, so old bytes take a driver that breaks it. What particular drivers do is from memory, and none was run.

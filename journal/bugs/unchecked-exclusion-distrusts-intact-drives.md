@@ -22,3 +22,7 @@ While the leader does not hear one of the replicas, the exclusion is not logged,
 ## Test
 
 *sim* `a_gateway_that_logs_an_exclusion_without_checking_does_not_make_the_slot_need_an_operator`, with a mutant.
+
+## Attack
+
+By reading only, and nothing was found. A replica answers an honest check only after the record, and every later heartbeat reports it, so the proposal's repeat is admitted.

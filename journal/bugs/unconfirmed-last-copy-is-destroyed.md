@@ -27,3 +27,7 @@ A flag for each layer with a left-out replica, in the state. Until the operator 
 
 *sim* `a_left_out_replica_s_good_copy_that_nobody_can_confirm_is_kept_for_the_operator`, with a mutant. `a_left_out_replica_s_other_data_does_not_replace_a_block_of_which_only_stamps_are_left` takes the other way out.
 No story makes a coalesce wait for this reason.
+
+## Attack
+
+A story showed that [a full list of damaged blocks hides the case from the operator](full-damage-list-hides-an-unconfirmed-copy.md), which is open. The rest was only read, and nothing more was found.

@@ -37,3 +37,5 @@ A second attack closed that. A node that answers alone now supplies no basis, wh
 (`a_node_that_answers_alone_gives_a_credential_no_basis_unless_the_operator_says_so`). Only the operator can tell that node from the last honest one of an outage, or a fast clock from a right one. The cost is that flag.
 
 By reading: every link, command, renewal and request of the web page checks the basis. A token's maker is checked by its serial alone, which is enough, since the log records that before it makes the token.
+
+That test was then seen to fail with a lone node believed again: the credential had the clock's time as its basis. Reading the fix showed nothing more.

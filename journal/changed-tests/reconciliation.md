@@ -49,4 +49,6 @@ Unlike that story, this one has no counterpart in which no read has relied on th
 
 | Test | Why it changed | What is now as strict |
 | --- | --- | --- |
-| `a_left_out_replica_s_other_data_does_not_replace_a_block_of_which_only_stamps_are_left` | It waited for the inspection to end by itself, which [destroyed an honest copy](../bugs/unconfirmed-last-copy-is-destroyed.md) in the same state. | It requires that the block still waits for the operator after two minutes, and replaces the hiding drive. The last assertion is the same. Nobody else has checked this change. |
+| `a_left_out_replica_s_other_data_does_not_replace_a_block_of_which_only_stamps_are_left` | It waited for the inspection to end by itself, which [destroyed an honest copy](../bugs/unconfirmed-last-copy-is-destroyed.md) in the same state. | It requires that the block still waits for the operator after two minutes, and replaces the hiding drive. The last assertion is the same. |
+
+Someone else checked that change, from the differences. It is as strict: the hidden data is wiped before the last assertion, but the block must still be damaged on both others before that, which it would not be had they taken the data.

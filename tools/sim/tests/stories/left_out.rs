@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Code, Command, Event, Intent, MemberState, Reports, reason_not_to_stop};
+use paddock_membership::{BlockId, Code, Command, Event, Intent, MemberState, Reports, reason_not_to_stop};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, HostId, Sim, Traffic};
 use paddock_types::{Content, LayerId, Version};
 use paddock_wire::{FencingToken, WriteKind};
@@ -638,6 +638,53 @@ fn a_left_out_replica_s_good_copy_that_nobody_can_confirm_is_kept_for_the_operat
     let guest = cluster.take_over(guest.gateway, block);
     assert_eq!(cluster.read(guest, block), "monday");
     cluster.settle();
+}
+
+#[test]
+fn the_operator_can_accept_a_copy_that_nobody_can_confirm_however_many_other_blocks_are_lost() {
+    let listed = BlockId::MAX_LISTED as u64;
+    assert!(is_unconfirmed_copy_offered_behind(listed - 1));
+    let is_offered = is_unconfirmed_copy_offered_behind(listed);
+    expect_failure("there is nothing to accept", || assert!(is_offered, "there is nothing to accept"));
+}
+
+/// Whether `accept-loss` covers such a copy, if this many blocks before it are damaged on every replica.
+fn is_unconfirmed_copy_offered_behind(count: u64) -> bool {
+    let (mut cluster, guest, first) = monday(seven_nodes());
+    let (lost, block) = (Vec::from_iter((0..count).map(|index| first.plus(index))), first.plus(count));
+    for &block in lost.iter().chain([&block]) {
+        cluster.write(guest, block, "monday");
+    }
+    cluster.settle();
+    let [away, others @ ..] = cluster.replicas(block);
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    for node in others {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(node, block);
+    }
+    cluster.fail_reads_of(away, block);
+    for node in cluster.replicas(block) {
+        lost.iter().for_each(|&lost| cluster.corrupt_block_unnoticed(node, lost));
+    }
+    for node in cluster.replicas(block) {
+        cluster.start(node);
+    }
+    for node in others {
+        cluster.run_for(cluster.lease());
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+    }
+    cluster.restore_reads(away);
+    cluster.scrub(away);
+    cluster.run_for(minutes(2));
+    assert_eq!(cluster.copy_on(away, block), Some("monday"), "the only good copy is gone");
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+
+    cluster.state().plan_loss(&[]).unwrap().disks == [block.disk]
 }
 
 /// No reader can have seen other data, since the block had no good copy when it was reconciled.
