@@ -45,3 +45,4 @@ The stories in `blackouts.rs`, each with a mutant; `one_pass_serves_all_rejoins_
 
 By reading only, and nothing was found. An open report cannot be refused for ever, since a slot leaves it with the view that changes its assignment. The watermark that is repeated is taken after the rejoin is durable.
 A leader that drops a report by an older state gets it again. The slots' digest changes with each replica, also within an entry, so no rejoin goes by an old list.
+An accepted loss that empties a copy changes its assignment too. After a forced quorum a report may be dropped by an epoch that is used again, but only one that would be refused.

@@ -21,3 +21,7 @@ A refusal for a replica that stays full or behind takes 15 seconds and up to one
 ## Test
 
 `only_a_replica_that_is_behind_is_waited_for_and_only_until_the_limit`, `maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced`
+
+## Attack
+
+By reading only, and nothing was found. A repeat is the same request, and any other refusal ends the loop at once.

@@ -21,3 +21,7 @@ One more event in that case.
 `a_new_node_becomes_a_voter_although_it_learns_of_its_own_join_from_a_snapshot`
 
 **That story passes without the fix too,** so it does not stage the seed's case yet. The cause was read from the seed's trace and the code, and the seed has not been replayed with the fix.
+
+## Attack
+
+By reading only, and nothing was found. The barrier still follows the proposals that revoke a predecessor and log the boot, so no node votes any sooner than the rule allows.

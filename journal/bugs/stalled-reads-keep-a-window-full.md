@@ -21,3 +21,7 @@ None. Beside stalled reads a request is still slower, by a ping for each window 
 ## Test
 
 `reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_full`
+
+## Attack
+
+By reading only, and nothing was found. Only the order of waking has changed, and every operation that waits is still woken.

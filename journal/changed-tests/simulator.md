@@ -71,3 +71,5 @@ By someone who did not write them, from the differences.
 | --- | --- | --- |
 | The trial beside a paused node (111 of `late-rollbacks`, at f8fac4f2) | It paused one of four voters while another, 100 ms after a loss of power, had not recovered. No majority was left, and a first read [waits for one](../../docs/promises.md). | The trial still runs. If it fails, and the other recovered voters were no majority when it began, it is made once more when they are. Nothing excuses a second failure. |
 | The record of erased versions (31100290 of `late-rollbacks`) | A full replica had only a block's stamp. The data was overwritten on the others, and those were then given up. The record knew only the newer stamp, and the read found the older. | When a version's last data is erased, the older stamps without data of the same block and layer are recorded with it, from the drives. The error still needs an acceptance, no data anywhere and no later write. |
+
+Someone else checked these two, from the differences. The second trial has no excuse, so the first is as strict. The second excuses only a stamp without data that is older than a version whose last data was erased, in the same block and layer.
