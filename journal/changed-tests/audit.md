@@ -8,6 +8,11 @@ Two were changed after [the second](../promise-checks.md#after-the-second-batch-
 | `stale_guests_*` | A guest had only read at a migration's destination. The migration was cancelled, that gateway was killed, and the source opened the disk. The event log shows that this barred the destination, [as documented](../../docs/ownership.md#migration). The model knew only of sources that lose a disk. | A destination may be barred only if the guest was there, without a successor's write, at the cancellation. Any other unexpected bar still fails. |
 | `hostile_gateway` | It required a healthy status just after it had removed a snapshot. Status is now [degraded after a coalesce](../bugs/wait-passes-with-two-copies.md#cost) until the replicas have compared the disk. It named the node n1, and not the attacker. | At that moment the only exception allowed is `WRITES_MISSED` that does not name the attacker. Then `wait` must succeed, and the former assertion hold, while the attack goes on. |
 
+`damaged_copies_are_never_data` failed once (seed 9123), when a read of the final read-back waited for a node that had been killed. That node had the only good copy of a block of which the scenario had damaged two.
+The record shows one read of the block in between, and no write. A read takes its data from one replica, so it finds no damage if that has the good copy. In an experiment with twelve such blocks, one read each left four
+with both copies damaged, and no damage that a node had noticed stayed unrepaired. The wait is right, and the scenario had relied on its load to read or overwrite the block. It now runs `paddock scrub`, which must succeed, before the read-back.
+Its assertions are unchanged. Nobody else has reviewed this change, or the next.
+
 `sick_hosts_*` failed once while it was new (seed 8713). It had taken the descriptors from a node that was still starting. The node said that it could not open its store, and exited, and
 `paddock dev` restarts nothing. The shortage now begins once the process serves its metrics. The scenario still fails at `cdf07e0`, where a running node ended for that.
 

@@ -246,6 +246,8 @@ def damaged_copies_are_never_data(t):
     require(errors == [0, 0, nbd.EIO], f"with one, two and three copies damaged, reads gave {errors}")
     client.ask("write", cells[3], 1)
     client.close()
+    # A read that happened to ask the good copy first has found no damage, and the read-back may take that copy away.
+    t.run("scrub")
     t.load("g1")
 
 
