@@ -132,6 +132,74 @@ And of eight further attacks on a voter's note, all of which failed, the revert 
 At the first, all 116 scenarios ran with data in memory. 114 passed, with 5,793,545 requests. `stale_guests_on_the_nodes_own_gateways` (seed 6335) and `hostile_gateway` (seed 6441) each took documented behaviour
 for a fault, and [were changed](changed-tests/audit.md). Each then passed twice at `6418423`, once with that seed. At `ea0a60f`, 16 scenarios ran, with those two and all four for vhost-user-blk. All passed, with 916,504 requests.
 
+## After the third batch of fixes
+
+The checker was unchanged. The load average was 130 to 330 on 32 cores.
+
+### At `7a416b0`, "Have a node that starts heed only the revocations that two contacts agree on"
+
+It ran all 34 scenarios with seed 8101, and the eight with loss of power with seed 8201. 39 of 42 held. `requests` (V17), `full_stores` (V32) and `minority_with_two_replicas` (V3) failed as at `9870e01`:
+the gateway logged its hang-up in the first two, whose ported copies held. With loss of power, `old_drives` took one `force-quorum` and two `accept-loss`, and `mix_with_old_drives` three `accept-loss`.
+
+75 of the audit's older scenarios ran (seeds from 8400, 8900 and 9000), and all passed. Seven of them had first been ended part-way, because the machine was needed.
+
+### At `af6f754`, "Keep the evidence of a revert across a reboot and a restart of the voters"
+
+It ran all 34 scenarios with seed 8151, and the eight with loss of power with seed 8251. 40 of 42 held. `requests` (V17) and `minority_with_two_replicas` (V3) failed as before, and the ported `requests` held.
+`full_stores` held by chance. With loss of power, `old_drives` took one `accept-loss`, and `mix_with_old_drives` two. **At these two commits none of 322,847 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.**
+
+All 126 scenarios of the audit ran with data in memory (seeds 9100 to 9225). 125 passed, with 4,902,219 requests. `damaged_copies_are_never_data` (seed 9123) killed the node with the only good copy of a block,
+took the wait for a fault, and [was changed](changed-tests/audit.md). It then passed with that seed and the next.
+
+### At `e7a52c0`, "Keep the work after a blackout from growing for being slow"
+
+Nodes and gateways had changed again, and there was time for only a part: `blackouts`, `old_drives`, `mix`, `mix_with_old_drives`, `mix_with_moves`, `wait_means_three_copies`, `maintenance` and `lost_majority`
+with seed 8161, and the eight with loss of power with seed 8261. 15 of 16 held, and none of 119,845 reads was wrong. With loss of power, `old_drives` took one `force-quorum` and two `accept-loss`. The audit did not run here.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V23 | `mix_with_old_drives` with loss of power | A guest got no answer from 0.1 s before the checker began to migrate its disk. The destination opened the disk and read it, and the guest was refused from then on, as the disk was in use there. No process had been killed, and its gateway logged no hang-up. | Taken for the checker's race: its guest had closed by itself, which frees the disk. **Not proved,** since the checker records no closes and keeps no event log. |
+
+### What the audit lacked
+
+Its requests and faults were compared with the kinds behind the 108 bugs. It gained ten scenarios:
+
+| Scenarios | New fault | At `cdf07e0` | At `7a416b0` |
+| --- | --- | --- | --- |
+| `power_cuts_*`, `vhost_through_power_cuts` | Every kill of the random mix is a loss of power. With sound drives no operator is allowed. With one old or empty drive the runbooks are followed, and no guest may get an error. | Cannot run: nodes kept no notes. | 16 of 16 passed. |
+| `sick_hosts_*` | No free descriptors, a link of 1 MB a second, and a crash loop, in the random mix. | 5 of 5 failed: a node ended for lack of descriptors. | 10 of 11 passed. The other [was the scenario's fault](changed-tests/audit.md). |
+| `late_writes_through_a_proxy` | A proxy delivers requests after their guest has reconnected. | 2 of 2 failed, with lost writes. | 4 of 4 passed. |
+
+These kinds are still not in the audit. Each has tests with real processes in `cli/tests/cluster`, but outside the random mix:
+
+| Kind | Tests |
+| --- | --- |
+| Writes that were not synced are lost, reads fail, or a drive hangs | `faults/drives`, `faults/space.rs` |
+| A command arrives late or twice | `hosts/requests.rs` |
+| A clock is stepped, or a node that is behind is asked by a revoked admin | `hosts/revocation.rs` |
+| No thread can be started | `hosts/shortages.rs` |
+| Another cluster's log, or voters at new addresses | `hosts/setup.rs`, `hosts/voters.rs` |
+| A hypervisor loses or remaps its memory | `vhost` |
+| An import or a set-up is interrupted | `copies.rs`, `hosts/setup.rs` |
+
+A gateway that forges digests, commits or a replica's data with full knowledge of the protocol is left to the simulator, the store's tests and the outside scripts.
+
+### The promises that the outside checker does not reach
+
+Each was checked with real processes at `7a416b0`: by 86 of the project's cluster tests, which all passed, by scenarios of the audit, and by 13 outside scripts and three ported copies, which all behaved.
+Only the audit and the scripts are independent of the code's authors. A test of a known issue passes by failing as expected.
+
+| Promise | Checked by | Result | Not reached |
+| --- | --- | --- | --- |
+| V13 | `as_root_power_cuts_and_bad_sectors_lose_nothing_*` on ext4, XFS and whole devices, and an outside script with 23 cuts. All drop what was not synced. | Held. | Real machines were not cut off in this round. |
+| V44 | The audit's `vhost_*`; `faults/vhost.rs`, `vhost`; two outside scripts. | Held, but for [a hypervisor that enables one queue early](bugs/repeated-vhost-write-comes-back.md#a-queue-that-is-yet-to-be-started), which has since been fixed. | |
+| V45 | `nbd/hostile.rs`, `nbd/limits.rs`, `vhost/guests.rs`; an outside script with stalled disks; the audit's `hostile_guest`. | Held. | A hypervisor that means harm, which the list names as an exception. |
+| V54 | `a_loaded_cluster_rolls_to_the_next_format_*`. | Held. | Two real releases: the older format is a rehearsal in the same program, so nothing was downgraded. |
+| V55 | `hosts/voters.rs`; the audit's `forcing_a_quorum_*` and `two_voters_of_three_are_replaced`; an outside script. | The runbooks held. **Broken** in that `force-quorum` with sound drives can [leave a second history](bugs/unreached-voters-elect-a-replaced-host.md), or [give up events](bugs/given-up-change-loses-writes-in-silence.md) and so lose writes. The simulator shows both. | |
+| V57 | `package`, which follows the quick start on three fresh hosts and purges one; `hosts/setup.rs`, `hosts/storage.rs`; the alerts' tests; an outside script that interrupts `init`. | Held. | A real power cut during `init`: it is killed at each sync instead. The README's two commands on a fresh machine. |
+| V61 | The audit's `hostile_gateway`; `hosts/rogue.rs`; `a_gateway_that_says_that_a_node_misses_its_writes_*`; outside scripts that forge damage and commits. | Held as listed. Such a gateway can still [hold up a drain](bugs/exclusion-holds-up-a-drain.md) and [a plain eviction](bugs/gateway-keeps-its-eviction-out-of-date.md). | Reserving others' space is only in the store's tests. |
+| V62 | Outside scripts that forge an object's digest, a slot's digest and one replica's data; the snapshots of `hostile_gateway`. | Held. | Within the project, only the simulator forges writes. |
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
@@ -154,5 +222,5 @@ the first half of that fix, and each passed twice with the whole of it. The soak
 
 ## What no check of this round reached
 
-The outside checker has nothing for V44, V45, V54, V55, V57, V61 and V62, only killed processes for V13, and only `inspect` for V56. The audit covers parts of V44, V45, V55 and V61.
-The rest is left to the project's own tests.
+The outside checker has nothing for V44, V45, V54, V55, V57, V61 and V62, only killed processes for V13, and only `inspect` for V56. [The table above](#the-promises-that-the-outside-checker-does-not-reach)
+says what checked the first eight instead, and what is left of each. The audit's soak and its separate machines were not part of these checks.
