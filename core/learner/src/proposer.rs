@@ -221,7 +221,9 @@ impl ProposalIds {
 mod tests {
     use std::iter;
 
-    use paddock_membership::{Rebalance, Settings};
+    use paddock_known_issue::expect_failure;
+    use paddock_membership::{Command, Rebalance, Settings};
+    use paddock_types::Position;
 
     use super::*;
 
@@ -253,5 +255,22 @@ mod tests {
         assert_eq!(proposer.settle(&State::genesis(Settings::default())), []);
         let mut sent = proposer.poll(Time::ZERO).into_iter().flat_map(|batch| batch.proposals);
         assert!(sent.any(|proposal| proposal.event == Event::Barrier));
+    }
+
+    /// A founder puts off new disks until there are more voters, and a node becomes one only after its barrier.
+    #[test]
+    fn no_barrier_waits_after_a_snapshot_behind_new_disks_that_a_founder_puts_off() {
+        let (mut proposer, mut ids) = (Proposer::new(usize::MAX), ProposalIds::new(Session(1)));
+        let creations = (0..IN_FLIGHT_AFTER_SNAPSHOT + 1).map(|number| {
+            let creation = Command::CreateDisk { name: format!("vm-{number}"), size: 1 << 20 };
+            Event::command(creation, Position(0))
+        });
+        for event in creations.chain([Event::Barrier]) {
+            proposer.propose(Proposal { id: ids.draw(), event });
+        }
+        assert_eq!(proposer.settle(&State::genesis(Settings::default())), []);
+        let mut sent = proposer.poll(Time::ZERO).into_iter().flat_map(|batch| batch.proposals);
+        let is_sent = sent.any(|proposal| proposal.event == Event::Barrier);
+        expect_failure("the barrier is not sent", || assert!(is_sent, "the barrier is not sent"));
     }
 }
