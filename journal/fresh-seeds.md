@@ -317,6 +317,6 @@ The fixes change those runs from the start, so each has a test of its own. While
 | d9d823ea | 200074954 | I/O waited for a hung node. | [Stalled reads kept a window full](bugs/stalled-reads-keep-a-window-full.md). Fixed. |
 | A draft on 30137015 | 31100290 of `late-rollbacks` | `EIO` that no fault explains | The error was right, since the operator had given up the block's last data. [The check was wrong](changed-tests/simulator.md#later-changes). |
 | f8fac4f2 | 111 of `late-rollbacks`, in the seeded tests | I/O waited for a paused node. | No majority of the voters was left. [The check was wrong](changed-tests/simulator.md#later-changes). |
-| f8fac4f2 | 210008961 | No disk could be made. | [Nodes that skipped their joins never became voters](bugs/node-that-skips-its-join-never-votes.md). Open: the seed still fails with the fix. |
+| f8fac4f2 | 210008961 | No disk could be made. | [New nodes' barriers waited behind disks that were put off](bugs/node-that-skips-its-join-never-votes.md). Fixed, at the second attempt. |
 
 At d9d823ea the 20,160 seeds grew to 22,260, with only the first of these as a further failure. At f8fac4f2, 5,000 from 210,000,000 on had only the last: 3,000 ordinary ones, 800 of `late-rollbacks`, and 300 each of `second-losses`, `every-fault`, `busy-operator` and `founding`.

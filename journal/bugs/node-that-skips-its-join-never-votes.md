@@ -1,4 +1,4 @@
-# A new node that learns of its own join from a snapshot is never made a voter
+# A new node that loads a snapshot is never made a voter, if many of its new disks are put off
 
 ## How it showed
 
@@ -6,30 +6,28 @@ In seed 210008961, at f8fac4f2, three nodes joined a founder whose log was short
 
 ## Cause
 
-A node has recovered once it installs a proposal of its own, and for a new node that is its join. These nodes skipped that entry with a snapshot. The leader had logged their boots for them, so they had nothing else to propose, and only voters proposed a barrier.
+A node has recovered once it installs a proposal of its own. These nodes skipped their joins with a snapshot, and after one a process [sends only eight proposals](proposals-keep-a-node-loading-snapshots.md) until it sees the log move on.
+In the seed's trace those are all creations of disks, which the founder puts off until it has more voters. Whatever would have let a node vote waited behind them.
 
 ## Fix
 
-A node that has joined and has not recovered proposes a barrier.
+Creations of disks do not count towards the eight, just as the steps of recovery do not. They cannot keep a process loading snapshots for ever, since a snapshot remembers the outcomes of commands.
 
 ## Cost
 
-One more event in that case.
+After a snapshot, a process sends all its open creations at once.
 
 ## Test
 
-`a_new_node_becomes_a_voter_although_it_learns_of_its_own_join_from_a_snapshot`
-
-**That story passes without the fix too,** so it does not stage the seed's case yet. The cause was read from the seed's trace and the code.
-
-## What remains
-
-**The seed still fails** at f8fac4f2 with this fix applied, and its log has no barrier. So the bug is open, and the cause above is not the whole of it.
-In stories, a node that skips its join repeats that proposal, and recovers by the repeat. In the seed no repeat is ordered either.
-
-The likely cause, by reading: after a snapshot a process [sends only eight proposals](proposals-keep-a-node-loading-snapshots.md) until it sees one in the log. The seed's nodes have many creations of disks open, which the founder puts off until it has more voters.
-The barrier waits behind those. The expected failure `no_barrier_waits_after_a_snapshot_behind_new_disks_that_a_founder_puts_off` shows that much in the proposer alone. No fix was tried, since the code was about to be frozen.
+`a_new_node_that_loads_a_snapshot_becomes_a_voter_although_many_of_its_disks_are_put_off`, and `no_barrier_waits_after_a_snapshot_behind_new_disks_that_a_founder_puts_off` for the proposer alone. Both fail without the fix.
 
 ## Attack
 
-The seed was replayed, as above. By reading, the fix does no harm: the barrier still follows the proposals that revoke a predecessor and log the boot, so no node votes any sooner than the rule allows.
+The first fix, b66c6020, had a node that has joined propose a barrier. It was safe, but cured nothing: that barrier waited in the same queue, and the first test above fails with it. Nor was it needed, since a skipped join is proposed again.
+It was taken out. Its story, `a_new_node_becomes_a_voter_although_it_learns_of_its_own_join_from_a_snapshot`, stays and shows that.
+
+The seed proves nothing on later commits. It passed at 94d8b1d4 without the second fix, where further entries widened the nodes' limit. The second fix has been attacked by nobody but its author.
+
+## What remains
+
+By reading, and with no test: a process never has more than 1,024 proposals in flight. That many creations would still keep a later barrier from being sent.

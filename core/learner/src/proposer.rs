@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use paddock_membership::{Event, Outcome, Proposal, ProposalId, Session, State};
+use paddock_membership::{Command, Event, Outcome, Proposal, ProposalId, Session, State};
 use paddock_types::Time;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -15,7 +15,7 @@ use crate::codec::{budget, size_of};
 /// How many proposals a process sends ahead of their outcomes.
 pub const MAX_IN_FLIGHT: usize = 1024;
 /// The same after a snapshot that finds more open. It doubles with each proposal that the process sees in the log, or
-/// abandons. Steps of recovery do not count: the leader paces them, and a rejoin must not wait behind them.
+/// abandons. Those that the leader may hold back do not count.
 const IN_FLIGHT_AFTER_SNAPSHOT: usize = 8;
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_RETRY_TIMEOUT: Duration = Duration::from_millis(600);
@@ -174,9 +174,9 @@ impl Proposer {
         if room == 0 || self.max_in_flight == MAX_IN_FLIGHT {
             return room;
         }
-        let mut counted = self.sent.values().filter(|(_, event)| !event.is_recovery()).count();
+        let mut counted = self.sent.values().filter(|(_, event)| !may_be_held_back(event)).count();
         let fits = |proposal: &&Proposal| {
-            counted += usize::from(!proposal.event.is_recovery());
+            counted += usize::from(!may_be_held_back(&proposal.event));
             counted <= self.max_in_flight
         };
         self.unsent.iter().take(room).take_while(fits).count()
@@ -189,6 +189,12 @@ impl Proposer {
             (count > 0).then(|| Batch { proposals: rest.drain(..count).collect(), attempt })
         })
     }
+}
+
+/// The leader paces the steps of recovery, and a founder puts off new disks until other nodes can vote. A rejoin must
+/// not wait behind those, and nor must the barrier that lets this node vote.
+fn may_be_held_back(event: &Event) -> bool {
+    event.is_recovery() || matches!(event, Event::Command(Command::CreateDisk { .. }, _))
 }
 
 fn checksum(event: &Event) -> u128 {
@@ -221,8 +227,7 @@ impl ProposalIds {
 mod tests {
     use std::iter;
 
-    use paddock_known_issue::expect_failure;
-    use paddock_membership::{Command, Rebalance, Settings};
+    use paddock_membership::{Rebalance, Settings};
     use paddock_types::Position;
 
     use super::*;
@@ -271,6 +276,6 @@ mod tests {
         assert_eq!(proposer.settle(&State::genesis(Settings::default())), []);
         let mut sent = proposer.poll(Time::ZERO).into_iter().flat_map(|batch| batch.proposals);
         let is_sent = sent.any(|proposal| proposal.event == Event::Barrier);
-        expect_failure("the barrier is not sent", || assert!(is_sent, "the barrier is not sent"));
+        assert!(is_sent, "the barrier is not sent");
     }
 }
