@@ -17,6 +17,7 @@ A request that has been sent waits behind all that had begun by then. First trie
 ## Cost
 
 None. Beside stalled reads a request is still slower, by a ping for each window of them. A new epoch makes them first tries again, so epochs that come faster than they can all be sent still hold it up.
+That was found by reading, and has no test. With the story below and 40 epochs from growing other disks, a tenth or a hundredth of a lease apart, the write still ended before the last epoch.
 
 ## Test
 

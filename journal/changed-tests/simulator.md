@@ -73,3 +73,10 @@ By someone who did not write them, from the differences.
 | The record of erased versions (31100290 of `late-rollbacks`) | A full replica had only a block's stamp. The data was overwritten on the others, and those were then given up. The record knew only the newer stamp, and the read found the older. | When a version's last data is erased, the older stamps without data of the same block and layer are recorded with it, from the drives. The error still needs an acceptance, no data anywhere and no later write. |
 
 Someone else checked these two, from the differences. The second trial has no excuse, so the first is as strict. The second excuses only a stamp without data that is older than a version whose last data was erased, in the same block and layer.
+
+A second review, also by reading, finds both corrections justified, and each a little less strict than before:
+
+| Check | Verdict |
+| --- | --- |
+| The trial beside a paused node | As strict wherever a majority was left. Elsewhere it does not ask whether the first failure was for want of one, so a stall with another cause passes if it does not recur. A voter that never recovers excuses nothing, since the wait for it fails. |
+| The record of erased versions | Wider than its row says. "No data anywhere" is tested for the older stamp alone. If a drive with the newer version's data is put back, the older stamp still excuses an error. That needs an accepted loss and no later write. Such stamps also count as lost blocks, so those runs skip the paused node's trial. |
