@@ -11,10 +11,13 @@ Two were changed after [the second](../promise-checks.md#after-the-second-batch-
 `damaged_copies_are_never_data` failed once (seed 9123), when a read of the final read-back waited for a node that had been killed. That node had the only good copy of a block of which the scenario had damaged two.
 The record shows one read of the block in between, and no write. A read takes its data from one replica, so it finds no damage if that has the good copy. In an experiment with twelve such blocks, one read each left four
 with both copies damaged, and no damage that a node had noticed stayed unrepaired. The wait is right, and the scenario had relied on its load to read or overwrite the block. It now runs `paddock scrub`, which must succeed, before the read-back.
-Its assertions are unchanged. Nobody else has reviewed this change, or the next.
+Its assertions are unchanged.
 
 `sick_hosts_*` failed once while it was new (seed 8713). It had taken the descriptors from a node that was still starting. The node said that it could not open its store, and exited, and
 `paddock dev` restarts nothing. The shortage now begins once the process serves its metrics. The scenario still fails at `cdf07e0`, where a running node ended for that.
+
+Someone who wrote neither change has read both. The second is as strict: a process that cannot open its store may refuse to start. The first keeps every assertion about answers,
+but its scrub would also hide a read that met damage and left it unrepaired. So it is weaker in that, although the old form found that only by chance.
 
 The outside checker was always run unchanged first, and its failures are recorded as such. A ported copy then reached the checks that lie behind those failures.
 
