@@ -2,34 +2,39 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
 [changed-tests/](../changed-tests) lists the tests that were changed after they failed, with their reviews.
+What is open, or remains of a fix, is also [a known issue](../../README.md#known-issues).
 
 ## Open
 
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [If both drives that acknowledged a write lose it, the older data is read (open)](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
-- [A migration's destination that was cut off during its first write was barred, and its guest got `EIO` (open)](cut-off-destination-is-barred.md)
 - [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
-- [A replica that is too full to catch up keeps a removed snapshot from freeing space](full-replica-holds-up-a-coalesce.md)
+- [Beside 64 lost blocks, the operator cannot accept a last copy that nobody can confirm](full-damage-list-hides-an-unconfirmed-copy.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
-- [An old drive passes for proven if a forced quorum gives up its node's later rejoin (open)](old-drive-matches-a-forced-log.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
+- [In a full cluster, overwrites that get ahead of a coalesce get ENOSPC (open)](overwrites-get-ahead-of-a-coalesce.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
-- [While epochs follow each other, a gateway's repeats fill its slow link](repeats-fill-a-slow-link.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
-- [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
 - [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
-- [An ended guest's write can appear after a destination has read the block, if the migration is cancelled (open)](source-writes-after-a-cancelled-migration.md)
-- [A read that stalls in its repair holds up its disk's release (open)](stalled-repair-holds-up-a-release.md)
-- [Status says "three copies" although a write since its gateway's last heartbeat has two](status-is-a-heartbeat-behind.md)
-- [Two replicas that could not read a page of stamps need an operator, even if both pages come back (open)](two-unreadable-table-pages-need-an-operator.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
-- [A coalesce stalls in a full cluster while half of the reserve is gone (open)](used-reserve-stalls-a-coalesce.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
 
-## Fixed
+## Fixed in part
 
-Where a part remains, the file says so, and the README has it as [a known issue](../../README.md#known-issues).
+- [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
+- [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
+- [A new node that loads a snapshot is never made a voter, if many of its new disks are put off](node-that-skips-its-join-never-votes.md)
+- [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
+- [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
+- [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
+- [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
+- [Reads that wait for a stalled slot keep other slots' requests from being sent](stalled-reads-keep-a-window-full.md)
+- [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
+- [Two replicas that could not read a page of stamps need an operator, even if both pages come back (open after a restart)](two-unreadable-table-pages-need-an-operator.md)
+- [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
+
+## Fixed
 
 - [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)
 - [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)
@@ -45,6 +50,7 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [One old drive and one absent node gave two histories](attester-is-deceived.md)
 - [After a stall, a guest's backlog grows for as long as a neighbour is in use](backlog-never-drains.md)
 - [One bad sector in the event log kept a node from starting](bad-sector-in-the-event-log-stops-the-start.md)
+- [After a blackout of a large cluster, reports of verified slots swamped the voters, and ordering stopped](blackout-swamps-the-voters.md)
 - [After a blackout of 600 nodes the state grew fivefold, and one entry could hold up ordering](blackout-swells-the-state.md)
 - [After a blackout, two whole zones ordered nothing without an operator](blackout-without-a-zone-needs-an-operator.md)
 - [After a forced quorum that was called safe, a candidate counted the replaced host](candidate-counts-a-replaced-host.md)
@@ -56,10 +62,12 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [After an accepted loss, a coalesce could delete the last copy of a block](coalesce-outlasts-an-accepted-loss.md)
 - [A coalesce beside an exclusion lost an acknowledged write](coalesce-under-an-exclusion-loses-a-write.md)
 - [A voter granted leases beside a copy of its drive](copied-voter-grants-leases.md)
+- [A voter helped to report a process gone while a copy of its drive granted it a lease](copied-voter-reports-others-gone.md)
 - [The copies of a damaged last write differed until its generation ended](copies-of-a-damaged-last-write-differ.md)
 - [A copy of a voter's drive voted beside the original](copy-of-a-voter-votes-beside-it.md)
 - [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
 - [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)
+- [A migration's destination that was cut off for longer than its hold was barred, and rightly so](cut-off-destination-is-barred.md)
 - [A node's service could not use a data folder under /home](data-folder-under-home-is-refused.md)
 - [Two dependencies had security advisories](dependencies-with-advisories.md)
 - [A migration's destination was barred after the source's gateway had hung up on its own guest](destination-barred-after-the-source-was-hung-up-on.md)
@@ -73,11 +81,13 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [A late write could release the disk of a running guest](disk-released-after-a-late-write.md)
 - [`replace-drive` refused a node that had only just died](drive-of-a-dead-node-is-not-replaced.md)
 - [Intact drives that are put back were not trusted](drives-that-are-put-back-are-not-trusted.md)
+- [A process of an earlier commit was not refused for its version](earlier-program-is-not-refused-clearly.md)
 - [A write of a guest that had ended at a migration's source appeared between two reads at the destination](ended-source-writes-behind-the-destination.md)
 - [While epochs keep coming, a busy gateway completes no request](epochs-starve-a-busy-gateway.md)
 - [While epochs keep coming, a resync over a slow link never ends](epochs-starve-a-slow-resync.md)
 - [Writes were ignored after a forced quorum that gave up an earlier one](era-is-used-twice.md)
 - [A read returned older data, because an excluded orphan write hid a block's good copy](excluded-orphan-hides-a-good-copy.md)
+- [An exclusion ruled out the last copy of an acknowledged write](exclusion-rules-out-the-last-copy.md)
 - [The runbook for an expired credential could not work, and nothing warned of the expiry](expired-credential-cannot-be-renewed.md)
 - [`disk export` of a disk mixed two moments](export-mixes-two-moments.md)
 - [A failed import removed whatever disk had its name by then](failed-import-removes-another-disk.md)
@@ -86,21 +96,27 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [An entry of a forced log passed for the lost one at the same position](forced-log-s-own-entry-passes-for-a-lost-one.md)
 - [A hidden block showed after a forced quorum had given up a reconciliation](forced-quorum-gives-up-a-reconciliation.md)
 - [An unanswered write appeared after a forced quorum had given up an exclusion](forced-quorum-gives-up-an-exclusion.md)
+- [After a forced quorum, an exclusion ruled out the last copy of an acknowledged write](forced-quorum-hides-a-drive-from-before-an-exclusion.md)
 - [After a forced quorum, new writes were acknowledged and then ignored](forced-quorum-ignores-later-writes.md)
+- [`force-quorum` called itself safe when it was not](forced-quorum-is-called-safe.md)
+- [After a forced quorum, giving up a verifier cut guests off if a replica was left out](forced-quorum-passes-for-a-loss-of-data.md)
 - [Damage that a gateway forged on its own disk hid the lost blocks of others](forged-damage-hides-real-damage.md)
 - [A founder that kept no notes founded the cluster again when it was restored](founder-without-notes-founds-again.md)
+- [A replica that was too full to catch up kept a removed snapshot from freeing space](full-replica-holds-up-a-coalesce.md)
 - [A gateway forges commits of the write-ahead log, and erases other hosts' disks](gateway-forges-commits-of-the-write-ahead-log.md)
 - [A gateway could hold up `wait` for ever, and status did not name it](gateway-forges-damage-and-blocks-wait.md)
 - [A gateway forges digests, so that resyncs copy nothing](gateway-forges-digests.md)
 - [A hypervisor that could not reach the cluster never finished booting, and `dpkg` hung on it](gateway-holds-up-boot-and-dpkg.md)
-- [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
 - [A gateway that has outlived its contacts never starts again](gateway-outlives-its-contacts.md)
 - [A gateway's evidence of a rollback protected only its own reads](gateway-s-evidence-protects-too-little.md)
 - [A gateway saved the voters of an old view, and then followed a revoked node](gateway-saves-the-voters-of-an-old-view.md)
 - [A gateway could save up a long gap between epochs for the next rebuild](gateway-saves-up-a-long-gap.md)
+- [A forced quorum that gave up a snapshot, a roll-back, a growth or a handover lost writes in silence](given-up-change-loses-writes-in-silence.md)
+- [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [An unanswered write appeared once the operator had given up a verifier](giving-up-a-verifier-ends-an-exclusion.md)
 - [Hanging up on a client's last connection could release its disk](hang-up-released-a-live-client-s-disk.md)
 - [Over TLS, the gateway hung up on a healthy client with many connections](healthy-tls-client-was-hung-up-on.md)
+- [A host and its running copy kept slow voters from ever electing a leader](host-and-copy-keep-elections-from-ending.md)
 - [A voter whose event log hangs counts as voting](hung-event-log-goes-unnoticed.md)
 - [An idle VM lost its disk two minutes after its gateway had restarted](idle-vm-lost-its-disk.md)
 - [An inspection destroyed the last copy of an acknowledged write](inspection-outranks-an-acknowledged-write.md)
@@ -116,28 +132,37 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [A gateway that was out of descriptors let a closed connection's write land](late-write-when-out-of-descriptors.md)
 - [With damage on both other replicas, a hidden block replaced a snapshot's](left-out-copy-is-accepted-unchecked.md)
 - [Status said three copies while a replica was left out of a snapshot](left-out-replica-counts-as-a-copy.md)
+- [A listing could miss an object while a coalesce moved it](listing-misses-a-pruned-object.md)
 - [A lost last block could never be overwritten if the disk ended within it](lost-last-block-cannot-be-overwritten.md)
+- [Queries that were lost for long slow down every move afterwards](lost-queries-count-as-slow.md)
 - [`maintenance begin` approves a reboot that stalls guests](maintenance-ignores-a-replica-that-is-behind.md)
+- [`maintenance begin` is refused on a busy but healthy cluster](maintenance-is-refused-on-a-busy-cluster.md)
 - [A guest got EIO for blocks that had two good copies](merged-reads-fail-together.md)
 - [A node whose block device was missing stored in memory](missing-device-becomes-a-file-in-memory.md)
 - [A move deleted the last good copy of a block whose stamp could not be read](move-deletes-a-copy-behind-an-unreadable-stamp.md)
 - [Moves filled a node beyond 90%](moves-fill-a-node.md)
 - [Moves that fitted only one at a time were all called off, again and again](moves-that-fit-one-at-a-time-are-all-called-off.md)
 - [A new disk is placed on two dead nodes](new-disk-on-dead-nodes.md)
-- [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
 - [When no thread could be started, one `paddock status` aborted every node](node-aborts-when-out-of-threads.md)
 - [A node acknowledged writes after it had named its final watermark](node-acknowledges-after-its-goodbye.md)
 - [A node ended when it was out of descriptors for a moment](node-ends-when-out-of-descriptors.md)
 - [A node started before its drive was mounted, and rejoined as empty](node-starts-before-its-drive-is-mounted.md)
 - [A node that was behind gave a revoked admin, or a withdrawn token, a new credential](node-that-is-behind-obeys-the-revoked.md)
+- [A voter that voted by its note had forgotten another node's later boot](note-forgets-a-boot.md)
 - [A node's note was believed, whoever had written it](note-is-believed-whoever-wrote-it.md)
 - [A voter believed a stale note after `notes` was changed and changed back](notes-go-stale-when-their-folder-is-changed.md)
+- [An old drive passed for proven if a forced quorum gave up its node's later rejoin](old-drive-matches-a-forced-log.md)
 - [A replaced host could go on writing after `take-over` had returned](old-host-writes-after-take-over.md)
+- [`paddock wait` took three more kinds of report for proof of writes that they knew nothing of](old-report-passes-for-a-fresh-one.md)
 - [One bad sector in the write-ahead log cost a restarting node all its slots](one-bad-sector-costs-every-slot.md)
 - [One empty drive and plain restarts ended in `DATA_LOST`, although all the data existed](one-empty-drive-and-restarts-need-an-operator.md)
 - [One crash with an old drive gave a stale read, or lost an acknowledged write for good](one-old-drive-gives-a-stale-read.md)
+- [After one long pause of a replica, moves stay slow for four times as long](one-pause-slows-recovery-for-long.md)
 - [One token admitted two hosts as the same node](one-token-admits-twin-nodes.md)
+- [An open was refused as barred after `readmit` had returned](open-is-refused-by-an-old-view.md)
 - [An orphan write came back with a drive, after reads had settled that it never happened](orphan-write-comes-back-with-a-drive.md)
+- [A node with hundreds of open events loads one snapshot after another](proposals-keep-a-node-loading-snapshots.md)
+- [Two boots, or two forced histories, drew the same number once in 65,536 times](random-boots-and-terms-collide.md)
 - [Read errors at a start made a voter erase its event log](read-errors-at-a-start-erase-the-event-log.md)
 - [Read errors at a start make a node erase its store](read-errors-at-a-start-erase-the-store.md)
 - [After a gateway's crash, reads during a reboot caused a bulk catch-up](reads-cause-a-bulk-catch-up.md)
@@ -150,6 +175,7 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [A repair at a migration's source could change a block that the destination had read](repair-undoes-what-a-destination-has-read.md)
 - [A repeated request got another answer once its disk had been removed](repeated-request-gets-another-answer.md)
 - [Over vhost-user-blk, a write that had been read and overwritten came back after the gateway was killed](repeated-vhost-write-comes-back.md)
+- [While epochs follow each other, a gateway's repeats fill its slow link](repeats-fill-a-slow-link.md)
 - [`replace-drive` does not check the other copies](replace-drive-checks-nothing.md)
 - [A replaced VM wrote again over TCP or through a proxy, and a proxy's close released its disk](replaced-guest-writes-over-tcp-or-a-proxy.md)
 - [A replaced process still voted, so two hosts of one name split the cluster](replaced-host-still-votes.md)
@@ -167,7 +193,6 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [`credential revoke` printed "revoked" for a mistyped name or role](revocation-of-nobody-reports-success.md)
 - [A revoked admin kept its power through what it had begun](revoked-admin-finishes-what-it-began.md)
 - [A revoked node could make admins and gateways distrust every other node, for good](revoked-node-accuses-the-others.md)
-- [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
 - [A roll cannot go on after a node has died in its reboot](roll-cannot-go-on-after-a-death.md)
 - [A roll takes a hang for a reboot, and has two zones down at once](roll-takes-a-hang-for-a-reboot.md)
 - [A disk that is rolled back to an unreconciled snapshot could read two ways](rollback-to-an-unreconciled-snapshot-reads-two-ways.md)
@@ -177,33 +202,37 @@ Where a part remains, the file says so, and the README has it as [a known issue]
 - [A SIGTERM in the first moment of a process was lost](sigterm-at-start-is-lost.md)
 - [A slow zone made a gateway grow by 32 MiB for each of its nodes and each worker](slow-zone-fills-gateway-memory.md)
 - [A resync whose every page is overtaken asks for no longer gaps, if it also gets small answers](small-answers-hide-a-starved-resync.md)
-- [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
 - [While one replica was away, other hosts could not read a new snapshot](snapshot-cannot-be-read-while-a-replica-is-away.md)
 - [A snapshot could stay pending while its disk's gateway was reported gone but still served](snapshot-pending-while-its-owner-is-reported-gone.md)
+- [An ended guest's write appeared after the other side of a migration had read the block](source-writes-after-a-cancelled-migration.md)
 - [An ended guest's write appeared between two reads at a migration's destination that had closed the disk in between](source-writes-after-the-destination-has-closed.md)
 - [A table page whose write the drive dropped is believed](stale-table-page-is-believed.md)
 - [Stalled disks block a healthy one](stalled-disks-block-a-healthy-one.md)
 - [A stalled read held up its disk's release or switch-over](stalled-read-holds-up-a-release.md)
+- [A read that stalled in its repair held up its disk's release](stalled-repair-holds-up-a-release.md)
 - [A start gave up a block of the write-ahead log that it could not read](start-gives-up-an-unreadable-block-of-the-log.md)
 - [After two lost drives, status said to start nodes, although none was absent](status-asks-to-start-running-nodes.md)
+- [Status said "three copies", and maintenance was approved, although a write since its gateway's last heartbeat had two](status-is-a-heartbeat-behind.md)
 - [A kill or a clean stop during a rejoin left an intact drive unproven](stop-during-a-rejoin-leaves-a-drive-unproven.md)
 - [A store that had deleted data under entries that were given up was trusted](store-deleted-data-in-an-abandoned-history.md)
 - [A store outgrew its file system's largest file, and its node never started again](store-outgrows-the-largest-file.md)
 - [A store that only recorded an epoch of an abandoned history passed for current](store-with-an-abandoned-epoch-passes-for-current.md)
 - [A joining host with another cluster's event log stopped or erased the whole cluster](stranger-s-event-log-erases-the-cluster.md)
 - [A client that took a disk after the hold did not always bar the idle VM on its host](successor-did-not-bar-the-idle-vm.md)
-- [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
 - [A connection that was to be hung up on waited for a stalled slot, and held up every other](superseded-connection-waits-for-a-stalled-slot.md)
 - [A voter that was behind kept slow voters from ever electing a leader](survey-ends-every-election.md)
 - [Several copies lie on one host, and status says "three copies"](three-copies-on-one-host.md)
 - [A torn write passes for a whole one, and a block reads as another guest's data](torn-write-passes-for-a-whole-one.md)
 - [Two short reboots put a node out](two-short-reboots-move-data.md)
-- [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
+- [A gateway that logged an exclusion without checking made intact drives pass for old ones](unchecked-exclusion-distrusts-intact-drives.md)
+- [An inspection destroyed the only good copy of a block, because nobody could confirm it](unconfirmed-last-copy-is-destroyed.md)
 - [A gateway that never said hello could write a disk that was attached to another](unlisted-gateway-writes-after-attach.md)
+- [Other data that a drive failed to read for a while changed a snapshot later](unreadable-copy-escapes-comparison.md)
 - [A voter lost an unreadable event log if it crashed while setting the file aside](unreadable-event-log-is-lost-in-a-crash.md)
 - [A table page that could not be read for a while was given up](unreadable-table-page-is-given-up.md)
 - [A snapshot that was not yet reconciled could read two ways](unreconciled-snapshot-reads-two-ways.md)
 - [A credential whose serial the log had never seen could escape its revocation](unused-credential-escapes-revocation.md)
+- [A coalesce stalled in a full cluster while half of the reserve was gone](used-reserve-stalls-a-coalesce.md)
 - [A vhost-user queue stopped for good when the hypervisor mapped its memory anew](vhost-queue-stopped-when-memory-was-remapped.md)
 - [A vhost-user socket that was asked for during a shortage of descriptors never appeared](vhost-socket-never-appears.md)
 - [vhost-user-blk wrote zeroes to the disk when a hypervisor's memory was lost](vhost-wrote-zeroes-from-lost-memory.md)
