@@ -30,4 +30,4 @@ The seed proves nothing on later commits. It passed at 94d8b1d4 without the seco
 
 ## What remains
 
-By reading, and with no test: a process never has more than 1,024 proposals in flight. That many creations would still keep a later barrier from being sent.
+A process never has more than 1,024 proposals in flight. That many creations still keep a later barrier from being sent. `no_barrier_waits_behind_any_number_of_new_disks_that_a_founder_puts_off` is expected to fail, and shows that for the proposer alone.

@@ -227,6 +227,7 @@ impl ProposalIds {
 mod tests {
     use std::iter;
 
+    use paddock_known_issue::expect_failure;
     use paddock_membership::{Rebalance, Settings};
     use paddock_types::Position;
 
@@ -262,11 +263,20 @@ mod tests {
         assert!(sent.any(|proposal| proposal.event == Event::Barrier));
     }
 
-    /// A founder puts off new disks until there are more voters, and a node becomes one only after its barrier.
     #[test]
     fn no_barrier_waits_after_a_snapshot_behind_new_disks_that_a_founder_puts_off() {
+        assert_barrier_is_sent_behind(IN_FLIGHT_AFTER_SNAPSHOT + 1);
+    }
+
+    #[test]
+    fn no_barrier_waits_behind_any_number_of_new_disks_that_a_founder_puts_off() {
+        expect_failure("the barrier is not sent", || assert_barrier_is_sent_behind(MAX_IN_FLIGHT));
+    }
+
+    /// A founder puts off new disks until there are more voters, and a node becomes one only after its barrier.
+    fn assert_barrier_is_sent_behind(new_disks: usize) {
         let (mut proposer, mut ids) = (Proposer::new(usize::MAX), ProposalIds::new(Session(1)));
-        let creations = (0..IN_FLIGHT_AFTER_SNAPSHOT + 1).map(|number| {
+        let creations = (0..new_disks).map(|number| {
             let creation = Command::CreateDisk { name: format!("vm-{number}"), size: 1 << 20 };
             Event::command(creation, Position(0))
         });
