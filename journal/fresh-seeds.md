@@ -320,3 +320,8 @@ The fixes change those runs from the start, so each has a test of its own. While
 | f8fac4f2 | 210008961 | No disk could be made. | [New nodes' barriers waited behind disks that were put off](bugs/node-that-skips-its-join-never-votes.md). Fixed, at the second attempt. |
 
 At d9d823ea the 20,160 seeds grew to 22,260, with only the first of these as a further failure. At f8fac4f2, 5,000 from 210,000,000 on had only the last: 3,000 ordinary ones, 800 of `late-rollbacks`, and 300 each of `second-losses`, `every-fault`, `busy-operator` and `founding`.
+
+## At 60fdd373
+
+None of 5,300 seeds from 220,000,000 on failed: 3,000 ordinary ones, 800 of `late-rollbacks`, and 300 each of `second-losses`, `every-fault`, `busy-operator`, `founding` and `production-timers`.
+251 of them were checked only in part. The long run, of 300,000 seeds, is still to be made.

@@ -160,6 +160,17 @@ with seed 8161, and the eight with loss of power with seed 8261. 15 of 16 held, 
 | --- | --- | --- | --- |
 | V23 | `mix_with_old_drives` with loss of power | A guest got no answer from 0.1 s before the checker began to migrate its disk. The destination opened the disk and read it, and the guest was refused from then on, as the disk was in use there. No process had been killed, and its gateway logged no hang-up. | Taken for the checker's race: its guest had closed by itself, which frees the disk. **Not proved,** since the checker records no closes and keeps no event log. |
 
+### At `34b8afc`, and at `60fdd37` after the last change to a node or a gateway
+
+The unchanged checker ran all 34 scenarios and the eight with loss of power at each. **None of 397,201 reads was wrong.**
+
+| Commit | Seeds | Held | Did not hold |
+| --- | --- | --- | --- |
+| `34b8afc` | 8301 and 8401 | 39 of 42 | `requests` (V17), `full_stores` (V32) and `minority_with_two_replicas` (V3), with the same messages as before. With loss of power, `old_drives` took one `accept-loss`, and `mix_with_moves` two. |
+| `60fdd37` | 8501 and 8601 | 40 of 42 | `requests` (V17) and `minority_with_two_replicas` (V3). |
+
+All 126 scenarios of the audit passed at `60fdd37`, from seed 9500 on, with 6,289,994 requests.
+
 ### What the audit lacked
 
 Its requests and faults were compared with the kinds behind the 108 bugs. It gained ten scenarios:
