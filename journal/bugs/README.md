@@ -9,6 +9,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [If both drives that acknowledged a write lose it, the older data is read (open)](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
+- [A destination's request for the disk outlives the guest whose write made it (open)](ended-guest-s-switch-over-is-not-withdrawn.md)
 - [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
 - [Beside 64 lost blocks, the operator cannot accept a last copy that nobody can confirm](full-damage-list-hides-an-unconfirmed-copy.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
