@@ -26,7 +26,13 @@ After a snapshot, a process sends all its open creations at once.
 The first fix, b66c6020, had a node that has joined propose a barrier. It was safe, but cured nothing: that barrier waited in the same queue, and the first test above fails with it. Nor was it needed, since a skipped join is proposed again.
 It was taken out. Its story, `a_new_node_becomes_a_voter_although_it_learns_of_its_own_join_from_a_snapshot`, stays and shows that.
 
-The seed proves nothing on later commits. It passed at 94d8b1d4 without the second fix, where further entries widened the nodes' limit. The second fix has been attacked by nobody but its author.
+The seed proves nothing on later commits. It passed at 94d8b1d4 without the second fix, where further entries widened the nodes' limit.
+
+Somebody else then attacked the second fix, by reading:
+
+- Creations that are sent all at once cannot make a real node load snapshots for ever. One whose outcome the state has forgotten is ordered again and refused, but the API withdraws a command after 8 s.
+- No node votes any sooner, since the fix only changes when a proposal is sent. Other events that fill the eight places are ordered, and so widen the limit.
+- The proposer and the leader each had a list of what is put off, and both [lacked the import](import-begins-with-one-voter.md). They now share one.
 
 ## What remains
 

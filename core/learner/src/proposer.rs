@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use paddock_membership::{Command, Event, Outcome, Proposal, ProposalId, Session, State};
+use paddock_membership::{Event, Outcome, Proposal, ProposalId, Session, State};
 use paddock_types::Time;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -194,7 +194,7 @@ impl Proposer {
 /// The leader paces the steps of recovery, and a founder puts off new disks until other nodes can vote. A rejoin must
 /// not wait behind those, and nor must the barrier that lets this node vote.
 fn may_be_held_back(event: &Event) -> bool {
-    event.is_recovery() || matches!(event, Event::Command(Command::CreateDisk { .. }, _))
+    event.is_recovery() || event.creates_a_disk()
 }
 
 fn checksum(event: &Event) -> u128 {
@@ -228,7 +228,7 @@ mod tests {
     use std::iter;
 
     use paddock_known_issue::expect_failure;
-    use paddock_membership::{Rebalance, Settings};
+    use paddock_membership::{Command, Rebalance, Settings};
     use paddock_types::Position;
 
     use super::*;
