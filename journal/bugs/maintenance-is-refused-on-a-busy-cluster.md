@@ -25,3 +25,11 @@ A refusal for a replica that stays full or behind takes 15 seconds and up to one
 ## Attack
 
 By reading only, and nothing was found. A repeat is the same request, and any other refusal ends the loop at once.
+
+## Attack
+
+By someone who had not written the fix, by reading:
+
+- Each try has a key and a position of its own, and wants heartbeats that are newer than itself. So it gets neither the logged refusal of an earlier try, nor an approval from older reports.
+- The loop cannot spin, since a node gives this refusal only after it has waited for heartbeats. A try whose outcome is unknown ends the loop.
+- A hedged copy of a refused try must not reserve the wave behind the caller's back. It could, [if the refusal was long](long-refusal-is-not-logged.md), and the next try was then refused as reserved already. That is fixed.

@@ -4,9 +4,12 @@ use std::fs;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use paddock_admin_client::AdminConfig;
 use paddock_admin_types::NodeState;
 use paddock_dev::Options;
+use serde_json::json;
 
+use crate::api::Api;
 use crate::rig::{self, Background, PADDOCK, Rig, succeed, until};
 
 /// A roll whose command only notes the request, like `systemctl reboot --no-block`, and then runs `action`.
@@ -115,6 +118,26 @@ fn maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced() {
     assert_eq!(refusal.status.code(), Some(3));
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("n3, in another zone"), "{refusal:?}");
     rig.run("maintenance begin n1 --force");
+}
+
+#[test]
+fn a_large_wave_that_was_refused_is_not_reserved_by_a_late_copy_of_that_request() {
+    let rig = with_a_small_node();
+    fill_the_small_node(&rig);
+    let config = AdminConfig::load(&rig.admin_config()).unwrap();
+    let api = Api::new(&config.credential, config.nodes[0].parse().unwrap());
+    // The refusal names every node, and so is as long as for a zone of 200.
+    let wave = json!({"nodes": vec!["n1"; 300], "lasts_seconds": 3600}).to_string();
+    let begin = || api.call("POST /maintenance/begin", &["idempotency-key: 4f1c"], &wave);
+    let first = begin();
+    assert_eq!(first.1["kind"], "unsafe", "{first:?}");
+
+    rig.run("disk remove vm --yes --force");
+    until("the wave is safe to stop", || rig.attempt("maintenance begin n1").status.success());
+    rig.run("maintenance end n1");
+
+    assert_eq!(begin(), first);
+    assert_eq!(rig.member("n1").maintenance_reservation_left_seconds, None);
 }
 
 #[test]

@@ -30,8 +30,8 @@ const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Caps the wait for heartbeats in a cluster with a long lease, so that the answer arrives before the client
 /// times out.
 const MAX_HEARTBEAT_WAIT: Duration = Duration::from_secs(14);
-/// Bounds what a refusal adds to the state.
-const MAX_LOGGED_REASON_BYTES: usize = 1024;
+/// Bounds what a refusal adds to the state: each of its texts is cut to this length.
+const MAX_LOGGED_TEXT_BYTES: usize = 512;
 
 #[derive(Clone)]
 pub(crate) struct Cluster {
@@ -157,17 +157,7 @@ impl Cluster {
             outcome.clone()?;
             return Ok(Committed { view, id: key.id });
         }
-        let command = match make_command(&view) {
-            Ok(command) => command,
-            Err(ApiError(problem)) => {
-                let reason = serde_json::to_string(&problem).expect("the API's types are all JSON");
-                // Only a name that nothing can have makes it longer, and then every copy is refused anyway.
-                if reason.len() > MAX_LOGGED_REASON_BYTES {
-                    return Err(problem.into());
-                }
-                Command::Refuse(reason)
-            }
-        };
+        let command = make_command(&view).unwrap_or_else(|ApiError(problem)| logged_refusal(problem));
         self.commit_command(key, &view, command).await?;
         Ok(Committed { view: self.handle.view(), id: key.id })
     }
@@ -300,6 +290,17 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
     tokio::task::spawn_blocking(work)
         .await
         .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+/// The command that records a node's refusal, so that every copy of the request gets the same answer.
+fn logged_refusal(mut problem: Problem) -> Command {
+    for text in [&mut problem.message].into_iter().chain(&mut problem.cause).chain(&mut problem.next) {
+        if text.len() > MAX_LOGGED_TEXT_BYTES {
+            text.truncate(text.floor_char_boundary(MAX_LOGGED_TEXT_BYTES));
+            text.push_str("...");
+        }
+    }
+    Command::Refuse(serde_json::to_string(&problem).expect("the API's types are all JSON"))
 }
 
 fn no_quorum() -> Problem {

@@ -1,0 +1,22 @@
+# A large wave that was refused could be reserved by another copy of the same request
+
+## How it showed
+
+By reading, during the attack on [another fix](maintenance-is-refused-on-a-busy-cluster.md), and then with real processes. `POST /maintenance/begin` was refused. The same request with the same key later reserved the wave, and so kept the other zones from maintenance.
+
+## Cause
+
+A node logs its refusal of a command, so that every copy gets the first answer. It left out refusals of over 1,024 bytes, which only an impossible name was thought to cause.
+But the refusal of a wave names all its nodes, and thirty long host names are enough.
+
+## Fix
+
+Every refusal is logged. Each of its three texts is cut to 512 bytes first.
+
+## Cost
+
+The refusal of a large wave no longer names all its nodes.
+
+## Test
+
+`a_large_wave_that_was_refused_is_not_reserved_by_a_late_copy_of_that_request`, which fails without the fix.
