@@ -198,14 +198,6 @@ impl MemoryDevice {
         self.unreadable.clear();
     }
 
-    /// Flips a random bit among all that is stored, and says in which byte.
-    pub fn flip_random_bit(&mut self) -> Option<u64> {
-        let offset = self.random.choice(self.pages())? + self.random.u64(..PAGE);
-        let bit = 1 << self.random.u8(..8);
-        self.damage(offset, &[bit]);
-        Some(offset)
-    }
-
     /// Corrupts the device by flipping the bits of the mask, which must lie within one page.
     pub fn damage(&mut self, offset: u64, mask: &[u8]) {
         for pages in [&mut self.current, &mut self.durable] {

@@ -104,10 +104,3 @@ super::json! {
         pub incoming_replica: Option<String>,
     }
 }
-
-impl Disk {
-    /// Names this very disk in a request, and not a later one of the same name.
-    pub fn exact_name(&self) -> String {
-        format!("{}:{}", self.name, self.id)
-    }
-}

@@ -161,7 +161,7 @@ fn creation(new: &NewDisk) -> Command {
     Command::CreateDisk { name: new.name.clone(), size: new.size }
 }
 
-/// Finds a disk by its name, or by its [exact name](Disk::exact_name).
+/// Finds a disk by its name, or by `NAME:ID`, which never means a later disk of that name.
 pub(super) fn find_disk<'a>(view: &'a View, name: &str) -> Result<&'a membership::Disk, Problem> {
     let unknown = || Problem::new(Kind::NotFound, "no_such_disk", format!("there is no disk named {name}"));
     let found = match name.split_once(':') {
