@@ -14,9 +14,10 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The merge](merge.md) | How does a node copy only what it missed? |
 | [The field's own words](vocabulary.md) | Why were things renamed, and what do the older files' words mean now? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |
-| [Witnesses](witnesses.md) | How can one seat be sure of another's disk, and what if it is wrong? |
+| [Witnesses](witnesses.md) | How can one seat be sure of another's disk, and what if it is wrong? (Replaced by the next.) |
+| [Voter recovery](voter-recovery.md) | When may a restarted voter vote, if no clock and no closed link can be believed? |
 | [The learner](learner.md) | How does a gateway follow the log without Raft, and how is raft-rs kept in one place? |
-| [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? |
+| [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? (Replaced by [the rejoin rule](../docs/design.md#the-rejoin-rule).) |
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
@@ -58,6 +59,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The admin crates](admin-and-tools.md) | Why is the API four crates, and why are the benchmarks not shipped? |
 | **Checking** | |
 | [Bugs](bugs/README.md) | How did each show, what caused it, and which test shows it? |
+| [Changed tests](changed-tests) | Which tests were changed after they failed, and are they as strict? |
 | [The cost of the fixes](cost-of-the-fixes.md) | What did correctness cost in speed and formats? |
 | [The checks of the promises](promise-checks.md) | Which promises held against real processes, at which commit? |
 | [Contradictions](contradictions.md) | Where did the documents disagree, and what do they say now? |

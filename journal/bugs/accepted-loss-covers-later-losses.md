@@ -22,7 +22,7 @@ The operator may be asked twice. The event `Rebuilt`, the command and `POST /los
 
 ## Test
 
-The stories in `accepted_losses.rs`, and `core/membership/tests/loss.rs`. The simulated operator now accepts losses during the faults too, and a write that a
+`a_last_copy_that_goes_out_after_an_accepted_loss_needs_a_new_acceptance`, `a_write_that_is_lost_after_an_accepted_loss_needs_a_new_acceptance`, the other stories in `accepted_losses.rs`, and `core/membership/tests/loss.rs`. The simulated operator now accepts losses during the faults too, and a write that a
 replica in reach still has is no longer forgiven.
 
 ## Attack

@@ -19,7 +19,7 @@ The notes lay in a folder that anybody could write, which each process chose ane
 
 ## Test
 
-The tests in `runtime/daemon/src/notes/tests.rs`.
+`notes_that_others_could_have_written_are_neither_believed_nor_left_to_go_stale`, `a_note_counts_only_for_its_store_or_its_credential`, and the other tests in `runtime/daemon/src/notes/tests.rs`.
 
 ## Attack
 

@@ -19,7 +19,8 @@ A record grows from 40 to 64 bytes in memory, which is 60 MB for 2.5 million obj
 
 ## Test
 
-`core/store/tests/store/tables.rs` has one for a read, one for a write and one for recovery.
+`a_read_of_one_block_does_not_believe_a_table_page_whose_write_the_drive_dropped`, `a_write_does_not_build_on_a_table_page_whose_write_the_drive_dropped`
+and `recovery_does_not_build_on_a_table_page_whose_write_the_drive_dropped`.
 
 ## Attack
 
