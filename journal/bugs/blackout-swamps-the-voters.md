@@ -40,7 +40,7 @@ The reports of backfills and of rebuilds without data are still repeated with ch
 ## Test
 
 The stories in `blackouts.rs`, each with a mutant; `one_pass_serves_all_rejoins_of_an_entry_until_the_slots_change`; and `a_blackout_adds_little_to_the_state_and_its_rejoins_count_as_work`.
-The last two were not seen to fail without their changes.
+The former fails if each rejoin makes a pass, or if an entry's nodes are not collected beforehand. The latter fails if a repeated rejoin counts as work.
 
 ## Attack
 

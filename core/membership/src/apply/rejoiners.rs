@@ -53,17 +53,35 @@ impl Rejoiners {
 
 #[cfg(test)]
 mod tests {
-    use paddock_types::Epoch;
+    use paddock_types::{DriveProof, Epoch, Losses, Position, Watermark};
 
     use super::*;
+    use crate::{Arrival, Proposal, ProposalId, Session};
+
+    fn rejoin(name: &str) -> Proposal {
+        let arrival = Arrival {
+            name: name.into(),
+            zone: name.into(),
+            weight: 1,
+            address: format!("{name}:7400"),
+            session: Session(2),
+            previous_rejoin: Some(Epoch(1)),
+            drive_watermark: Watermark::default(),
+            heard_watermark: None,
+            losses: Losses::None,
+            serial: 0,
+            proof: DriveProof::default(),
+        };
+        Proposal { id: ProposalId(NodeId::of(name).0.into()), event: Event::Arrive(Box::new(arrival)) }
+    }
 
     #[test]
     fn one_pass_serves_all_rejoins_of_an_entry_until_the_slots_change() {
-        let [a, b, c, d] = [1, 2, 3, 4].map(NodeId);
+        let [a, b, c, d] = ["a", "b", "c", "d"].map(NodeId::of);
         let mut all = Slots::default();
         all.acquire(&[SlotId(7)], Epoch(1), |_| [a, b, c]);
-        let mut rejoiners =
-            Rejoiners { slots: [a, b].map(|node| (node, Vec::new())).into_iter().collect(), as_of: None };
+        let entry = Entry { position: Position(1), term: 1, proposals: vec![rejoin("a"), rejoin("b")] };
+        let mut rejoiners = Rejoiners::of(&entry);
 
         assert_eq!(rejoiners.slots_of(a, &all), [SlotId(7)]);
         assert!(!rejoiners.needs_a_pass(b, &all));
