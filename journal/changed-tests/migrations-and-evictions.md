@@ -13,5 +13,7 @@ The simulator lost an excuse and gained none. The mutants were not run again.
 
 ## Marked as a known issue
 
-`a_write_of_a_guest_that_ended_at_a_destination_that_was_cut_off_does_not_take_the_disk` failed once at its last assertion. The test is right, and [the bug is open](../bugs/ended-guest-s-switch-over-is-not-withdrawn.md).
-That assertion is now expected to fail, with `EIO` and nothing else. The staging and the other assertions are unchanged. Nobody else has reviewed this.
+`a_write_of_a_guest_that_ended_at_a_destination_that_was_cut_off_does_not_take_the_disk` failed once at its last assertion. The test is right, and [the bug was open](../bugs/ended-guest-s-switch-over-is-not-withdrawn.md).
+That assertion was then expected to fail, with `EIO` and nothing else. The staging and the other assertions are unchanged. Nobody else has reviewed this.
+
+The bug has since been fixed, and the test is again as it was before that mark.

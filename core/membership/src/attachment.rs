@@ -10,7 +10,16 @@ use std::collections::BTreeSet;
 
 use paddock_types::{GatewayId, NodeId, ObjectIndex};
 
-use crate::{Attachment, Disk, GatewayMember, Hold, State};
+use crate::{Attachment, Disk, GatewayMember, Hold, State, SwitchOverRequest};
+
+impl Disk {
+    /// The request that a migration's destination has made, or would make now.
+    pub fn switch_over_request(&self) -> Option<SwitchOverRequest> {
+        let migration = self.ownership.migration()?;
+        let (claim, withdrawals) = (migration.destination.as_ref()?, migration.withdrawals);
+        Some(SwitchOverRequest { disk: self.id, by: claim.by, since: claim.since, withdrawals })
+    }
+}
 
 impl State {
     /// The owner's gateway, if it is thought to be running and has a client connected.
@@ -20,8 +29,8 @@ impl State {
     }
 
     /// Whether a migration's destination has a write waiting, so that the source must quiesce and detach the
-    /// disk. The request lasts only while the process that made it is running and has a client connected.
-    /// Otherwise a destination that died would keep the source from its disk.
+    /// disk. The request lasts until it is withdrawn, and counts only while the process that made it is running
+    /// and has a client connected. Otherwise a destination that died would keep the source from its disk.
     pub fn is_switching_over(&self, disk: &Disk) -> bool {
         let Some(migration) = disk.ownership.migration() else { return false };
         migration.destination.as_ref().is_some_and(|destination| {

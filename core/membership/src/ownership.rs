@@ -149,6 +149,8 @@ pub struct Migration {
     pub destination: Option<Claim>,
     /// The destination's process that has a write waiting.
     pub switch_over: Option<Session>,
+    /// How often the destination has withdrawn that request, because the write's connection had ended.
+    pub withdrawals: u64,
     /// The disk was taken from the source, or the migration was cancelled when only the destination had
     /// clients. Those clients could be a guest that has already moved, so they may go on, and take the disk
     /// by writing. But their claim no longer keeps out `from`, nor any host if that is `None`.

@@ -122,6 +122,43 @@ fn a_switch_over_counts_only_for_its_own_migration_and_process() {
     assert!(!cluster.state.is_switching_over(cluster.disk("d1")));
 }
 
+#[test]
+fn a_late_event_neither_brings_a_withdrawn_switch_over_back_nor_withdraws_the_next() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (by, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
+    cluster.command(Command::Migrate { disk, to: Some(by.gateway) }).unwrap();
+    cluster.list_clients(by, &[1]).unwrap();
+    let first = cluster.disk("d1").switch_over_request().unwrap();
+    cluster.order(Event::SwitchOver(first)).unwrap();
+    cluster.order(Event::WithdrawSwitchOver(first)).unwrap();
+
+    assert_eq!(cluster.order(Event::SwitchOver(first)), Err(Refusal::Stale));
+    assert_eq!(cluster.attach(by), Err(Refusal::Stale));
+
+    cluster.order(cluster.switch_over(by)).unwrap();
+    assert_eq!(cluster.order(Event::WithdrawSwitchOver(first)), Err(Refusal::Stale));
+    cluster.attach(by).unwrap();
+    assert!(cluster.disk("d1").ownership.is_owned_by(by));
+}
+
+#[test]
+fn a_switch_over_ends_with_a_claim_that_is_taken_although_the_migration_goes_on() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let [source, destination] = ["g1", "g2"].map(|name| cluster.hello(name, 1));
+    let disk = cluster.disk("d1").id;
+    cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
+    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.order(cluster.switch_over(destination)).unwrap();
+    cluster.report_gone(destination);
+    cluster.run_for(cluster.state.settings().hold * 2);
+    cluster.open(source).unwrap();
+
+    cluster.hello("g2", 1);
+    cluster.command(Command::Readmit { host: destination.gateway, disk: None, force: false }).unwrap();
+    cluster.list_clients(destination, &[2]).unwrap();
+    assert!(!cluster.state.is_switching_over(cluster.disk("d1")));
+}
+
 fn set_access(cluster: &mut Cluster, access: Access) -> Outcome {
     cluster.command(Command::SetAccess { disk: cluster.disk("d1").id, access })
 }

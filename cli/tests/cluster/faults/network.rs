@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use paddock_admin_types::{Kind, VoterState};
 use paddock_dev::Partition;
-use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri, nbd};
 
 use super::{DISKS, NEW, OLD, crowded};
@@ -214,7 +213,5 @@ fn a_write_of_a_guest_that_ended_at_a_destination_that_was_cut_off_does_not_take
     drop(partition);
     let read = open_at_destination().unwrap().read(0, 4096).unwrap();
     assert!(read == OLD, "the ended guest's write has landed on the running guest's");
-    expect_failure("the running guest has its disk: Failed(Errno(5))", || {
-        source.write(0, &OLD).expect("the running guest has its disk");
-    });
+    source.write(0, &OLD).expect("the running guest has its disk");
 }

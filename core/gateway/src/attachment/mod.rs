@@ -295,6 +295,8 @@ impl DiskAttachment {
             // The host's claim has just been proposed. The attachment follows it without waiting, which saves
             // a round trip to the voters.
             Role::Outsider => self.demand == Demand::Opening && !disk.ownership.is_destination(to.gateway),
+            // Attaching would complete the migration, for a write that has been given up.
+            Role::Destination(_) if cx.view.is_switching_over(disk) && !self.has_deferred_write() => false,
             Role::Owner(_) | Role::Destination(_) => self.has_guests() && cx.view.may_attach(disk, to),
         };
         let event = if is_for_clients {
@@ -311,12 +313,16 @@ impl DiskAttachment {
         Some(event)
     }
 
-    /// The event by which a migration's target asks for the disk. Only a write does that, so a migration that
-    /// is cancelled before the guest runs here leaves the disk with its source.
+    /// The event by which a migration's target asks for the disk, or ceases to. Only a write that waits asks, so
+    /// the disk stays with its source if the guest never runs here, or has ended.
     fn switch_over(&self, cx: &Context, disk: &Disk) -> Option<Event> {
-        let claim = disk.ownership.destination().filter(|claim| claim.by == cx.me)?;
-        let is_wanted = self.has_deferred_write() && !cx.view.is_switching_over(disk);
-        is_wanted.then_some(Event::SwitchOver { disk: disk.id, by: cx.me, since: claim.since })
+        let request = disk.switch_over_request().filter(|request| request.by == cx.me)?;
+        if self.has_deferred_write() {
+            (!cx.view.is_switching_over(disk)).then_some(Event::SwitchOver(request))
+        } else {
+            let has_asked = disk.ownership.migration()?.switch_over == Some(cx.me.session);
+            has_asked.then_some(Event::WithdrawSwitchOver(request))
+        }
     }
 
     /// The event by which a migration's target asks whether it may start the reads that wait.

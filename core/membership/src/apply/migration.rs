@@ -5,7 +5,7 @@ use paddock_types::{DiskId, GatewayId, Generation, Position};
 
 use super::ownership::BarScope;
 use super::{Change, Outcome, require};
-use crate::{Attachment, Migration, OwnerChange, Ownership, Refusal, WriteDrain};
+use crate::{Attachment, Migration, OwnerChange, Ownership, Refusal, SwitchOverRequest, WriteDrain};
 
 impl Change<'_> {
     /// Lets `to` open the disk beside its owner. This replaces any migration to another host.
@@ -33,10 +33,15 @@ impl Change<'_> {
         if from != Some(to) {
             self.disk_mut(id).last_owner_change = OwnerChange::Ordinary;
             self.change_ownership(id, |ownership| {
-                let source = ownership.owner().cloned();
-                let migration =
-                    Migration { from, to, source, destination: None, switch_over: None, is_abandoned: false };
-                *ownership = Ownership::Migrating(Box::new(migration));
+                *ownership = Ownership::Migrating(Box::new(Migration {
+                    from,
+                    to,
+                    source: ownership.owner().cloned(),
+                    destination: None,
+                    switch_over: None,
+                    withdrawals: 0,
+                    is_abandoned: false,
+                }));
             });
         }
         Ok(())
@@ -80,12 +85,19 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Records that the destination has a write waiting. `since` keeps a late request from counting for a
-    /// later migration to the same host.
-    pub(super) fn request_switch_over(&mut self, id: DiskId, by: Attachment, since: Position) -> Outcome {
-        let destination = self.disk(id)?.ownership.destination();
-        require(destination.is_some_and(|claim| claim.by == by && claim.since == since))?;
-        self.change_migration(id, |migration| migration.switch_over = Some(by.session));
+    /// Records that the destination has a write waiting.
+    pub(super) fn request_switch_over(&mut self, request: SwitchOverRequest) -> Outcome {
+        require(self.disk(request.disk)?.switch_over_request() == Some(request))?;
+        self.change_migration(request.disk, |migration| migration.switch_over = Some(request.by.session));
+        Ok(())
+    }
+
+    pub(super) fn withdraw_switch_over(&mut self, request: SwitchOverRequest) -> Outcome {
+        require(self.disk(request.disk)?.switch_over_request() == Some(request))?;
+        self.change_migration(request.disk, |migration| {
+            migration.switch_over = None;
+            migration.withdrawals += 1;
+        });
         Ok(())
     }
 
@@ -147,7 +159,11 @@ impl Change<'_> {
     }
 
     pub(super) fn end_destination_claim(&mut self, id: DiskId, scope: BarScope) {
-        if let Some(Some(destination)) = self.change_migration(id, |migration| migration.destination.take()) {
+        let ended = self.change_migration(id, |migration| {
+            migration.switch_over = None;
+            migration.destination.take()
+        });
+        if let Some(Some(destination)) = ended {
             self.bar(id, &destination, scope);
         }
     }

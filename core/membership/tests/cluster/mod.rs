@@ -234,8 +234,7 @@ impl Cluster {
 
     /// The event by which d1's destination says that it has a write waiting.
     pub fn switch_over(&self, by: Attachment) -> Event {
-        let disk = self.disk("d1");
-        Event::SwitchOver { disk: disk.id, by, since: disk.ownership.destination().unwrap().since }
+        Event::SwitchOver(SwitchOverRequest { by, ..self.disk("d1").switch_over_request().unwrap() })
     }
 
     pub fn elect(&mut self) {

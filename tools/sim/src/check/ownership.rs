@@ -149,7 +149,7 @@ impl Step<'_> {
 
     fn has_write_waiting(&self, disk: &Disk) -> bool {
         disk.ownership.migration().is_some_and(|migration| migration.switch_over.is_some())
-            || self.any(|event| matches!(*event, Event::SwitchOver { disk: id, .. } if id == disk.id))
+            || self.any(|event| matches!(event, Event::SwitchOver(request) if request.disk == disk.id))
     }
 
     /// Checks that only an admin lifts a host's bar, and that every new bar has a cause.

@@ -588,6 +588,84 @@ fn a_destination_takes_no_disk_from_a_running_guest_for_the_write_of_one_that_ha
 }
 
 #[test]
+fn a_request_for_the_disk_that_is_logged_after_its_guest_has_ended_takes_no_disk_for_the_next_client() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let ended = open_at_destination(&mut cluster, block);
+    let proposals = cluster.intercept(Traffic::Events, &[ended.gateway], &cluster.nodes());
+    cluster.begin_write(ended, block, "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.close(ended);
+    cluster.write(source, block, "wednesday");
+    let next = cluster.begin_open(ended.gateway, block);
+    cluster.run_for(MOMENT);
+
+    cluster.release(proposals);
+    cluster.finish_open(next).unwrap();
+    assert_eq!(cluster.read(next, block), "wednesday");
+    assert!(is_with_source(&cluster, block), "the disk has moved");
+    cluster.write(source, block, "thursday");
+
+    cluster.write(next, block, "friday");
+    assert!(!is_with_source(&cluster, block), "a later write has not moved the disk");
+}
+
+/// A guest's first write waits at a destination, where a reader keeps the claim connected. The source detaches the
+/// disk for it while the destination hears of no event. Returns the source's guest, the destination's, and that cut.
+fn with_a_detached_source() -> (Cluster, Guest, Guest, Block, Interception) {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let destination = open_at_destination(&mut cluster, block);
+    cluster.open(destination.gateway, block);
+    let unheard = cluster.intercept(Traffic::Events, &cluster.nodes(), &[destination.gateway]);
+    cluster.begin_write(destination, block, "tuesday");
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    (cluster, source, destination, block, unheard)
+}
+
+#[test]
+fn a_source_gets_back_the_disk_that_it_has_detached_for_a_guest_that_then_loses_its_connection() {
+    for end in [Cluster::close, Cluster::hang_up_on_gateway, Cluster::break_connection] {
+        let (mut cluster, source, destination, block, unheard) = with_a_detached_source();
+        end(&mut cluster, destination);
+        let write = cluster.begin_write(source, block, "wednesday");
+        cluster.run_for(MOMENT);
+
+        cluster.lose(unheard);
+        assert!(cluster.finish(write).is_ok(), "the running guest has lost its disk");
+        assert!(is_with_source(&cluster, block));
+    }
+}
+
+#[test]
+fn a_request_for_the_disk_does_not_outlive_the_gateway_that_made_it() {
+    let (mut cluster, source, destination, block, unheard) = with_a_detached_source();
+    cluster.stop(destination.gateway, Ending::Kill);
+    cluster.lose(unheard);
+    cluster.launch(destination.gateway);
+    let next = cluster.open(destination.gateway, block);
+
+    assert_eq!(cluster.read(next, block), "monday");
+    cluster.write(source, block, "wednesday");
+}
+
+/// The voters get the same events in a run in which the guest still waits, and must then move the disk.
+#[test]
+fn a_guest_that_ends_while_its_gateway_s_attachment_is_on_its_way_takes_no_disk() {
+    let (mut cluster, _, destination, block, unheard) = with_a_detached_source();
+    let attachment = cluster.intercept(Traffic::Events, &[destination.gateway], &cluster.nodes());
+    cluster.release(unheard);
+    cluster.run_for(MOMENT);
+    cluster.close(destination);
+    cluster.run_for(MOMENT);
+
+    cluster.release(attachment);
+    cluster.run_for(MOMENT);
+    let reader = cluster.open(destination.gateway, block);
+    assert_eq!(cluster.read(reader, block), "monday");
+    let has_stayed = is_with_source(&cluster, block);
+    expect_failure("has moved", || assert!(has_stayed, "the disk has moved"));
+}
+
+#[test]
 fn an_ended_guest_s_first_write_at_a_destination_does_not_appear_after_the_source_has_read() {
     let (mut cluster, source, block) = monday(Sim::new());
     let destination = open_at_destination(&mut cluster, block);

@@ -165,7 +165,7 @@ impl SnapshotLoad {
             // coalesced or flattened.
             Event::Transferred { transfer, .. } if transfer.from.is_comparison() => {}
             Event::Transferred { .. } => world.totals.add_work(Work::Transfers, 1),
-            Event::SwitchOver { .. } => world.totals.add_work(Work::Migrations, 1),
+            Event::SwitchOver(_) => world.totals.add_work(Work::Migrations, 1),
             _ => {}
         }
     }

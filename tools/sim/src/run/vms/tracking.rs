@@ -1,6 +1,6 @@
 //! Follows the log, and tells the checks and the clients what the cluster has made of the operator's commands.
 
-use paddock_membership::{Command, Disk, Event, State};
+use paddock_membership::{Command, Disk, Event, State, SwitchOverRequest};
 use paddock_types::GatewayId;
 
 use super::client::{Client, Migrating, Role};
@@ -127,7 +127,7 @@ impl Vms {
         Change { at, was, events, .. }: Change,
     ) -> Result<(), Violation> {
         for event in events {
-            let &Event::SwitchOver { disk, by, since } = event else { continue };
+            let &Event::SwitchOver(SwitchOverRequest { disk, by, since, .. }) = event else { continue };
             let host = host_of(world, by.gateway);
             if disk == was.id && !self.disks[at].written_claims.contains(&(host, since)) {
                 let (disk, host) = (was.name.clone(), world.host(host).name.clone());
