@@ -34,8 +34,8 @@ The simulator's operator now readmits hosts whose old guests run at a shared add
 
 ## Attack
 
-A proxy that is restarted [still lets an unnamed VM back in](clients-at-one-address-cannot-be-told-apart.md#attack). The rest was read, for ordinary programs that are taken for proxies:
+A proxy that was restarted [still let an unnamed VM back in](restarted-proxy-lets-a-replaced-guest-in.md). The rest was read, for ordinary programs that are taken for proxies:
 
-- QEMU and its tools are known by their program's name before any socket is looked at. A hypervisor of another name, or another user's program, releases its disk within 200 ms of its end, with or without `NBD_CMD_DISC`.
+- QEMU and its tools are known by their program's name before any socket is looked at. Another user's program releases its disk within 200 ms of its end, with or without `NBD_CMD_DISC`. One that is seen to hold an accepted connection now needs that command.
 - One that closes without that command and lives on keeps its disk. The README now says so.
 - Neither the checker nor the audit accepts connections. In the cluster tests only the three helpers do that assert a process of their own.

@@ -293,34 +293,84 @@ fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
     });
 }
 
-/// The gateway sees just what it sees of a VM that is killed, and of the next that starts.
+/// Starts a proxy to g1 in a process of its own, and opens the disk through it. Returns whether that was allowed.
+fn open_through_new_proxy(rig: &Rig, name: &str) -> (bool, Background, UnixStream) {
+    let (path, gateway) = (rig.dir().join(name), rig.process("g1").socket);
+    let mut proxy = tool("systemd-socket-activate --listen");
+    proxy.arg(&path).arg("/usr/lib/systemd/systemd-socket-proxyd").arg(gateway).stderr(Stdio::null());
+    let proxy = Background::spawn(&mut proxy);
+    let mut guest = None;
+    until("the proxy listens", || {
+        guest = UnixStream::connect(&path).ok();
+        guest.is_some()
+    });
+    let mut guest = guest.unwrap();
+    guest.write_all(&raw::export_name("vm")).unwrap();
+    let is_let_in = raw::try_await_export(&mut guest).is_ok();
+    (is_let_in, proxy, guest)
+}
+
+#[track_caller]
+fn write_and_close(mut guest: UnixStream) {
+    guest.write_all(&[raw::request(raw::WRITE, 0, 1), vec![1]].concat()).unwrap();
+    raw::await_replies(&mut guest, 1);
+    guest.write_all(&raw::request(raw::DISCONNECT, 0, 0)).unwrap();
+    raw::await_hang_up(&mut guest);
+}
+
 #[test]
 fn a_replaced_guest_stays_out_although_its_proxy_was_restarted() {
-    let rig = two_hosts(SHORT_HOLD);
-    let start_proxy = |name: &str| {
-        let (path, gateway) = (rig.dir().join(name), rig.process("g1").socket);
-        let mut proxy = tool("systemd-socket-activate --listen");
-        proxy.arg(&path).arg("/usr/lib/systemd/systemd-socket-proxyd").arg(gateway).stderr(Stdio::null());
-        let proxy = Background::spawn(&mut proxy);
-        let mut guest = None;
-        until("the proxy listens", || {
-            guest = UnixStream::connect(&path).ok();
-            guest.is_some()
-        });
-        let mut guest = guest.unwrap();
-        guest.write_all(&raw::export_name("vm")).unwrap();
-        let is_let_in = raw::try_await_export(&mut guest).is_ok();
-        (is_let_in, proxy, guest)
-    };
-    let (is_let_in, proxy, _guest) = start_proxy("first");
-    assert!(is_let_in);
+    for is_gateway_down in [false, true] {
+        let rig = two_hosts(SHORT_HOLD);
+        let (is_let_in, proxy, _guest) = open_through_new_proxy(&rig, "first");
+        assert!(is_let_in);
+        if is_gateway_down {
+            rig.kill(&["g1"]).unwrap();
+            drop(proxy);
+            rig.start_gateway("g1");
+        } else {
+            drop(proxy);
+        }
+        until("another host has written", || rig.open_at("g2").is_ok_and(|mut it| it.write(0, &[2]).is_ok()));
+        until("the disk is free", || rig.vm().attached_to.is_none());
+
+        assert!(!open_through_new_proxy(&rig, "second").0, "the replaced guest was let in");
+        rig.run("gateway readmit g1");
+        rig.open_at("g1").unwrap().write(0, &[3]).unwrap();
+        assert!(!open_through_new_proxy(&rig, "third").0, "the replaced guest was readmitted");
+
+        rig.run("gateway readmit g1 --force");
+        assert!(open_through_new_proxy(&rig, "fourth").0);
+    }
+}
+
+#[test]
+fn a_guest_keeps_its_disk_while_its_proxy_is_restarted() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm before");
+    let (_, proxy, _guest) = open_through_new_proxy(&rig, "first");
     drop(proxy);
-    until("another host has written", || rig.open_at("g2").is_ok_and(|mut it| it.write(0, &[2]).is_ok()));
+
+    until("the gateway has seen the close", || rig.vm().held || !rig.vm().in_use);
+    rig.assert_protected();
+    assert!(rig.open_at("g1").unwrap().write(0, &[2]).is_err(), "a second program has written");
+
+    let (is_let_in, _proxy, guest) = open_through_new_proxy(&rig, "second");
+    assert!(is_let_in);
+    write_and_close(guest);
     until("the disk is free", || rig.vm().attached_to.is_none());
+}
 
-    let (is_let_in, ..) = start_proxy("second");
+#[test]
+fn a_guest_whose_proxy_has_ended_is_replaced_by_a_program_on_its_host_once_the_hold_is_over() {
+    let rig = two_hosts(SHORT_HOLD);
+    let (_, proxy, _guest) = open_through_new_proxy(&rig, "first");
+    drop(proxy);
 
-    expect_failure("the replaced guest was let in", || assert!(!is_let_in, "the replaced guest was let in"));
+    until("the hold is over", || !rig.vm().in_use);
+    rig.open_at("g1").unwrap().write(0, &[2]).unwrap();
+    until("the disk is free", || rig.vm().attached_to.is_none());
+    assert!(!open_through_new_proxy(&rig, "second").0, "the replaced guest was let in");
 }
 
 #[test]

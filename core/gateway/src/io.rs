@@ -29,11 +29,20 @@ pub enum ClientKind {
     /// A client over the network, or one that may be behind a proxy. It may be a hypervisor too, and the gateway
     /// may never hear that it has given a connection up.
     Relayed,
+    /// A relayed client whose proxy is a process that was seen to hold a connection that it has accepted. The end
+    /// of that process is not the client's.
+    Proxy,
     /// Another program. It may outlive one guest and open the disk again for the next.
     Other,
     /// One of several jobs of a program such as fio. They may overwrite each other's data, and never repeat a
     /// write on another connection.
     SharedWriter,
+}
+
+impl ClientKind {
+    pub fn is_relayed(self) -> bool {
+        matches!(self, Self::Relayed | Self::Proxy)
+    }
 }
 
 /// A disk or snapshot, as a client sees it.

@@ -64,6 +64,9 @@ pub enum ClientIdentity {
     /// A hash of the name that a client has given itself, so that it can be told from others at its address or
     /// behind its proxy.
     Named(u32),
+    /// Whoever writes through a proxy on the gateway's host and gives no name. It is listed beside the proxy's
+    /// process, which it may outlive, and is treated like an address.
+    Proxied,
 }
 
 /// Which hosts have claims on a disk.
@@ -294,7 +297,8 @@ impl Ownership {
     pub fn conflicting_claim(&self, host: GatewayId, client: ClientIdentity) -> Option<&Claim> {
         let is_new =
             self.owner().is_some_and(|owner| owner.host() == host && !owner.clients.contains(&client));
-        self.destination().filter(|_| is_new)
+        // The proxy's process decides for whoever is behind it.
+        self.destination().filter(|_| is_new && client != ClientIdentity::Proxied)
     }
 
     /// The claim on the other side of a migration, if it is a copy's or this client is one.

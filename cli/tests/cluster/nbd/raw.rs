@@ -7,6 +7,7 @@ use crate::rig::{Rig, WAIT_TIMEOUT};
 
 pub(crate) const READ: u16 = 0;
 pub(crate) const WRITE: u16 = 1;
+pub(crate) const DISCONNECT: u16 = 2;
 pub(super) const FLUSH: u16 = 3;
 pub(super) const TRIM: u16 = 4;
 
@@ -48,7 +49,7 @@ pub(crate) fn request(kind: u16, offset: u64, length: u32) -> Vec<u8> {
 }
 
 /// For requests whose replies carry no data.
-pub(super) fn await_replies(stream: &mut impl Read, count: usize) {
+pub(crate) fn await_replies(stream: &mut impl Read, count: usize) {
     stream.read_exact(&mut vec![0; 16 * count]).unwrap();
 }
 

@@ -84,8 +84,9 @@ impl Claimant {
                 }
                 Decision::Admit(admission, claim_since) => {
                     answers.opened.push((id, Ok(admission)));
-                    if !identity.is_address() || !admission.may_write {
-                        self.awaited.remove(&identity);
+                    let is_back = !identity.is_address() || !admission.may_write;
+                    if is_back && self.awaited.remove(&identity) && admission.may_write {
+                        self.note_proxied_comeback(cx);
                     }
                     self.connections[index].may_write = admission.may_write;
                     self.connections[index].state = ConnectionState::Open(claim_since);
@@ -117,7 +118,8 @@ impl Claimant {
             return opening.refuse_after_timeout(cx, OpenError::NotFound { name });
         };
         let host = || cx.view.host_name(cx.me.gateway);
-        let is_barred = barred_clients(cx, &name).contains(&identity) && self.stays_barred(cx, identity);
+        let barred = barred_clients(cx, &name);
+        let is_barred = connection.clients().any(|it| barred.contains(&it) && self.stays_barred(cx, it));
         let error = match obstacle {
             Some(Obstacle::NotAttached) => Some(OpenError::NotAttachedHere { name: disk.name.clone() }),
             Some(Obstacle::Barred) => Some(OpenError::HostBarred { name, host: host() }),

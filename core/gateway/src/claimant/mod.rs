@@ -6,6 +6,9 @@
 //! process. A listed client that has no connection is *awaited*: the host keeps the disk for it. One client
 //! is the claim's *writer*, and the others may only read, so that two guests never write one disk.
 //!
+//! A proxy can be restarted under its guest. So a connection through one counts for two clients: the proxy's process,
+//! and [whoever is behind it](ClientIdentity::Proxied).
+//!
 //! A claimant goes by the export's name, because that is what a client reconnects to, and because a removed
 //! disk's clients stay barred from the next disk of that name.
 
@@ -14,6 +17,7 @@ mod exclusion;
 mod writer;
 
 use std::collections::BTreeSet;
+use std::iter;
 
 use paddock_membership::{
     Bar, Claim, ClientIdentity, ClientList, Event, ExportStatus, Hold, Presence, SnapshotId, View,
@@ -55,6 +59,22 @@ struct Connection {
     /// False once the connection has been admitted only to read, or its client has closed it.
     may_write: bool,
     has_written: bool,
+}
+
+impl Connection {
+    /// Whether it may write for a client that is behind a proxy, and that has no identity of its own.
+    fn is_proxied(&self) -> bool {
+        self.kind == ClientKind::Proxy && self.identity.is_process() && self.may_write
+    }
+
+    /// The clients that it counts for.
+    fn clients(&self) -> impl Iterator<Item = ClientIdentity> + use<> {
+        iter::once(self.identity).chain(self.is_proxied().then_some(ClientIdentity::Proxied))
+    }
+
+    fn is_of_any(&self, clients: &[ClientIdentity]) -> bool {
+        self.clients().any(|client| clients.contains(&client))
+    }
 }
 
 #[derive(Debug)]
@@ -113,9 +133,9 @@ impl Claimant {
     }
 
     pub(crate) fn disconnect(&mut self, id: ClientId, ending: Ending) {
-        for Connection { identity, state, .. } in self.connections.extract_if(.., |it| it.id == id) {
-            if ending != Ending::Closed && !matches!(state, ConnectionState::Opening(_)) {
-                self.awaited.insert(identity);
+        for connection @ Connection { identity, .. } in self.connections.extract_if(.., |it| it.id == id) {
+            if ending != Ending::Closed && !matches!(connection.state, ConnectionState::Opening(_)) {
+                self.awaited.extend(connection.clients());
                 if ending == Ending::Broken && !identity.is_process() {
                     self.unreachable.insert(identity);
                 } else {
@@ -133,10 +153,18 @@ impl Claimant {
 
     /// Only a write counts as an awaited client's comeback. Several clients may share an address, so a tool
     /// that merely reads from there must not pass for the guest.
-    pub(crate) fn note_write(&mut self, id: ClientId) {
+    pub(crate) fn note_write(&mut self, cx: &Context, id: ClientId) {
         if let Some(connection) = self.connections.iter_mut().find(|connection| connection.id == id) {
             connection.has_written = true;
             self.awaited.remove(&connection.identity);
+            self.note_proxied_comeback(cx);
+        }
+    }
+
+    /// Call this when the writer has come back. While a proxied client is awaited, only a proxy can be the writer.
+    fn note_proxied_comeback(&mut self, cx: &Context) {
+        if !barred_clients(cx, &self.name).contains(&ClientIdentity::Proxied) {
+            self.awaited.remove(&ClientIdentity::Proxied);
         }
     }
 
@@ -200,6 +228,8 @@ impl Claimant {
         self.awaited.retain(|client| claimed.contains(client) || barred.contains(client));
         self.awaited.retain(|client| !client.is_copy());
         self.exited.retain(|client| claimed.contains(client) || barred.contains(client));
+        // Once its proxy has ended too, nothing can show whether that client still runs.
+        self.unreachable.insert(ClientIdentity::Proxied);
         self.unreachable.retain(|client| self.awaited.contains(client));
         fenced
     }
@@ -237,7 +267,8 @@ impl Claimant {
             return None;
         };
         let claimed = claim.map_or(&[][..], |claim| &claim.clients);
-        let mut clients = BTreeSet::from_iter(self.listed_connections(cx).map(|it| it.identity));
+        let mut clients = BTreeSet::from_iter(self.listed_connections(cx).flat_map(Connection::clients));
+        clients.retain(|&client| client != ClientIdentity::Proxied || snapshot.is_none());
         let has_connections = !clients.is_empty();
         let replaced = self.to_replace(cx);
         clients.extend(
@@ -283,7 +314,7 @@ impl Claimant {
     fn to_replace(&self, cx: &Context) -> Vec<ClientIdentity> {
         let claim = self.status(cx).and_then(|status| status.claim);
         let Some(claim) = claim.filter(|claim| claim.hold == Hold::Expired) else { return Vec::new() };
-        let present = BTreeSet::from_iter(self.listed_connections(cx).map(|it| it.identity));
+        let present = BTreeSet::from_iter(self.listed_connections(cx).flat_map(Connection::clients));
         if present.iter().all(|client| claim.clients.contains(client)) {
             return Vec::new();
         }
@@ -315,7 +346,7 @@ impl Claimant {
         let barred = barred_clients(cx, &self.name);
         self.connections.iter().filter(|connection| match connection.state {
             ConnectionState::Opening(_) => {
-                !barred.contains(&connection.identity)
+                !connection.is_of_any(barred)
                     && self.conflicting_claim(cx, connection.identity).is_none()
                     && self.exclusion(cx, connection.id, connection.identity).is_none()
             }
@@ -348,14 +379,14 @@ impl Claimant {
         let is_readmitted = cx.view.bar(&self.name, cx.me.gateway).is_some_and(|bar| bar.is_readmitted);
         let is_fenced = self.connections_of(client).any(|it| matches!(it.state, ConnectionState::Fenced));
         let opening = self.connections_of(client).find(|it| matches!(it.state, ConnectionState::Opening(_)));
-        let opens_anew = is_destination && client.is_process() && opening.is_some();
+        let opens_anew = is_destination && opening.is_some_and(|it| it.identity.is_process());
         let has_new_guest = is_readmitted
             && opening.is_some_and(|it| matches!(it.kind, ClientKind::Other | ClientKind::SharedWriter));
         (self.awaited.contains(&client) && !has_new_guest) || (is_fenced && !opens_anew)
     }
 
     fn connections_of(&self, client: ClientIdentity) -> impl Iterator<Item = &Connection> {
-        self.connections.iter().filter(move |it| it.identity == client)
+        self.connections.iter().filter(move |it| it.is_of_any(&[client]))
     }
 
     /// `may_submit` says whether the gateway takes a connection's requests.

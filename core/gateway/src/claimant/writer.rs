@@ -4,7 +4,7 @@
 //! it has closed or ended. The claim records that, so an idle guest keeps its place when its gateway restarts.
 //! Any other client gets the disk read-only. An inspection then works, and a second VM fails to start.
 
-use paddock_membership::ClientIdentity;
+use paddock_membership::ClientIdentity::{self, Proxied};
 use paddock_types::Time;
 
 use super::{Claimant, Connection, ConnectionState};
@@ -20,9 +20,12 @@ impl Claimant {
             candidates().any(|it| it.identity == *writer)
                 || (self.awaited.contains(writer) && !self.to_replace(cx).contains(writer))
         };
-        claim.and_then(|claim| claim.writer).filter(stays).or_else(|| {
-            let admitted = candidates().find(|it| matches!(it.state, ConnectionState::Open(_)));
-            Some(admitted.or_else(|| candidates().next())?.identity)
+        claim.and_then(|claim| claim.writer).filter(|it| *it != Proxied && stays(it)).or_else(|| {
+            // The place of a client whose proxy has ended is kept for the next proxy.
+            let is_kept = claim.is_some_and(|claim| claim.clients.contains(&Proxied)) && stays(&Proxied);
+            let successors = || candidates().filter(|it| !is_kept || it.is_proxied());
+            let admitted = successors().find(|it| matches!(it.state, ConnectionState::Open(_)));
+            admitted.or_else(|| successors().next()).map(|it| it.identity).or(is_kept.then_some(Proxied))
         })
     }
 

@@ -117,7 +117,7 @@ impl Gateway {
         };
         if io.writes() && !mem::replace(&mut guard.has_reported_write, true) {
             let export = record.export.clone();
-            self.claimants.get_mut(&export).expect("an open disk is claimed").note_write(client);
+            self.claimants.get_mut(&export).expect("an open disk is claimed").note_write(&self.cx, client);
             self.review_claim(&export);
         }
         for &other in older.iter().chain(&newer) {
@@ -150,7 +150,7 @@ impl Gateway {
 
     /// Does the same at a migration's source whose destination may have read without waiting for it.
     pub(super) fn abandon_bypassed_writes(&mut self, disk: &Disk) {
-        let is_suspect = |client: &Client| client.kind == ClientKind::Relayed;
+        let is_suspect = |client: &Client| client.kind.is_relayed();
         self.abandon_writes(&disk.name, |client| client.admitted_in < disk.generation && is_suspect(client));
         self.abandon_left_writes(disk);
     }
@@ -203,7 +203,7 @@ impl Client {
         let has_had_newer = self.guard.as_ref().is_some_and(|guard| guard.has_had_newer);
         let is_missed = seal == Seal::Missed;
         let is_suspect = match self.kind {
-            ClientKind::Relayed => has_had_newer || is_missed,
+            ClientKind::Relayed | ClientKind::Proxy => has_had_newer || is_missed,
             ClientKind::Hypervisor | ClientKind::Other | ClientKind::SharedWriter => {
                 has_had_newer && is_missed
             }

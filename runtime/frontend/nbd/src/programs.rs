@@ -25,20 +25,22 @@ impl Default for Programs {
 impl Programs {
     pub(crate) fn classify(&self, client: ClientIdentity, relays: &mut RelayDetector) -> ClientKind {
         let ClientIdentity::Process { pid, .. } = client else { return ClientKind::Relayed };
-        self.kind_of(identity::names_of(client), || relays.may_be_relay(pid))
+        self.kind_of(identity::names_of(client), || relays.has_accepted(pid))
     }
 
-    /// Takes a process's [names](identity::names_of). In case of doubt it is a relay, which is allowed least.
-    fn kind_of(&self, names: Option<[String; 2]>, may_be_relay: impl FnOnce() -> bool) -> ClientKind {
+    /// Takes a process's [names](identity::names_of). In case of doubt it is a relay.
+    fn kind_of(&self, names: Option<[String; 2]>, has_accepted: impl FnOnce() -> Option<bool>) -> ClientKind {
         let Some(names) = names else { return ClientKind::Relayed };
         if names.iter().any(|name| self.hypervisors.iter().any(|word| name.contains(word))) {
             ClientKind::Hypervisor
         } else if self.shared_writers.contains(&names[0]) {
             ClientKind::SharedWriter
-        } else if may_be_relay() {
-            ClientKind::Relayed
         } else {
-            ClientKind::Other
+            match has_accepted() {
+                Some(true) => ClientKind::Proxy,
+                Some(false) => ClientKind::Other,
+                None => ClientKind::Relayed,
+            }
         }
     }
 }
@@ -52,11 +54,12 @@ mod tests {
         let kind_of = |names: [&str; 2], has_accepted| {
             Programs::default().kind_of(Some(names.map(str::to_owned)), || has_accepted)
         };
-        assert_eq!(kind_of(["web-1", "qemu-system-x86_64"], true), ClientKind::Hypervisor);
-        assert_eq!(kind_of(["fio", "kvm"], false), ClientKind::Hypervisor);
-        assert_eq!(Programs::default().kind_of(None, || false), ClientKind::Relayed);
-        assert_eq!(kind_of(["fio", "fio"], false), ClientKind::SharedWriter);
-        assert_eq!(kind_of(["socat", "socat"], true), ClientKind::Relayed);
-        assert_eq!(kind_of(["nbdcopy", "nbdcopy"], false), ClientKind::Other);
+        assert_eq!(kind_of(["web-1", "qemu-system-x86_64"], Some(true)), ClientKind::Hypervisor);
+        assert_eq!(kind_of(["fio", "kvm"], Some(false)), ClientKind::Hypervisor);
+        assert_eq!(Programs::default().kind_of(None, || Some(false)), ClientKind::Relayed);
+        assert_eq!(kind_of(["fio", "fio"], Some(false)), ClientKind::SharedWriter);
+        assert_eq!(kind_of(["socat", "socat"], Some(true)), ClientKind::Proxy);
+        assert_eq!(kind_of(["socat", "socat"], None), ClientKind::Relayed);
+        assert_eq!(kind_of(["nbdcopy", "nbdcopy"], Some(false)), ClientKind::Other);
     }
 }

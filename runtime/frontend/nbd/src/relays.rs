@@ -21,19 +21,20 @@ const MAX_AGE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct RelayDetector {
     /// The answers for processes with many sockets, and when each was found.
-    recent: BTreeMap<u32, (bool, Instant)>,
+    recent: BTreeMap<u32, (Option<bool>, Instant)>,
 }
 
 impl RelayDetector {
-    /// True in case of doubt, as for another user's process if the gateway has no privileges.
-    pub(crate) fn may_be_relay(&mut self, pid: u32) -> bool {
+    /// Whether the process holds a connection that it has accepted. `None` if that cannot be seen, as for another
+    /// user's process if the gateway has no privileges.
+    pub(crate) fn has_accepted(&mut self, pid: u32) -> Option<bool> {
         self.recent.retain(|_, (_, found_at)| found_at.elapsed() < MAX_AGE);
         if let Some(&(answer, _)) = self.recent.get(&pid) {
             return answer;
         }
         let process = PathBuf::from(format!("/proc/{pid}"));
-        let Ok(sockets) = socket_inodes(&process) else { return true };
-        let answer = has_accepted_any(&process, &sockets).unwrap_or(true);
+        let sockets = socket_inodes(&process).ok()?;
+        let answer = has_accepted_any(&process, &sockets).ok();
         if sockets.len() >= MANY_SOCKETS {
             self.recent.insert(pid, (answer, Instant::now()));
         }
@@ -101,21 +102,21 @@ mod tests {
     #[test]
     fn a_process_may_be_a_relay_while_it_holds_a_connection_that_it_has_accepted_or_cannot_be_seen() {
         let mut detector = RelayDetector::default();
-        let mut may_be_relay = |pid| detector.may_be_relay(pid);
+        let mut has_accepted = |pid| detector.has_accepted(pid);
         for address in ["127.0.0.1:0", "0.0.0.0:0"] {
             let listener = TcpListener::bind(address).unwrap();
             let _dialed = TcpStream::connect(("127.0.0.1", listener.local_addr().unwrap().port())).unwrap();
-            assert!(!may_be_relay(process::id()));
+            assert_eq!(has_accepted(process::id()), Some(false));
             let _accepted = listener.accept().unwrap();
-            assert!(may_be_relay(process::id()));
+            assert_eq!(has_accepted(process::id()), Some(true));
         }
         let folder = tempfile::tempdir().unwrap();
         let listener = UnixListener::bind(folder.path().join("proxy")).unwrap();
         let _dialed = UnixStream::connect(folder.path().join("proxy")).unwrap();
-        assert!(!may_be_relay(process::id()));
+        assert_eq!(has_accepted(process::id()), Some(false));
         let _accepted = listener.accept().unwrap();
-        assert!(may_be_relay(process::id()));
+        assert_eq!(has_accepted(process::id()), Some(true));
 
-        assert!(may_be_relay(u32::MAX));
+        assert_eq!(has_accepted(u32::MAX), None);
     }
 }

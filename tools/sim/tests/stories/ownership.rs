@@ -495,6 +495,19 @@ fn a_second_program_at_a_guest_s_address_does_not_write_its_disk() {
     });
 }
 
+/// Of a proxy that it does not recognise, the gateway sees just what it sees of a VM that is killed, and of the next.
+#[test]
+fn a_replaced_guest_stays_out_although_a_proxy_that_its_gateway_cannot_recognise_was_restarted() {
+    let (mut cluster, first_proxy, block) = monday(Sim::new());
+    cluster.close(first_proxy);
+    let successor = cluster.open(cluster.gateway(2), block);
+    cluster.write(successor, block, "tuesday");
+    cluster.close(successor);
+
+    let is_let_in = cluster.try_open(first_proxy.gateway, block).is_ok();
+    expect_failure("the replaced guest was let in", || assert!(!is_let_in, "the replaced guest was let in"));
+}
+
 /// A client over TCP that has ended unseen looks just like one that is idle.
 #[test]
 fn a_disk_stays_held_for_a_client_that_has_gone_unseen_until_it_is_taken_over() {
