@@ -10,16 +10,29 @@ NBD carries no identity.
 
 ## What was tried
 
-[Names, lasting bars and the detection of relays](replaced-guest-writes-over-tcp-or-a-proxy.md) cure it for every client that names itself, and most of it for the rest. Each case that is left has two runs that the gateway cannot tell apart,
-and that need opposite answers:
+[Names, lasting bars and the detection of relays](replaced-guest-writes-over-tcp-or-a-proxy.md) cure it for every client that names itself, and most of it for the rest.
+A proxy that the gateway recognises [may now be restarted](restarted-proxy-lets-a-replaced-guest-in.md) too.
 
-| The gateway sees | In one run | In the other |
+## Why there is no fix
+
+Each case that is left has two runs in which the gateway gets the same bytes at the same times, and in which its kernel shows it the same. No other process has any contact with a client. The runs need opposite answers:
+
+| The gateway sees | In one run it must admit a writer | In the other it must not |
 | --- | --- | --- |
-| A second connection from an address opens and writes, while the first is open and silent. | The VM has reconnected, and its close was lost or a tunnel swallowed it. It must be served. | Another program has opened the disk beside an idle VM. It must not write. |
-| A process that holds no accepted connection comes back after `readmit`. | A test driver or a storage agent has ended its old guest while the gateway was down, and opens the disk for the next. | A tunnel that dials both ways, as `ssh -R` does, carries the old VM's reconnection. |
-| A process closes, ends, and another opens the disk. | One VM has ended, and the next starts. | A proxy that is restarted, or starts a process for each connection, carries one VM's reconnection. |
+| A second connection from an address or proxy opens and writes. The first is silent, or has ended without `NBD_CMD_DISC`. | The VM has reconnected. If the first is still open, a tunnel has swallowed its close. | Another program has opened the disk, while the VM is idle. |
+| A process that holds no accepted connection comes back after `readmit`. | A storage agent has ended its old guest while the gateway was down, and opens the disk for the next. | A tunnel that dials both ways, as `ssh -R` does, carries the old VM's reconnection. |
+| A process ends that holds no accepted connection, or that the gateway may not look into. Later another opens the disk. | One VM or copy was killed, and the next starts. | A proxy was restarted, or starts a process for each connection, and carries one VM's reconnection. |
 
-Giving every run the safe answer would keep a VM from reconnecting through a tunnel, and make `--force` part of every start, so that it would mean nothing. Refusing writers that give no name would shut out every existing client over TCP.
+Refusing in both runs keeps the data safe, and breaks another promise each time: that a guest which reconnects goes on, that `readmit` lets a host's programs back in, and that a disk is free once its client has ended.
+In the first row that is an I/O error for a running VM after any restart of its gateway. In the others `--force` would be part of every start, and the old VM would then come in by that. Refusing all writers that give no name would shut out every existing client over TCP.
+
+More evidence does not separate the runs:
+
+- **Probing the first connection.** A tunnel answers in its client's place, and after a restart of the gateway there is no first connection.
+- **A TLS certificate.** It usually belongs to a host, so both programs show the same.
+- **The process behind a TCP connection on loopback.** That exists only on the gateway's own host, where the Unix socket gives it already. The packaged gateway may not look it up.
+- **A program's name.** Any program can relay. A list of known proxies would be a guess, which `DISK/NAME` makes needless.
+
 The second row arises only where the gateway may look into the process, so not for another user's under the packaged gateway.
 
 ## Cost
@@ -28,10 +41,9 @@ None.
 
 ## Test
 
-*sim* `a_second_program_at_a_guest_s_address_does_not_write_its_disk`, and `a_replaced_guest_behind_a_tunnel_that_accepts_no_connection_stays_out_when_its_host_is_readmitted`, are expected to fail. So is
-`a_replaced_guest_stays_out_although_its_proxy_was_restarted`.
+One for each row is expected to fail: *sim* `a_second_program_at_a_guest_s_address_does_not_write_its_disk`, *cluster* `a_replaced_guest_behind_a_tunnel_that_accepts_no_connection_stays_out_when_its_host_is_readmitted`, and
+*sim* `a_replaced_guest_stays_out_although_a_proxy_that_its_gateway_cannot_recognise_was_restarted`.
 
 ## Attack
 
-The third row was staged with `systemd-socket-proxyd`. An ordinary restart of the proxy is enough, which the README had not said.
-Barring the host whenever a process ends that may have been a relay would cure it. But under the packaged gateway that is every program of another user, so each interrupted copy would need a `readmit`.
+The third row once covered every proxy, and was staged with `systemd-socket-proxyd`. But there the gateway can see the accepted connection, so the runs differ, and that part has been fixed.

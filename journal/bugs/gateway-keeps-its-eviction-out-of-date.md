@@ -14,6 +14,10 @@ crashing does the same while an operator sits at the prompt.
 No rule can mend the plain command. Take two runs. In one, a hostile gateway lists a new client just before the eviction is logged. In the other, the eviction is held up, the operator gives up
 on it and starts a VM on that host, and then it is logged. Both have the same log. The first needs the eviction applied, and the second needs it refused.
 
+Nor can the command line mend it, although it knows whether its operator still waits. Take a third run, in which the operator does wait, and a control plane starts a VM on that host just after the prompt has been confirmed.
+The command line gets the same refusal as in the first run, and that VM must be spared, since nobody has agreed to end it. Repeating the command on a newer state would end it, and would lose the same race to the hostile gateway each time.
+Closing the host to new clients first, and then evicting it, wins the race but ends that VM too. Only the gateway says who its clients are, so nothing shows whether one is real.
+
 So the operator says which is meant. `gateway evict --force` spares no client. Nothing that a gateway can propose voids it, and a later `readmit`, `attach` or `migrate` to that host does.
 The refusal of a command that is out of date names it.
 

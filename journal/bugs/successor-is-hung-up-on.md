@@ -18,14 +18,17 @@ An ended connection's unread writes are dropped while a newer connection has yet
 An old write that is started after the next connection has been opened, and before the close is seen. That looks just like a client that has failed over to its older connection, whose newer one must then not write those bytes.
 The audit is unchanged, and can still fail for it.
 
-No cure is safe. In both of these runs, one address opens A and then B, A delivers a write, B delivers a write of the same bytes, and A closes:
+No cure is safe. In both of these runs, one address opens A and then B, A delivers writes that are answered, and B delivers a write of the same bytes. A's close may arrive before that write or after it:
 
 1. A's client has ended, and B is its successor. B's write should land.
 2. One client has both. It sends a write on B, which the network holds up, and gives B up. It repeats the write on A, overwrites it there, has that answered, and closes. B's write must not land on that.
 
 Until B's write is decided, the gateway sees the same bytes in the same order, if A's writes in the first run are those of the second. It cannot see whether A's client read its answers:
 a close does not say so through a proxy, and a reset does not say which were unread. So it must not let B write. It could only wait or give an error, which are worse than hanging up.
-Holding A's write back until A closes or B writes would stall every client that fails over. Clients that [name themselves](../../docs/ownership.md#clients-over-tcp-or-behind-a-proxy) fall under the same rule, since a guest's successor has its name.
+Holding A's write back until A closes or B writes would stall every client that fails over. Clients that [name themselves](../../docs/ownership.md#clients-over-tcp-or-behind-a-proxy) fall under the same rule, if the successor gives the same name.
+
+The proof leaves out one corner: A's close is seen after its write has started, but before the answer has been sent. B could then write those bytes safely. That was not built. It needs a record of each unanswered write in the rule that guards
+acknowledged data, and would only shorten by one write's duration the time in which a successor is hung up on.
 
 ## Cost
 

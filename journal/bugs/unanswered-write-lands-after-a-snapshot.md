@@ -25,8 +25,23 @@ Giving up such writes at every new generation was rejected: a client may send wr
 
 ## What remains
 
-A client sends a write, gives its connection up and does not reconnect. A snapshot is taken. Only then does the network or a proxy deliver the write, ahead of the close. In another run the client is well, and sends the same bytes
-after the snapshot. The gateway sees the same in both, and must let the second land. Hanging up on every relayed writer after every snapshot would cure it, and would give an error to each that does not reconnect, with no fault at all.
+No rule is right in both of these runs. Each has one relayed client with one connection, and a gateway that is well:
+
+1. The client sends a write, which a proxy holds up. The client gives the connection up and does not reconnect. A snapshot is taken. The proxy then delivers the write, and keeps the close back. The write must not land.
+2. A snapshot is taken. The client then sends the same write. It must land, and be answered.
+
+The gateway gets the same bytes at the same times in both, for as long as the proxy likes, and no other process has any contact with the client. So it can only treat both alike:
+
+- **Wait for a close.** In the second run none comes, so any limit on the wait is too short for the first.
+- **Ask whether the client is there.** An NBD server can ask nothing. What TCP can ask, the proxy answers. Without a proxy, a probe would find a client that has closed its socket, but not one that has only stopped waiting, and the gateway cannot know that there is no proxy.
+- **Hang up after every snapshot.** That is safe, and gives an error in the second run to a client that does not reconnect, with no fault at all. The first run harms only such clients, since one that reconnects is covered above.
+
+The same pair exists with a read at a migration's destination in place of the snapshot.
+
+For a first write that waits at a destination, the source reads the block meanwhile, and the client has either ended unseen or still waits. Again nothing differs for any process until the write is decided.
+Moving the disk and then hanging up would be safe, and would give an error to every relayed client that migrates and does not reconnect.
+
+In each case the write was never answered, and lands on nothing newer.
 
 ## Cost
 
