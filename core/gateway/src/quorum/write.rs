@@ -22,6 +22,8 @@ pub(crate) struct QuorumWrite {
     pub call: QuorumCall,
     pub write: Write,
     stage: Stage,
+    /// A replica has refused the write only because it is ahead of a coalesce (pruning rule).
+    pub is_ahead_of_coalesce: bool,
 }
 
 #[derive(Debug)]
@@ -69,7 +71,8 @@ pub(crate) enum Written {
 impl QuorumWrite {
     pub(crate) fn new(call: QuorumCall, write: Write) -> Self {
         // Zeroes need a reservation too, because their stamps may need a new record or a new page of a table.
-        Self { call, write, stage: Stage::Reserving(ReserveAccess::Ordinary) }
+        let stage = Stage::Reserving(ReserveAccess::Ordinary);
+        Self { call, write, stage, is_ahead_of_coalesce: false }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
@@ -83,6 +86,9 @@ impl QuorumWrite {
             && reply.body == ReplyBody::Refused(Refusal::AwaitsSpace)
         {
             reply.body = ReplyBody::Refused(Refusal::Full);
+        }
+        if reply.body == ReplyBody::Refused(Refusal::FullUntilPruned) {
+            (self.is_ahead_of_coalesce, reply.body) = (true, ReplyBody::Refused(Refusal::Full));
         }
         self.call.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
     }

@@ -153,12 +153,13 @@ impl Store {
             (_, PageState::Unreadable) => return self.fail_unreadable(object, Some(token)),
             (_, PageState::NotLoaded) => return Attempt::Later,
         };
-        let mut copied_from = None;
+        let (mut copied_from, mut is_overwrite) = (None, false);
         if let Some(layer) = pruned.filter(|_| is_copy || reserve_access == ReserveAccess::Ordinary) {
             match self.fetch(ObjectId { layer, ..object }, versions.range()) {
                 (_, PageState::NotLoaded) => return Attempt::Later,
                 (Some(source), PageState::Cached) if self.only_replaces(&plan, source) => {
-                    (reserve_access, copied_from) = (ReserveAccess::HalfReserve, is_copy.then_some(layer))
+                    reserve_access = ReserveAccess::HalfReserve;
+                    (copied_from, is_overwrite) = (is_copy.then_some(layer), !is_copy);
                 }
                 _ => {}
             }
@@ -169,11 +170,16 @@ impl Store {
         let fits = has_places
             && !self.reservations.has_too_many(requester)
             && self.admission(requester, amount, reserve_access, copied_from) != Admission::Refused;
-        if fits {
+        let result = if fits {
             self.reservations.make(object, versions, Reservation { requester, amount, copied_from, until });
-        }
-        self.done
-            .push_back((token, if fits { Ok(Done::Ok) } else { Err(self.refusal(requester, versions)) }));
+            Ok(Done::Ok)
+        } else {
+            match self.refusal(requester, versions) {
+                OpError::Full if is_overwrite => Err(OpError::FullUntilPruned),
+                error => Err(error),
+            }
+        };
+        self.done.push_back((token, result));
         Attempt::Over
     }
 

@@ -1,6 +1,6 @@
 //! Removing a snapshot gets a full cluster out of trouble, because a coalesce frees its source as it goes.
 
-use paddock_gateway::IoError;
+use paddock_gateway::{IoError, Tuning, WaitReason};
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
@@ -73,6 +73,46 @@ fn a_full_cluster_overwrites_a_block_that_a_coalesce_has_yet_to_copy_and_takes_n
     cluster.release(coalesce);
     cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
     assert_eq!(cluster.read(guest, block.plus(40)), "wednesday");
+}
+
+#[test]
+fn an_overwrite_that_is_ahead_of_a_coalesce_waits_for_it_and_is_not_overtaken() {
+    let (mut cluster, guest, block, refused) = full_after_a_snapshot(30);
+    let nodes = cluster.nodes();
+    let coalesce = cluster.intercept(Traffic::Io, &nodes, &nodes);
+    remove_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(coalesce));
+
+    // The reserve has space for the second write, but not for the first.
+    let first = cluster.begin_long_write(guest, block.plus(40), 8, "wednesday");
+    let second = cluster.begin_write(guest, block.plus(40), "thursday");
+    assert!(cluster.stalls(first), "an overwrite is refused");
+    cluster.wait_until(|cluster| cluster.wait_reason(first) == Some(WaitReason::Coalesce));
+    let new = cluster.begin_write(guest, refused, "wednesday");
+    assert!(!cluster.stalls(new), "a new block waits, although the coalesce frees nothing");
+    assert_eq!(cluster.finish(new), Err(IoError::NoSpace));
+    assert_eq!(cluster.read(guest, block.plus(50)), "tuesday");
+
+    cluster.release(coalesce);
+    assert_eq!([first, second].map(|write| cluster.finish(write)), [Ok(""); 2]);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    assert_eq!([40, 41].map(|number| cluster.read(guest, block.plus(number))), ["thursday", "wednesday"]);
+    cluster.settle();
+}
+
+#[test]
+fn a_coalesce_that_is_held_up_keeps_overlapping_overwrites_and_their_reads_for_only_one_wait() {
+    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
+    let nodes = cluster.nodes();
+    let coalesce = cluster.intercept(Traffic::Io, &nodes, &nodes);
+    remove_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(coalesce));
+
+    let writes = [40, 41, 42].map(|first| cluster.begin_long_write(guest, block.plus(first), 8, "wednesday"));
+    let read = cluster.begin_read(guest, block.plus(44));
+    let have_ended = |cluster: &Cluster| writes.iter().chain([&read]).all(|&it| cluster.has_ended(it));
+    assert!(cluster.comes_within(Tuning::default().coalesce_wait + cluster.lease(), have_ended));
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
 #[test]
