@@ -23,6 +23,7 @@ use paddock_types::{BlockRange, DiskId, LayerId, Lineage, ObjectIndex, SlotId, T
 use crate::IoError;
 use crate::context::Context;
 use crate::operation::piece::{Piece, PieceResult, Purpose};
+use crate::quorum::listing::Listed;
 
 /// Steps are few and small, because they share the connections and the drives with guests' I/O.
 const MAX_RUNNING_STEPS: usize = 4;
@@ -77,7 +78,7 @@ pub(crate) struct Copier {
     running: usize,
     /// How many passes came before this one.
     passes: usize,
-    /// A step of this pass was skipped for lack of space.
+    /// A step of this pass was skipped for lack of space, or a listing was partial.
     has_skipped: bool,
     /// When to start the next step, or to propose the end again.
     resume_at: Time,
@@ -170,7 +171,8 @@ impl Copier {
             return self.begin_slot(&cx.view, lineage, slot);
         }
         match (step, result) {
-            (Step::List { lineage, slot, .. }, Ok(PieceResult::Objects(page))) => {
+            (Step::List { lineage, slot, .. }, Ok(PieceResult::Objects(Listed { page, is_partial }))) => {
+                self.has_skipped |= is_partial;
                 if let Some(from) = page.next {
                     self.steps.push(Step::List { lineage, slot, from });
                 }

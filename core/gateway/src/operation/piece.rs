@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use paddock_membership::{Outsider, Transfer, TransferSource};
 use paddock_types::{BlockRange, Blocks, Generation, Lineage, ObjectIndex, SlotId};
-use paddock_wire::IndexPage;
+
+use crate::quorum::listing::Listed;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Piece {
@@ -70,5 +71,5 @@ pub(crate) enum PieceResult {
     Blocks(Blocks),
     /// For each block, whether it is sure to read as zeroes.
     Zeroes(Vec<bool>),
-    Objects(IndexPage),
+    Objects(Listed),
 }

@@ -24,6 +24,15 @@ pub(crate) struct Listing {
     answers: BTreeMap<NodeId, ReplicaList>,
 }
 
+/// The result of a listing.
+#[derive(Debug)]
+pub(crate) struct Listed {
+    pub page: IndexPage,
+    /// An absent replica may have further objects. A coalesce can free the space of those that are listed, but must
+    /// not end on this list.
+    pub is_partial: bool,
+}
+
 /// One replica's latest answer.
 #[derive(Debug)]
 struct ReplicaList {
@@ -55,9 +64,13 @@ impl Listing {
 
     /// Sends whatever requests are needed now, and returns one page of the list once enough replicas have
     /// answered.
-    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<IndexPage> {
+    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Listed> {
         if self.has_heard_enough(cx) {
-            return Some(self.union());
+            return Some(Listed { page: self.union(), is_partial: false });
+        }
+        let is_coalesce = matches!(self.target, Target::Layer(_));
+        if is_coalesce && self.has_heard_all_but(cx, |node| !cx.view.is_present(node)) {
+            return Some(Listed { page: self.union(), is_partial: true });
         }
         match self.participants {
             Some(participants) if !participants.are_ready(cx, &self.call) => return None,
@@ -80,24 +93,23 @@ impl Listing {
     /// need the space that this very coalesce frees in order to catch up. An unverified replica counts only
     /// together with its verifiers (rejoin rule).
     fn has_heard_enough(&self, cx: &Context) -> bool {
-        let slot = self.call.slot;
         let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
         if let Some(participants) = self.participants {
             return participants.have_answered(cx, &self.call);
         }
-        let is_gone = |node| {
-            cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
-                || self.call.is_untrusted(cx, node)
-        };
+        let is_out = |node| cx.view.member(node).is_none_or(|member| member.state == MemberState::Out);
+        self.call.replicas().is_read_quorum(has_caught_up) || self.has_heard_all_but(cx, is_out)
+    }
+
+    /// Whether a read quorum has answered, and every other replica too unless it is untrusted or excused.
+    fn has_heard_all_but(&self, cx: &Context, is_excused: impl Fn(NodeId) -> bool) -> bool {
+        let is_gone = |node| is_excused(node) || self.call.is_untrusted(cx, node);
         let is_backed = |node| {
             self.answers.contains_key(&node)
                 && cx.view.is_backed(node, self.call.slot_id(), |it| self.answers.contains_key(&it))
         };
-        slot.replica_set().is_read_quorum(has_caught_up)
-            || (slot.replica_set().is_read_quorum(is_backed)
-                && slot
-                    .replica_set()
-                    .is_every_replica(|node| self.answers.contains_key(&node) || is_gone(node)))
+        self.call.replicas().is_read_quorum(is_backed)
+            && self.call.replicas().is_every_replica(|node| self.answers.contains_key(&node) || is_gone(node))
     }
 
     /// The union of the replicas' pages, cut off where the shortest ends. Beyond that, one replica's objects

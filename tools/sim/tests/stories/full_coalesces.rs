@@ -3,10 +3,11 @@
 use paddock_gateway::{IoError, Tuning, WaitReason};
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
-use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
-use crate::{minutes, monday};
+use crate::layers::take_snapshot;
+use crate::{minutes, monday, seven_nodes};
 
 /// Three stores of 64 blocks are full. A snapshot has the first 30 blocks, and the guest has since written those from
 /// `first` on. Also returns the block that was refused.
@@ -183,4 +184,62 @@ fn a_coalesce_that_needs_no_space_in_the_end_gets_on_although_over_half_of_the_r
     }
     cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
     assert!(has_ended, "the coalesce is stalled");
+}
+
+#[test]
+fn a_coalesce_frees_what_it_can_and_waits_for_a_second_copy_while_one_replica_is_away_and_another_is_too_full()
+ {
+    coalesce_beside_a_full_replica(|cluster, away, _| cluster.start(away));
+    coalesce_beside_a_full_replica(|cluster, _, full| cluster.set_capacity(full, 64 << 20));
+}
+
+fn coalesce_beside_a_full_replica(way_out: impl Fn(&mut Cluster, HostId, HostId)) {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, running, full] = cluster.replicas(block);
+    let into = take_snapshot(&mut cluster, block, "daily");
+    cluster.settle();
+    cluster.stop(full, Ending::Goodbye);
+    for number in 0..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.launch_with_capacity(full, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.takes_requests(full));
+    let source = take_snapshot(&mut cluster, block, "weekly");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(source));
+    cluster.stop(away, Ending::Goodbye);
+
+    remove_snapshot(&mut cluster, block);
+    let has_ended = |cluster: &Cluster| !cluster.disk(block).history.is_coalescing();
+    assert!(!cluster.comes_within(minutes(1), has_ended), "a block is left on one drive");
+    assert_eq!(cluster.layer_at(running, into, block).1, "tuesday", "the overwritten block is not freed");
+
+    way_out(&mut cluster, away, full);
+    cluster.wait_until(has_ended);
+    cluster.audit();
+    assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
+}
+
+/// The full replica may lack an object that it has acknowledged, and that only the absent one could list.
+#[test]
+fn a_coalesce_does_not_end_without_an_absent_replica_while_another_is_too_full_to_catch_up_on_other_layers() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, _, full] = cluster.replicas(block);
+    take_snapshot(&mut cluster, block, "daily");
+    cluster.write(guest, block, "tuesday");
+    let source = take_snapshot(&mut cluster, block, "weekly");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(source));
+    cluster.settle();
+    cluster.stop(full, Ending::Goodbye);
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "wednesday");
+    }
+    cluster.launch_with_capacity(full, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.takes_requests(full));
+    cluster.stop(away, Ending::Goodbye);
+
+    remove_snapshot(&mut cluster, block);
+    let has_ended = |cluster: &Cluster| !cluster.disk(block).history.is_coalescing();
+    assert!(!cluster.comes_within(minutes(1), has_ended), "the absent replica was not heard");
+    cluster.start(away);
+    cluster.wait_until(has_ended);
 }
