@@ -29,6 +29,5 @@ Nothing is lent beyond what the file system has. If another program has filled i
 
 ## Attack
 
-Only by reading. Nothing bounds the coalesces of one store but its disks, so the bound is 2 MiB, or eight extents, for each disk in its slots. That is about 6 GB for 3,000 disks.
-The file system, the objects and the extents keep their ceilings, so only the setting is passed. But many loans together can take all of the reserve, and a read's repair then waits until they are pruned.
+Only by reading. The loans of many coalesces together [have no bound](loans-of-many-coalesces-have-no-bound.md). The file system, the objects and the extents keep their ceilings, so only the setting is passed.
 An epoch that interrupts a step leaves its loan open. Once eight are, the steps that need one are skipped, and the next pass prunes those blocks.

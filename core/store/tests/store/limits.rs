@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use paddock_known_issue::expect_failure;
 use paddock_store::Settings;
 use paddock_store_api::{BlockStore, FileSystemSpace, Op, OpError};
 use paddock_store_conformance::bench::{FIRST, MIB, version, write};
 use paddock_store_conformance::model::{build, object};
 use paddock_types::Content::Data;
-use paddock_types::{LayerId, ReserveAccess, SlotId, Time};
+use paddock_types::{BlockRange, LayerId, ReserveAccess, SlotId, Time};
 
 use crate::{Bench, settings};
 
@@ -106,4 +107,39 @@ fn a_store_that_is_low_on_space_still_refills_what_it_has_deleted_after_a_restar
     // It still leaves what its short segments need.
     bench.store.set_file_system_space(FileSystemSpace { free_bytes: 4 * MIB, ..low });
     assert_eq!(bench.attempt(whole(5)), Err(OpError::Full));
+}
+
+#[test]
+fn the_loans_of_many_coalesces_together_leave_space_for_a_read_s_repair() {
+    let mut bench = Bench::new(settings(8 * MIB));
+    let (source, into) = (|disk: u64| object(0, 2 * disk + 1, 0), |disk: u64| object(0, 2 * disk, 0));
+    let blocks = |block, with_data| build(BlockRange::new(block, block + 1), with_data, |_| version(1, Data));
+    let one =
+        |object, block, reserve_access| Op::Write { object, blocks: blocks(block, true), reserve_access };
+    let half = ReserveAccess::HalfReserve;
+    for disk in 0..100 {
+        bench.apply(one(source(disk), 0, half));
+    }
+    let fill = |number: u16| one(object(1, 0, (number / 1024).into()), number % 1024, half);
+    assert!((0..2048).any(|number| bench.attempt(fill(number)).is_err()));
+    let repair = |block| one(source(0), block, ReserveAccess::WholeReserve);
+    bench.apply(repair(1));
+
+    for disk in 0..100 {
+        let reserve = Op::Reserve {
+            object: into(disk),
+            versions: blocks(0, false),
+            reserve_access: half,
+            pruned: Some(source(disk).layer),
+            is_copy: true,
+            until: Time::NEVER,
+        };
+        if bench.attempt(reserve).is_ok() {
+            bench.apply(one(into(disk), 0, half));
+        }
+    }
+    let outcome = bench.attempt(repair(2));
+    expect_failure("loans have the whole reserve", || {
+        assert!(outcome.is_ok(), "loans have the whole reserve")
+    });
 }

@@ -1,6 +1,7 @@
 //! A full cluster refuses writes that need space, and does everything else.
 
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
@@ -580,6 +581,26 @@ fn with_one_replica_full_and_one_absent_a_write_is_refused_if_the_slot_is_nearly
             assert!(cluster.stalls(write));
         }
     }
+}
+
+#[test]
+fn a_write_gets_no_error_while_one_replica_is_full_and_another_that_has_space_reboots() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [full, rebooting, third] = cluster.replicas(block);
+    for (node, bytes) in [(full, SMALL_BYTES), (rebooting, 2 * SMALL_BYTES), (third, 2 * SMALL_BYTES)] {
+        cluster.set_capacity(node, bytes);
+        cluster.settle();
+    }
+    for number in 1..=70 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
+    cluster.stop(rebooting, Ending::Goodbye);
+    let write = cluster.begin_write(guest, block.plus(71), "wednesday");
+    cluster.run_for(cluster.lease());
+    cluster.launch_with_capacity(rebooting, 2 * SMALL_BYTES);
+
+    let outcome = cluster.finish(write);
+    expect_failure("a reboot fails a write", || assert_eq!(outcome, Ok(""), "a reboot fails a write"));
 }
 
 #[test]

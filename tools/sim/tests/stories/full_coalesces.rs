@@ -4,6 +4,7 @@ use paddock_gateway::{IoError, Tuning, WaitReason};
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_types::BLOCK_BYTES;
 
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::layers::take_snapshot;
@@ -30,6 +31,14 @@ fn full_after_a_snapshot(first: u64) -> (Cluster, Guest, Block, Block) {
 fn remove_snapshot(cluster: &mut Cluster, block: Block) {
     cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_none());
+}
+
+#[test]
+fn a_full_cluster_overwrites_a_block_that_a_snapshot_holds() {
+    let (mut cluster, guest, block, _) = full_after_a_snapshot(30);
+    let write = cluster.begin_write(guest, block, "wednesday");
+    let outcome = cluster.finish(write);
+    expect_failure("an overwrite is refused", || assert_eq!(outcome, Ok(""), "an overwrite is refused"));
 }
 
 #[test]
@@ -184,6 +193,34 @@ fn a_coalesce_that_needs_no_space_in_the_end_gets_on_although_over_half_of_the_r
     }
     cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
     assert!(has_ended, "the coalesce is stalled");
+}
+
+#[test]
+fn many_coalesces_at_once_end_with_three_copies_although_over_half_of_the_reserve_is_gone() {
+    let mut cluster = Sim::new().nodes(3).start();
+    let blocks = Vec::from_iter((0..60).map(|number| cluster.create_disk(&format!("web-{number}"))));
+    for &block in &blocks {
+        let guest = cluster.open(cluster.gateway(1), block);
+        for (block, name) in [(block, "daily"), (block.plus(1), "weekly")] {
+            cluster.write(guest, block, "monday");
+            take_snapshot(&mut cluster, block, name);
+        }
+    }
+    let nodes = cluster.nodes();
+    for &node in &nodes {
+        cluster.settle();
+        cluster.set_capacity(node, 120 * BLOCK_BYTES as u64);
+    }
+    cluster.settle();
+    let coalesces = cluster.intercept(Traffic::Io, &nodes, &nodes);
+    for &block in &blocks {
+        cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    }
+    cluster.wait_until(|cluster| blocks.iter().all(|&block| cluster.disk(block).history.is_coalescing()));
+
+    cluster.release(coalesces);
+    cluster.wait_until(|cluster| blocks.iter().all(|&block| !cluster.disk(block).history.is_coalescing()));
+    cluster.settle();
 }
 
 #[test]
