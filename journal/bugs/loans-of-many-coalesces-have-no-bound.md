@@ -6,7 +6,7 @@ By reading [the fix that brought loans](used-reserve-stalls-a-coalesce.md), and 
 
 ## Cause
 
-Each source has at most eight loans, but nothing bounds the coalesces of one store except its disks. With 3,000 disks that is about 6 GB, or 100 GB of a whole device. A store of 10 TB has a reserve of 312 GB, so it takes a small one.
+Each source has at most eight loans, but nothing bounds the coalesces of one store except its disks. With 3,000 disks that is about 6 GB, or 100 GB of a whole device. A store of 10 TB has a reserve of 312 GB, so only a smaller store can lose all of it.
 A read that needs a repair then waits until the loans are pruned. That is normally the next round trip. A replica that misses a pruning keeps the loan until a later pass or the coalesce's end.
 
 ## What was tried

@@ -5,6 +5,9 @@
 In the check of the promises, one process wrote a disk at random places through 64 connections on the Unix socket, one request at a time. The first write that overlapped
 another connection's failed with `ENOTCONN`. Promise V17 says that up to 64 connections all see each other's writes, and at `cdf07e0` they did.
 
+The same check's `full_stores` often reports V32 as broken for this reason, which has nothing to do with space. Its guests write over one to three connections, and it counts an overwrite that meets a hang-up as failed, although the guest repeats it.
+With seeds 8301 to 8306 five runs failed so, each on a write that was lost with its connection, and none on `ENOSPC`. With one connection for each guest and nothing else changed, all six held.
+
 ## Cause
 
 It is the price of [the rule that keeps a dead connection's write from landing late](late-write-through-a-proxy.md).
