@@ -17,3 +17,13 @@ The simulator lost an excuse and gained none. The mutants were not run again.
 That assertion was then expected to fail, with `EIO` and nothing else. The staging and the other assertions are unchanged. Nobody else has reviewed this.
 
 The bug has since been fixed, and the test is again as it was before that mark.
+
+## Changed with the fixes for withdrawn requests and restarted proxies
+
+None of these had failed. Nobody else has reviewed them.
+
+| Test | Change |
+| --- | --- |
+| `a_replaced_guest_stays_out_although_its_proxy_was_restarted` | It is no longer expected to fail. Its steps and assertion are the same, and it now also runs with the gateway down, and goes on to a readmission. |
+| The unit tests of the relay detector and of a program's kind | They tell a process that holds an accepted connection from one that cannot be seen. Both used to give the same answer. |
+| The mutants `migration_target_takes_disk_without_write` and `migration_source_admits_new_guest` | They fit the new code, and break the same rules. Their stories were seen to fail. |
