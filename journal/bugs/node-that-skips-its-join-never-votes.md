@@ -13,13 +13,18 @@ In the seed's trace those are all creations of disks, which the founder puts off
 
 Creations of disks do not count towards the eight, just as the steps of recovery do not. They cannot keep a process loading snapshots for ever, since a snapshot remembers the outcomes of commands.
 
+Two larger limits had the same flaw, with or without a snapshot. A process has at most 1,024 proposals in flight, and a voter keeps at most 16,384 of the nodes' waiting. Creations could fill either.
+Now creations and steps of recovery leave 16 of a process's places free, and other proposals overtake them. Nothing relied on their order, since the leader already lets others pass.
+A voter drops a creation that would take one of its last 1,024 places, and its proposer sends it again.
+
 ## Cost
 
-After a snapshot, a process sends all its open creations at once.
+After a snapshot, a process sends up to 1,008 open creations at once.
 
 ## Test
 
 `a_new_node_that_loads_a_snapshot_becomes_a_voter_although_many_of_its_disks_are_put_off`, and `no_barrier_waits_after_a_snapshot_behind_new_disks_that_a_founder_puts_off` for the proposer alone. Both fail without the fix.
+So do `no_barrier_waits_behind_any_number_of_new_disks_that_a_founder_puts_off` and `new_disks_that_a_founder_puts_off_leave_room_in_its_queue_for_a_barrier`, for the larger limits.
 
 ## Attack
 
@@ -33,7 +38,3 @@ Somebody else then attacked the second fix, by reading:
 - Creations that are sent all at once cannot make a real node load snapshots for ever. One whose outcome the state has forgotten is ordered again and refused, but the API withdraws a command after 8 s.
 - No node votes any sooner, since the fix only changes when a proposal is sent. Other events that fill the eight places are ordered, and so widen the limit.
 - The proposer and the leader each had a list of what is put off, and both [lacked the import](import-begins-with-one-voter.md). They now share one.
-
-## What remains
-
-A process never has more than 1,024 proposals in flight. That many creations still keep a later barrier from being sent. `no_barrier_waits_behind_any_number_of_new_disks_that_a_founder_puts_off` is expected to fail, and shows that for the proposer alone.

@@ -14,6 +14,8 @@ use paddock_learner::proposer::MAX_IN_FLIGHT;
 
 /// How many proposals of the nodes may wait. The gateways divide as many again among themselves.
 const MAX_WAITING: usize = 16_384;
+/// A founder puts off new disks until other nodes can vote, so those must leave room for the barriers of these nodes.
+const MAX_WAITING_WITH_NEW_DISK: usize = MAX_WAITING - MAX_IN_FLIGHT;
 
 /// Each hello and goodbye of a gateway makes every process visit every disk of that gateway's host, so these
 /// have a stricter limit.
@@ -56,7 +58,7 @@ impl ProposalQueue {
     /// Drops a repeat, and whatever exceeds its origin's quota. A proposer sends again whatever it does not
     /// see committed.
     pub(crate) fn submit(&mut self, now: Time, origin: Origin, proposal: Proposal) {
-        if self.known.contains(&(proposal.id, origin)) || !self.is_under_quota(origin) {
+        if self.known.contains(&(proposal.id, origin)) || !self.is_under_quota(origin, &proposal.event) {
             return;
         }
         if let Origin::Gateway(gateway) = origin
@@ -162,12 +164,33 @@ impl ProposalQueue {
         }
     }
 
-    fn is_under_quota(&self, origin: Origin) -> bool {
+    fn is_under_quota(&self, origin: Origin, event: &Event) -> bool {
         let quota = match origin {
+            Origin::Nodes if event.creates_a_disk() => MAX_WAITING_WITH_NEW_DISK,
             Origin::Nodes => MAX_WAITING,
             // An honest gateway never has more than `MAX_IN_FLIGHT` proposals open.
             Origin::Gateway(_) => (MAX_WAITING / self.counts.len().max(1)).clamp(1, MAX_IN_FLIGHT),
         };
         self.counts.get(&origin).is_none_or(|&count| count < quota)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_membership::Command;
+    use paddock_types::Position;
+
+    use super::*;
+
+    #[test]
+    fn new_disks_that_a_founder_puts_off_leave_room_in_its_queue_for_a_barrier() {
+        let mut queue = ProposalQueue::new(RESTART_LIMIT);
+        let creations = (0..MAX_WAITING).map(|number| {
+            Event::command(Command::CreateDisk { name: format!("vm-{number}"), size: 1 << 20 }, Position(0))
+        });
+        for (id, event) in (0..).zip(creations.chain([Event::Barrier])) {
+            queue.submit(Time::ZERO, Origin::Nodes, Proposal { id: ProposalId(id), event });
+        }
+        assert!(queue.iter().any(|waiting| waiting.proposal.event == Event::Barrier));
     }
 }

@@ -14,7 +14,9 @@ use crate::codec::{budget, size_of};
 
 /// How many proposals a process sends ahead of their outcomes.
 pub const MAX_IN_FLIGHT: usize = 1024;
-/// The same after a snapshot that finds more open. It doubles with each proposal that the process sees in the log, or
+/// The same for those that the leader may hold back. The other places are kept for what it may be waiting for.
+const MAX_HELD_BACK: usize = MAX_IN_FLIGHT - 16;
+/// How many it sends ahead after a snapshot that finds more open. It doubles with each proposal that the process sees in the log, or
 /// abandons. Those that the leader may hold back do not count.
 const IN_FLIGHT_AFTER_SNAPSHOT: usize = 8;
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_millis(150);
@@ -147,7 +149,7 @@ impl Proposer {
             self.retry_at =
                 self.sent.values().map(|(at, _)| *at + self.retry_timeout).min().unwrap_or(Time::NEVER);
         }
-        let new: Vec<_> = self.unsent.drain(..self.sendable()).collect();
+        let new = self.take_sendable();
         for Proposal { id, event } in &new {
             self.sent.insert(*id, (now, event.clone()));
             self.retry_at = self.retry_at.min(now + self.retry_timeout);
@@ -168,18 +170,30 @@ impl Proposer {
         );
     }
 
-    /// How many of the unsent proposals there is room for in flight.
-    fn sendable(&self) -> usize {
-        let room = (MAX_IN_FLIGHT - self.sent.len()).min(self.unsent.len());
-        if room == 0 || self.max_in_flight == MAX_IN_FLIGHT {
-            return room;
+    /// Takes the oldest of the unsent proposals that there is room for in flight. The others overtake those that may be
+    /// held back, as they would at the leader.
+    fn take_sendable(&mut self) -> Vec<Proposal> {
+        let mut taken = Vec::new();
+        if self.unsent.is_empty() {
+            return taken;
         }
-        let mut counted = self.sent.values().filter(|(_, event)| !may_be_held_back(event)).count();
-        let fits = |proposal: &&Proposal| {
-            counted += usize::from(!may_be_held_back(&proposal.event));
-            counted <= self.max_in_flight
-        };
-        self.unsent.iter().take(room).take_while(fits).count()
+        let mut held_back = self.sent.values().filter(|(_, event)| may_be_held_back(event)).count();
+        let (mut others, mut next) = (self.sent.len() - held_back, 0);
+        while held_back + others < MAX_IN_FLIGHT
+            && let Some(proposal) = self.unsent.get(next)
+        {
+            match may_be_held_back(&proposal.event) {
+                true if held_back < MAX_HELD_BACK => held_back += 1,
+                true => {
+                    next += 1;
+                    continue;
+                }
+                false if others < self.max_in_flight => others += 1,
+                false => break,
+            }
+            taken.extend(self.unsent.remove(next));
+        }
+        taken
     }
 
     fn batches(&self, mut rest: Vec<Proposal>, attempt: usize) -> impl Iterator<Item = Batch> {
@@ -227,7 +241,6 @@ impl ProposalIds {
 mod tests {
     use std::iter;
 
-    use paddock_known_issue::expect_failure;
     use paddock_membership::{Command, Rebalance, Settings};
     use paddock_types::Position;
 
@@ -270,7 +283,27 @@ mod tests {
 
     #[test]
     fn no_barrier_waits_behind_any_number_of_new_disks_that_a_founder_puts_off() {
-        expect_failure("the barrier is not sent", || assert_barrier_is_sent_behind(MAX_IN_FLIGHT));
+        assert_barrier_is_sent_behind(MAX_IN_FLIGHT);
+        assert_barrier_is_sent_behind(3 * MAX_IN_FLIGHT);
+    }
+
+    #[test]
+    fn proposals_that_were_overtaken_are_all_sent_in_their_order() {
+        let (mut proposer, mut ids) = (Proposer::new(usize::MAX), ProposalIds::new(Session(1)));
+        let events = [Event::Rebalance(Rebalance::default()), Event::Barrier];
+        let events = events.into_iter().flat_map(|event| iter::repeat_n(event, 2 * MAX_IN_FLIGHT));
+        let proposed = Vec::from_iter(events.map(|event| Proposal { id: ids.draw(), event }));
+        for proposal in &proposed {
+            proposer.propose(proposal.clone());
+        }
+        let mut sent = Vec::new();
+        while let Some(batch) = proposer.poll(Time::ZERO).pop() {
+            proposer.check_invariants();
+            assert!(batch.proposals.iter().all(|proposal| proposer.ordered(proposal)));
+            sent.extend(batch.proposals);
+        }
+        sent.sort_by_key(|proposal| proposal.event == Event::Barrier);
+        assert!(sent == proposed);
     }
 
     /// A founder puts off new disks until there are more voters, and a node becomes one only after its barrier.
