@@ -25,7 +25,8 @@ Each command takes one more barrier: with the check for revoked nodes, the media
 The encodings of commands, disks and the state have changed.
 
 Every process compares a command with those that have passed it, and does so again when it replays its log. That made a batch of new disks quadratic: over half of a starting node's processor time, with 20,000 disks.
-Creating a disk and taking a snapshot, which nothing voids, now skip the comparison.
+Creating a disk and taking a snapshot, which nothing voids, now skip the comparison. They still take effect at most once: `a_disk_or_snapshot_that_was_removed_is_not_made_again_by_a_repeat`.
+`the_comparison_is_skipped_only_for_commands_that_it_could_never_concern` tries every pair of kinds.
 
 ## Test
 

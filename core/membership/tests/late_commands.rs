@@ -48,6 +48,30 @@ fn a_roll_back_is_not_applied_again_after_its_outcome_was_forgotten() {
     assert_eq!(cluster.disk("d1").top, top);
 }
 
+/// Neither is compared with the commands that have passed it, so only its remembered outcome can stop a repeat.
+#[test]
+fn a_disk_or_snapshot_that_was_removed_is_not_made_again_by_a_repeat() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (disk, name) = (cluster.disk("d1").id, String::from("monday"));
+    let commands =
+        [Command::CreateDisk { name: "d2".into(), size: GIB }, Command::Snapshot { disk, name: name.clone() }];
+    let repeats = commands.map(|it| cluster.give(it));
+    for command in &repeats {
+        cluster.deliver(command).unwrap();
+    }
+    cluster.command(Command::RemoveDisk { disk: cluster.disk("d2").id, force: false }).unwrap();
+    cluster.command(Command::RemoveSnapshot { disk, name }).unwrap();
+
+    for outcome in [Ok(()), Err(Refusal::Forgotten)] {
+        for command in &repeats {
+            assert_eq!(cluster.deliver(command), outcome);
+        }
+        assert!(cluster.state.disk_named("d2").is_none());
+        assert!(cluster.state.snapshot_named("d1@monday").is_none());
+        cluster.flood();
+    }
+}
+
 #[test]
 fn a_late_roll_back_or_removal_spares_what_a_guest_wrote_since_even_one_that_was_running_already() {
     for was_running in [false, true] {

@@ -206,3 +206,24 @@ impl Command {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every kind of command, with all numbers and names alike, so that any two are about the same thing.
+    fn commands(field: u8) -> Vec<Command> {
+        let decode = |kind| postcard::from_bytes(&[[kind].as_slice(), &[field; 255]].concat()).ok();
+        (0..128).filter_map(decode).collect()
+    }
+
+    #[test]
+    fn the_comparison_is_skipped_only_for_commands_that_it_could_never_concern() {
+        let all = [commands(0), commands(1)].concat();
+        assert!(all.iter().any(|it| !it.can_be_voided()) && all.iter().any(|it| !it.can_void_others()));
+        for (later, late) in all.iter().flat_map(|later| all.iter().map(move |late| (later, late))) {
+            let is_compared = later.can_void_others() && late.can_be_voided();
+            assert!(is_compared || !later.voids(late), "{later:?} is not compared with {late:?}");
+        }
+    }
+}
