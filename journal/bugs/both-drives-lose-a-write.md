@@ -11,7 +11,8 @@ Two copies make a write durable, and both are gone. The two drives are unverifie
 ## What was tried
 
 Such a loss is noticed if either drive is behind its note, or behind a watermark that the voters have heard or logged. The slot then waits for the other drive or for the operator.
-What is left is a write of the last heartbeat interval, or of the last 5 s or so if the voters lose power too.
+A blackout used to take what the voters had not logged, which is up to 5 s for each 100 nodes. They now [save what they hear](reverted-host-serves-older-data.md#what-was-tried).
+What is left is a write of the last heartbeat interval, and of 0.1 s and two syncs more if the voters lose power too. A heartbeat that no voter's drive has yet is then as good as never sent.
 
 No rule can cure that. Take two runs that are the same up to a moment *t*.
 
@@ -26,8 +27,10 @@ Waiting for the third replica before each acknowledgement would only move the li
 
 ## Cost
 
-None.
+That of the voters' notes. More rollbacks in a blackout are noticed, and a drive that is known to have lost data verifies no other. So its slots then wait for the operator,
+even if it is the only one. Before, a single drive that lost only its last seconds passed for sound, and was repaired by the others.
 
 ## Test
 
 `right_although_both_drives_that_acknowledged_a_write_lose_it_unnoticed`, which is expected to fail. The simulator proves such runs from the drives, and counts them apart.
+`no_older_data_is_read_when_both_drives_lose_a_write_in_a_blackout_before_its_watermarks_are_logged` passes, and fails without the notes.

@@ -10,7 +10,7 @@ The process keeps its lease, and found out only from the answer to its next hear
 
 ## What was tried
 
-It is fixed wherever the voters have heard from the node since the write, unless they [forget that before they have logged it](#what-remains).
+It is fixed wherever the voters have heard from the node since the write, unless they [lose power just as they hear it](#what-remains).
 
 - A revert breaks the links that were in use. So a replica serves a new link only once a majority of the voters has answered a later heartbeat, which it sends at once.
 - A link that was idle survives. But its reader is owed another's writes only after an entry of the log: an attach, a drain, a seal, the end of a transfer, or the reader's own rejoin or move.
@@ -21,7 +21,10 @@ It is fixed wherever the voters have heard from the node since the write, unless
 - A closed drive proves itself after a reboot, when the note is gone. So a clean stop first saves the trail in the data folder, and from then on saves it before each heartbeat. If the first save fails, the drive is not closed.
   So wherever a proof of the drive survives, the last trail does. The verdict names the predecessor's own rejoin, so a saved trail counts against the drive only once.
 - The leader logs its id of a node with each watermark that it has heard, also when the node falls silent. A voter treats the logged id as heard, and names it to the next process.
-  So a restart or a change of the voters loses only what was not logged. A count in the log did not do: the node could make up for it.
+  It logs one of every node with each change of the voters. A count in the log did not do: the node could make up for it.
+- Logging takes up to five seconds for each 100 nodes. So a voter also notes each heartbeat that reports new commits: in its host's memory before it answers, and in its data folder soon after.
+  Its next process counts that as heard, and logs it if it leads. The note keeps the process that made the node's last rejoin, however many others start. See `heard.rs`.
+  This causes no false distrust: a note has a checksum, says only what a process once sent, and is compared only with that process or its rejoin. A voter that had been paused would know the same.
 - A replica also stops if the log has a watermark of its own that it has not reached, and a gateway ignores a process whose watermark falls.
 
 **The argument.** A write is admitted under a lease, so the first heartbeat after it gets a new id, and the snapshot has none of the ids from then on. A voter that hears one of those keeps one of those:
@@ -35,10 +38,12 @@ The node also votes until it finds out, which is [another bug](voter-reverted-wi
 
 ## What remains
 
-The voters that heard the node restart before its heartbeat is logged, and before they have answered the reverted process or its successor. Logging takes up to five seconds for each 100 nodes, and a moment more until each log records the commit.
-No memory and no drive then has a trace of the heartbeat. So the run is the one in which it was lost, which is the first run below.
+A voter's host goes down after a heartbeat has arrived and before its drive has the note, which takes up to 0.1 s and two syncs. If that happens to so many that a majority knows nothing,
+no memory and no drive of theirs has a trace of the heartbeat. Their answers went only to the node, which has forgotten them. So the run is the one in which the heartbeat was lost, which is the first run below.
+The same goes for a voter that loses its data folder, and for voters that replace those that heard, if the leader was not among these.
 
-A voter could narrow that by writing each heartbeat to its drive, at the price of a sync for each. That was not built. It could not close it, since a voter can lose power between the heartbeat and the write.
+No rule closes that, since a host can lose power between a packet's arrival and any write. Syncing before the answer would not even narrow it: the guest's write was acknowledged before the heartbeat left.
+It would only make every lease wait for the voters' drives.
 
 ## Why the rest has no fix
 
@@ -62,11 +67,16 @@ A node that cannot reach a majority of the voters serves none of those, although
 The log has a new event, `Heartbeats`, which about doubles the bytes that watermarks take, and the state has about 25 bytes more for each node. The data folder has a new file of one page, `heartbeats`.
 A clean stop takes one more sync, for which it waits up to a second, and each of its heartbeats waits for a sync too. If the first fails or takes longer, a reboot counts as a loss of power. If a later one fails, the node may be rebuilt needlessly.
 
+A voter's notes take 192 bytes for each node that it has ever heard, in a third file in memory and in the file `heard`. Each heartbeat of a node that is writing costs it one write to memory.
+A further thread syncs at most ten times a second, and not at all while no node commits. For 600 busy nodes that works out at up to 1.2 MB a second on each voter's drive, which was not measured.
+Each change of the voters logs about 25 bytes for each node.
+
 ## Test
 
 The stories in `old_drives/reverted_hosts.rs`. `right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write` is the first run above, and is expected to fail.
-So is `a_reverted_node_is_not_trusted_although_the_voters_restart_before_they_have_logged_what_they_heard`.
-With real processes: `a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted`, `a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted_after_a_clean_stop_and_a_reboot`,
+So is `a_reverted_node_is_not_trusted_although_the_voters_lose_power_just_as_they_hear_it`.
+The voters' notes are in `a_reverted_node_is_not_trusted_although_the_voters_restart_before_they_have_logged_what_they_heard` and the stories beside it, and new voters in `a_change_of_the_voters_logs_the_heartbeats_that_the_leader_has_heard`.
+With real processes: `a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted`, its two variants in which the voters restart, `a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted_after_a_clean_stop_and_a_reboot`,
 and `a_node_that_cannot_save_its_heartbeats_at_a_clean_stop_is_verified_after_a_reboot`.
 
 ## Attack

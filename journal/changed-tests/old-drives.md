@@ -66,3 +66,11 @@ None of the old stories got a wrong answer, except the three in which the operat
 | Not listed: `a_blackout_before_the_first_commit_of_a_replaced_store_*`, `a_node_that_dies_again_before_it_has_rejoined_*`, `heartbeats_of_a_process_that_never_rejoined_*` | Confirmed. The first waits a moment for the record of an epoch, in place of a notice. The second drops a preamble about the voters' memory, and passes with it too. The third was renamed. |
 | `every_promise_holds_through_every_kind_of_fault` | Confirmed. Both bounds are the same. |
 | `blackouts.rs`, `a_cut_off_node_stops_answering_*`, `no_history_breaks_a_rule_and_every_one_heals` | Confirmed by reading. The last two keep every assertion. |
+
+## Voters that save what they hear
+
+`a_reverted_node_that_has_made_up_for_a_logged_watermark_stops_although_the_voters_restart` and `a_reverted_node_that_has_made_up_for_a_logged_watermark_and_ends_is_not_trusted_although_the_voters_restart`
+did not fail. But the voters' notes would now pass them without the logged ids that they are about. So they delete those notes at the restart, which leaves them as they were.
+
+`a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken` failed at its own staging: it killed the voters to make them forget a watermark, and the old drive was now noticed.
+It deletes their notes too, so that the loss is unnoticed as before. No assertion has changed.

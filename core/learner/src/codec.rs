@@ -4,6 +4,7 @@
 use paddock_membership::Event;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// No encoded [`Message`](crate::Message) or [`LivenessMessage`](crate::LivenessMessage) is longer.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
@@ -29,6 +30,20 @@ pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FormatError
         [version, ..] => Err(FormatError::Version(*version)),
         [] => Err(FormatError::Malformed),
     }
+}
+
+/// For what is kept in a file, and may be torn there.
+pub(crate) fn encode_with_checksum(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    encode(value, bytes);
+    bytes.extend(xxh3_64(&bytes[start..]).to_le_bytes());
+}
+
+/// Ignores whatever follows the checksum.
+pub(crate) fn decode_with_checksum<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
+    let (value, mut intact) = (decode(bytes)?, Vec::new());
+    encode_with_checksum(&value, &mut intact);
+    if bytes.starts_with(&intact) { Ok(value) } else { Err(FormatError::Malformed) }
 }
 
 /// The length of the value's encoding.

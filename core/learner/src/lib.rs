@@ -47,7 +47,9 @@ pub use codec::{FormatError, MAX_MESSAGE_BYTES, fits_an_entry};
 pub use config::{Config, Role, Tuning};
 pub use gateway::GatewayControl;
 pub use learner::Learner;
-pub use liveness::{ControlUpdate, HeartbeatNote, Liveness, LivenessMessage, LivenessOutput, LivenessUpdate};
+pub use liveness::{
+    ControlUpdate, HeardNote, HeartbeatNote, Liveness, LivenessMessage, LivenessOutput, LivenessUpdate,
+};
 pub use message::Message;
 pub use output::{Exit, Outbox, Output};
 pub use quorum_status::{Heard, QuorumReport, QuorumStatus, RunningVoter, VoterState};

@@ -53,8 +53,10 @@ fn a_roll_back_is_not_applied_again_after_its_outcome_was_forgotten() {
 fn a_disk_or_snapshot_that_was_removed_is_not_made_again_by_a_repeat() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, name) = (cluster.disk("d1").id, String::from("monday"));
-    let commands =
-        [Command::CreateDisk { name: "d2".into(), size: GIB }, Command::Snapshot { disk, name: name.clone() }];
+    let commands = [
+        Command::CreateDisk { name: "d2".into(), size: GIB },
+        Command::Snapshot { disk, name: name.clone() },
+    ];
     let repeats = commands.map(|it| cluster.give(it));
     for command in &repeats {
         cluster.deliver(command).unwrap();

@@ -37,7 +37,7 @@ mod workers;
 pub use control::{ControlEffect, ControlTask, NoContacts, Stop, ToControl};
 pub use enrolment::contacts_for_new_host;
 pub use gateway::{BackgroundJob, GatewayEffect};
-pub use liveness::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
+pub use liveness::{HEARD_SAVE_INTERVAL, LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
 pub use machine::ControlMachine;
 #[cfg(feature = "node")]
 pub use node_control::{RecoveryError, StorageEffect, ToNodeControl};

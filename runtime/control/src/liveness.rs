@@ -115,6 +115,11 @@ impl<M: ControlMachine> LivenessThread<M> {
                         node.write_heartbeat_note(&note);
                     }
                 }
+                LivenessEffect::Heard(note) => {
+                    if let Some(node) = &self.plane.node {
+                        node.write_heard_note(note);
+                    }
+                }
                 LivenessEffect::Send { to, message } => {
                     self.links.send_to_peer(to, self.address_of(to), |frame| {
                         message.encode(frame);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use paddock_client::{Environment, Ordered};
 use paddock_credentials::{Credential, RevokedNodes};
 use paddock_event_loop::{Clock, EventLoop, LoopHandle, Views};
-use paddock_learner::{Config, HeartbeatNote, QuorumStatus};
+use paddock_learner::{Config, HeardNote, HeartbeatNote, QuorumStatus};
 use paddock_membership::{Attachment, Event, Format, GatewayReport, Outcome, ProposalId, Session};
 use paddock_net::{Accepted, Endpoint};
 use paddock_process::{ControlMachine, ControlRequest, ControlTask, LivenessTask, Reports, ToControl};
@@ -68,6 +68,11 @@ pub trait NodeDriver<M: ControlMachine>: Send + Sync {
     /// If the note cannot be written, no older one may be left.
     fn write_heartbeat_note(&self, note: &HeartbeatNote);
 
+    /// What earlier processes have heard from the other nodes as voters.
+    fn read_heard_notes(&self) -> Vec<HeardNote>;
+
+    fn write_heard_note(&self, note: HeardNote);
+
     /// How long the drive, or a data thread, has had work and completed none.
     fn store_stalled_for(&self, now: Time) -> Duration;
 }
@@ -100,7 +105,10 @@ impl<M: ControlMachine> ControlPlane<M> {
         });
         let control = ControlThread::new(Arc::clone(&plane), task, control_loop)?;
         let mut liveness = LivenessTask::new(config, format, clock.now());
-        liveness.set_note(plane.node.as_ref().and_then(|node| node.read_heartbeat_note()));
+        if let Some(node) = &plane.node {
+            liveness.set_note(node.read_heartbeat_note());
+            liveness.set_heard(node.read_heard_notes());
+        }
         let liveness = LivenessThread::new(Arc::clone(&plane), liveness, liveness_loop)?;
         Ok((plane, control, liveness))
     }

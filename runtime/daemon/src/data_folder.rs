@@ -21,6 +21,7 @@ use crate::{DaemonError, NodeConfig};
 
 const STORE: &str = "store";
 const TRAIL: &str = "heartbeats";
+const HEARD: &str = "heard";
 
 pub(crate) struct DataFolder {
     path: PathBuf,
@@ -96,8 +97,9 @@ pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
 /// The paths of all files that a node may keep in its data folder.
 pub fn data_files(node: &NodeConfig) -> impl Iterator<Item = PathBuf> {
     let store = store_in(&node.data);
-    let [log, spare, trail] = [event_log::CURRENT, event_log::SPARE, TRAIL].map(|name| node.data.join(name));
-    [trail, spare, log, StoreFile::overflow_path(&store), store].into_iter()
+    let [log, spare, trail, heard] =
+        [event_log::CURRENT, event_log::SPARE, TRAIL, HEARD].map(|name| node.data.join(name));
+    [heard, trail, spare, log, StoreFile::overflow_path(&store), store].into_iter()
 }
 
 /// Whether some process has the node's data folder locked.
@@ -171,6 +173,11 @@ impl DataFolder {
     /// Where a clean stop saves the trail of heartbeats.
     pub(crate) fn trail_path(&self) -> PathBuf {
         self.path.join(TRAIL)
+    }
+
+    /// Where a voter saves what it has heard from the other nodes.
+    pub(crate) fn heard_path(&self) -> PathBuf {
+        self.path.join(HEARD)
     }
 
     /// The ballast of a store in this folder. A node that stores on a device has none to give up.

@@ -4,14 +4,14 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use paddock_consensus::{Control, HeartbeatNote};
+use paddock_consensus::{Control, HeardNote, HeartbeatNote};
 use paddock_control::{ControlPlane, NodeDriver};
 use paddock_process::{StorageEffect, ToNodeControl, ToReplica};
 use paddock_types::{Epoch, SlotId, Time};
 
 use crate::Clock;
 use crate::log_thread::LogJob;
-use crate::notes::TrailNote;
+use crate::notes::{HeardNotes, TrailNote};
 use crate::seed_peers::SeedPeersFile;
 use crate::shared::{DataInput, DataPath};
 
@@ -20,6 +20,7 @@ pub(crate) struct Node {
     pub(crate) data: Arc<DataPath>,
     pub(crate) log: mpsc::Sender<LogJob>,
     pub(crate) trail: Arc<TrailNote>,
+    pub(crate) heard: Arc<HeardNotes>,
     pub(crate) seed_peers: SeedPeersFile,
     pub(crate) runtime: tokio::runtime::Handle,
 }
@@ -62,6 +63,14 @@ impl NodeDriver<Control> for Node {
 
     fn write_heartbeat_note(&self, note: &HeartbeatNote) {
         self.trail.write(note);
+    }
+
+    fn read_heard_notes(&self) -> Vec<HeardNote> {
+        self.heard.read()
+    }
+
+    fn write_heard_note(&self, note: HeardNote) {
+        self.heard.write(note);
     }
 
     fn set_lease(&self, until: Time) {

@@ -5,8 +5,9 @@ use std::process::Command;
 
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Status, VoterState};
-use paddock_consensus::HeartbeatNote;
+use paddock_consensus::{HeardNote, HeartbeatNote};
 use paddock_daemon::Config;
+use paddock_types::NodeId;
 use rustix::process::{Signal, kill_process};
 
 use super::{Site, free_address, node_arguments};
@@ -182,6 +183,60 @@ fn a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted() {
     site.start("node", "n3");
     until("n3 has rejoined without its data", || {
         site.run("epochs --node n1").contains("n3 rejoined with data missing")
+    });
+}
+
+#[test]
+fn a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted_although_the_voters_lose_power() {
+    forget_heartbeats_and_restart_the_voters(|site, voter| site.power_off(voter));
+}
+
+#[test]
+fn a_node_whose_last_process_had_forgotten_heartbeats_is_not_trusted_although_the_voters_are_killed_before_they_save()
+ {
+    forget_heartbeats_and_restart_the_voters(|site, voter| {
+        kill_process(site.pid(voter), Signal::KILL).unwrap();
+        site.await_exit(voter);
+        fs::remove_file(site.path(&format!("{voter}/data/heard"))).unwrap();
+    });
+}
+
+/// The leader logs heartbeats every five seconds, so most runs leave none of the forgotten ones in the log.
+fn forget_heartbeats_and_restart_the_voters(end: fn(&mut Site, &str)) {
+    const WATERMARK_BYTES: usize = 24;
+    let mut site = Site::with_nodes(3);
+    site.add_gateway("g1");
+    site.run("disk create vm 4M");
+    let mut client = site.client("g1", "vm");
+    client.write(0, b"monday").unwrap();
+    let config = Config::load(&site.path("n3/node.toml")).unwrap();
+    let [note, _] = paddock_daemon::notes::paths(&config.node.unwrap().notes.unwrap());
+    let earlier = fs::read(&note).unwrap().split_off(WATERMARK_BYTES);
+    let saved_by = |voter| {
+        let file = fs::read(site.path(&format!("{voter}/data/heard"))).unwrap();
+        let mut notes = file.chunks(HeardNote::MAX_BYTES).filter_map(|it| HeardNote::decode(it).ok());
+        notes.find(|note| note.node() == NodeId::of("n3"))
+    };
+    for _ in 0..3 {
+        let last = ["n1", "n2"].map(|voter| (voter, saved_by(voter)));
+        until("both voters have saved a later heartbeat", || {
+            client.write(0, b"tuesday").unwrap();
+            last.iter().all(|(voter, last)| saved_by(voter).is_some_and(|it| Some(it) != *last))
+        });
+    }
+
+    kill_process(site.pid("n3"), Signal::KILL).unwrap();
+    site.await_exit("n3");
+    for voter in ["n1", "n2"] {
+        end(&mut site, voter);
+    }
+    fs::write(&note, [&fs::read(&note).unwrap()[..WATERMARK_BYTES], &earlier].concat()).unwrap();
+    for node in ["n1", "n2", "n3"] {
+        site.start("node", node);
+    }
+    until("n3 has rejoined without its data", || {
+        let epochs = site.command("epochs --node n1").output().unwrap();
+        String::from_utf8_lossy(&epochs.stdout).contains("n3 rejoined with data missing")
     });
 }
 

@@ -465,26 +465,29 @@ fn a_voter_that_was_wiped_and_forced_after_a_forced_replacement_does_not_help_to
 
 #[test]
 fn an_old_drive_and_a_replaced_host_begin_no_second_history_among_six_voters() {
-    let mut cluster = return_four_voters_of_six(true);
+    let mut cluster = return_four_voters_of_six(true, |cluster| cluster.kill([3, 4, 5]));
     expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
 /// Why the test above cannot pass.
 #[test]
 fn an_old_drive_and_a_replaced_host_cannot_tell_that_from_the_loss_of_a_zone_that_six_voters_must_survive() {
-    let [forced, mut unforced] = [true, false].map(return_four_voters_of_six);
-    for voter in 2..6 {
-        let [one, other] = [&forced, &unforced].map(|cluster| &cluster.hosts[voter]);
-        assert!((&one.file, &one.note) == (&other.file, &other.note), "voter {voter} can tell");
+    let endings: [fn(&mut Cluster); 2] = [|it| it.kill([3, 4, 5]), |it| it.power_off([3, 4, 5])];
+    for end in endings {
+        let [forced, mut unforced] = [true, false].map(|is_forced| return_four_voters_of_six(is_forced, end));
+        for voter in 2..6 {
+            let [one, other] = [&forced, &unforced].map(|cluster| &cluster.hosts[voter]);
+            assert!((&one.file, &one.note) == (&other.file, &other.note), "voter {voter} can tell");
+        }
+        unforced.create_disk(2, "resumed");
     }
-    unforced.create_disk(2, "resumed");
 }
 
-/// Voters 3, 4 and 5 are killed, and the others lose power. Then all but voters 0 and 1 return as they were then.
-fn return_four_voters_of_six(is_forced_meanwhile: bool) -> Cluster {
+/// `end` takes voters 3, 4 and 5 down, and the others lose power. Then all but voters 0 and 1 return as they were then.
+fn return_four_voters_of_six(is_forced_meanwhile: bool, end: fn(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::of(6, 3);
     cluster.run_for(seconds(1));
-    cluster.kill([3, 4, 5]);
+    end(&mut cluster);
     cluster.power_off([0, 1, 2]);
     if is_forced_meanwhile {
         let (old_file, mut swap_hosts) = (cluster.hosts[2].file.clone(), new_host_for(5));

@@ -8,12 +8,12 @@
 //! only once a majority has answered with ids that its trail covers. So if a majority has heard a heartbeat that
 //! the process has forgotten, it gets no such answer again.
 //!
-//! The leader logs an id with each watermark that it has heard, so that voters which restart, or are new, have one too.
+//! The leader logs an id with each watermark that it has heard, and with each change of the voters, so that new voters
+//! have one too. A voter that restarts also has its notes (see `heard`).
 
 use paddock_membership::{HeartbeatId, Session};
 use paddock_types::{Time, Watermark};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{self, FormatError};
 
@@ -67,16 +67,12 @@ pub struct HeartbeatNote {
 
 impl HeartbeatNote {
     pub fn encode(&self, bytes: &mut Vec<u8>) {
-        let start = bytes.len();
-        codec::encode(self, bytes);
-        bytes.extend(xxh3_64(&bytes[start..]).to_le_bytes());
+        codec::encode_with_checksum(self, bytes);
     }
 
     /// Ignores whatever follows the note. Refuses a torn or damaged one, which could pass for a revert.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (note, mut intact): (Self, _) = (codec::decode(bytes)?, Vec::new());
-        note.encode(&mut intact);
-        if bytes.starts_with(&intact) { Ok(note) } else { Err(FormatError::Malformed) }
+        codec::decode_with_checksum(bytes)
     }
 }
 

@@ -11,7 +11,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, Uid};
 use rustix::io::Errno;
 use tracing::warn;
 
-use super::{NO_NOTES, STORE, VOTER};
+use super::{NO_NOTES, NOTES, STORE, VOTER};
 use crate::DaemonError;
 
 /// A process that was just killed may let go of its data folder a moment before it lets go of its notes.
@@ -26,7 +26,7 @@ pub fn new_folder(parent: &Path, node: &str) -> PathBuf {
     std::path::absolute(&folder).unwrap_or(folder)
 }
 
-/// The notes in a folder, with the store's first.
+/// The notes in a folder that vouch for the node's drive, with the store's first.
 pub fn paths(folder: &Path) -> [PathBuf; 2] {
     [STORE, VOTER].map(|name| folder.join(name))
 }
@@ -54,7 +54,7 @@ pub fn give_to(folder: &Path, user: u32) -> io::Result<()> {
         return Ok(());
     }
     // The path may lead elsewhere by now, if the user can write the folder's parent.
-    for name in [STORE, VOTER] {
+    for name in NOTES {
         match rustix::fs::chownat(&handle, name, Some(Uid::from_raw(user)), None, AtFlags::SYMLINK_NOFOLLOW) {
             Ok(()) | Err(Errno::NOENT) => {}
             Err(error) => return Err(error.into()),
@@ -145,7 +145,7 @@ fn can_be_moved(path: &Path, me: u32) -> bool {
 }
 
 fn remove_notes(folder: &File) -> io::Result<()> {
-    remove_note(folder, STORE).and(remove_note(folder, VOTER))
+    NOTES.map(|name| remove_note(folder, name)).into_iter().collect()
 }
 
 fn remove_note(folder: &File, name: &str) -> io::Result<()> {

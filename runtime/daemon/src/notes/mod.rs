@@ -6,6 +6,7 @@
 
 mod folder;
 pub mod founder;
+mod heard;
 #[cfg(test)]
 mod tests;
 mod trail;
@@ -25,12 +26,15 @@ use tracing::warn;
 
 use self::folder::Folder;
 pub use self::folder::{give_to, is_in_memory, new_folder, paths, remove};
+pub(crate) use self::heard::HeardNotes;
 pub(crate) use self::trail::TrailNote;
 use crate::DaemonError;
 
 /// The store's watermark, and behind it the trail of the heartbeats that have reported it.
 const STORE: &str = "store.watermark";
 const VOTER: &str = "log.voter";
+const HEARD: &str = "nodes.heard";
+const NOTES: [&str; 3] = [STORE, VOTER, HEARD];
 /// Far more than there are voters.
 const MAX_NEWCOMERS: usize = 32;
 const VOTER_WORDS: usize = 9 + 4 * MAX_NEWCOMERS;
@@ -40,6 +44,7 @@ pub(crate) struct Notes {
     pub(crate) store: StoreNote,
     pub(crate) trail: TrailNote,
     pub(crate) voter: VoterNote,
+    pub(crate) heard: HeardNotes,
 }
 
 impl Notes {
@@ -56,6 +61,7 @@ impl Notes {
             trail: TrailNote::new(Arc::clone(&store)),
             store: StoreNote { note: store, last: None },
             voter: VoterNote { note: open(VOTER)?, owner },
+            heard: HeardNotes::new(open(HEARD)?),
         })
     }
 }

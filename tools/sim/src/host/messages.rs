@@ -106,6 +106,7 @@ pub(crate) enum Effect {
     RefusedAsFull(Vec<SlotId>),
     Persist(Write),
     SaveSeedPeers(Vec<String>),
+    Heard(paddock_consensus::HeardNote),
     /// Dials the node, only to learn whether its host refuses.
     Probe(NodeId),
     Install(Arc<View>),

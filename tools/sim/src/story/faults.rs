@@ -240,6 +240,11 @@ impl Cluster {
         (host.note, host.voter_note) = notes;
     }
 
+    /// Deletes a stopped voter's notes of the other nodes' heartbeats.
+    pub fn lose_what_was_heard(&mut self, node: HostId) {
+        self.world.hosts[node.0].heard = Default::default();
+    }
+
     /// Reverts the node, with its memory, to its state in `earlier`: a second cluster that has played the same
     /// story up to that moment.
     pub fn revert(&mut self, node: HostId, earlier: Cluster) {

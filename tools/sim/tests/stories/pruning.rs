@@ -129,7 +129,9 @@ fn a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken() {
     cluster.wait_until(|cluster| cluster.disk(block).top != source && cluster.state().is_reconciled(source));
     cluster.stop(old, Ending::PowerLoss);
     // The voters that have heard how far it had come forget that.
-    cluster.stop_all(&cluster.nodes_but(&[old, partner, behind]), Ending::Kill);
+    let others = cluster.nodes_but(&[old, partner, behind]);
+    cluster.stop_all(&others, Ending::Kill);
+    others.into_iter().for_each(|node| cluster.lose_what_was_heard(node));
     cluster.lose(heartbeats);
     cluster.restore(old, backup);
     let notices = cluster.intercept(Traffic::Notices, &[old], &[old]);

@@ -68,6 +68,7 @@ impl Process {
                     self.heartbeat_note = Some(note);
                     continue;
                 }
+                LivenessEffect::Heard(note) => Effect::Heard(note),
                 LivenessEffect::Send { to, message } => Effect::Send(to, Packet::Liveness(message)),
                 LivenessEffect::Probe(node) => Effect::Probe(node),
                 LivenessEffect::Lease(until) => {

@@ -250,20 +250,40 @@ fn a_revert_counts_against_a_drive_only_once() {
     assert_eq!(cluster.member(reverted).continuity.lost_at, lost_at);
 }
 
+#[derive(Clone, Copy)]
+enum Restart {
+    Kill,
+    PowerLoss,
+    /// The voters know no more than new ones would.
+    WithOnlyTheLog,
+}
+
 /// The reverted node makes up for its commits while it hears of nothing, and all other nodes then restart. `meanwhile`
 /// comes between the write and the revert.
 fn restart_the_voters_after_a_revert(
     meanwhile: fn(&mut Cluster, HostId),
+    restart: Restart,
 ) -> (Cluster, Block, HostId, [Interception; 2]) {
     let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(meanwhile);
     let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[reverted]);
     let heartbeats = make_up_for_the_revert(&mut cluster, guest, block, reverted);
     cluster.resume(partner);
     let others = cluster.nodes_but(&[reverted]);
-    cluster.stop_all(&others, Ending::Kill);
+    match restart {
+        Restart::Kill => cluster.stop_all(&others, Ending::Kill),
+        Restart::PowerLoss => cluster.stop_all(&others, Ending::PowerLoss),
+        Restart::WithOnlyTheLog => {
+            cluster.stop_all(&others, Ending::Kill);
+            others.iter().for_each(|&node| cluster.lose_what_was_heard(node));
+        }
+    }
     others.into_iter().for_each(|node| cluster.launch(node));
     assert!(cluster.control(reverted).is_some());
     (cluster, block, reverted, [heartbeats, entries])
+}
+
+fn send_a_heartbeat(cluster: &mut Cluster, _: HostId) {
+    cluster.run_for(cluster.lease() / 8);
 }
 
 fn log_a_watermark(cluster: &mut Cluster, node: HostId) {
@@ -274,14 +294,25 @@ fn log_a_watermark(cluster: &mut Cluster, node: HostId) {
 
 #[test]
 fn a_reverted_node_that_has_made_up_for_a_logged_watermark_stops_although_the_voters_restart() {
-    let (mut cluster, _, reverted, [heartbeats, _]) = restart_the_voters_after_a_revert(log_a_watermark);
+    assert_stops_after_the_voters_restart(log_a_watermark, Restart::WithOnlyTheLog);
+}
+
+#[test]
+fn a_reverted_node_stops_although_the_voters_restart_before_they_have_logged_what_they_heard() {
+    for restart in [Restart::Kill, Restart::PowerLoss] {
+        assert_stops_after_the_voters_restart(send_a_heartbeat, restart);
+    }
+}
+
+fn assert_stops_after_the_voters_restart(meanwhile: fn(&mut Cluster, HostId), restart: Restart) {
+    let (mut cluster, _, reverted, [heartbeats, _]) = restart_the_voters_after_a_revert(meanwhile, restart);
     cluster.lose(heartbeats);
     let has_stopped = cluster.comes_within(cluster.lease(), |cluster| cluster.control(reverted).is_none());
     assert!(has_stopped, "the node has missed its revert");
 }
 
-fn is_trusted_after_the_voters_restart(meanwhile: fn(&mut Cluster, HostId)) -> bool {
-    let (mut cluster, block, reverted, lost) = restart_the_voters_after_a_revert(meanwhile);
+fn is_trusted_after_the_voters_restart(meanwhile: fn(&mut Cluster, HostId), restart: Restart) -> bool {
+    let (mut cluster, block, reverted, lost) = restart_the_voters_after_a_revert(meanwhile, restart);
     cluster.stop(reverted, Ending::Kill);
     lost.into_iter().for_each(|traffic| cluster.lose(traffic));
     cluster.start(reverted);
@@ -291,13 +322,67 @@ fn is_trusted_after_the_voters_restart(meanwhile: fn(&mut Cluster, HostId)) -> b
 #[test]
 fn a_reverted_node_that_has_made_up_for_a_logged_watermark_and_ends_is_not_trusted_although_the_voters_restart()
  {
-    assert!(!is_trusted_after_the_voters_restart(log_a_watermark));
+    assert!(!is_trusted_after_the_voters_restart(log_a_watermark, Restart::WithOnlyTheLog));
+}
+
+#[test]
+fn a_reverted_node_is_not_trusted_although_the_voters_restart_before_they_have_logged_what_they_heard() {
+    for restart in [Restart::Kill, Restart::PowerLoss] {
+        let is_trusted = is_trusted_after_the_voters_restart(send_a_heartbeat, restart);
+        assert!(!is_trusted, "the reverted drive is trusted");
+    }
+}
+
+/// The voters hear the node's next process, which cannot rejoin, and restart once more.
+#[test]
+fn a_voter_s_note_of_a_reverted_process_outlasts_its_successors_that_never_rejoin() {
+    let (mut cluster, block, reverted, [heartbeats, entries]) =
+        restart_the_voters_after_a_revert(send_a_heartbeat, Restart::Kill);
+    cluster.stop(reverted, Ending::Kill);
+    cluster.lose(heartbeats);
+    let proposals = cluster.intercept_all(Traffic::Events);
+    cluster.launch(reverted);
+    cluster.run_for(MOMENT);
+    cluster.stop_all(&cluster.nodes(), Ending::Kill);
+    cluster.lose(proposals);
+    cluster.lose(entries);
+    cluster.nodes_but(&[reverted]).into_iter().for_each(|node| cluster.launch(node));
+    cluster.start(reverted);
+    assert!(!is_trusted(&cluster, reverted, block), "the reverted drive is trusted");
+}
+
+/// The leader knows the heartbeat only from its note. It logs that when it reports the node gone.
+#[test]
+fn what_a_voter_has_noted_before_a_restart_reaches_the_log() {
+    let (mut cluster, block, reverted, lost) =
+        restart_the_voters_after_a_revert(send_a_heartbeat, Restart::Kill);
+    cluster.stop(reverted, Ending::Kill);
+    lost.into_iter().for_each(|traffic| cluster.lose(traffic));
+    cluster.wait_until(|cluster| !cluster.member(reverted).state.is_present());
+    cluster.run_for(MOMENT);
+    for node in cluster.nodes_but(&[reverted]) {
+        cluster.stop(node, Ending::Kill);
+        cluster.lose_what_was_heard(node);
+        cluster.launch(node);
+    }
+    cluster.start(reverted);
+    assert!(!is_trusted(&cluster, reverted, block), "the reverted drive is trusted");
 }
 
 /// No memory and no drive is left with a trace of the heartbeat, so it might as well have been lost.
 #[test]
-fn a_reverted_node_is_not_trusted_although_the_voters_restart_before_they_have_logged_what_they_heard() {
-    let is_trusted = is_trusted_after_the_voters_restart(|cluster, _| cluster.run_for(cluster.lease() / 8));
+fn a_reverted_node_is_not_trusted_although_the_voters_lose_power_just_as_they_hear_it() {
+    let (mut cluster, _, block, [reverted, _]) = revert_a_replica(|cluster, node| {
+        let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.nodes_but(&[node]));
+        cluster.wait_until(|cluster| cluster.has_intercepted(heartbeats));
+        cluster.release(heartbeats);
+        cluster.run_for(MOMENT / 10);
+        cluster.stop_all(&cluster.nodes_but(&[node]), Ending::PowerLoss);
+    });
+    cluster.stop(reverted, Ending::Kill);
+    cluster.nodes_but(&[reverted]).into_iter().for_each(|node| cluster.launch(node));
+    cluster.start(reverted);
+    let is_trusted = is_trusted(&cluster, reverted, block);
     expect_failure("is trusted", || assert!(!is_trusted, "the reverted drive is trusted"));
 }
 
