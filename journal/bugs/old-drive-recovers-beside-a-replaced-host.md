@@ -27,6 +27,13 @@ With an even number of voters, no reply need come from one that heard the newcom
 and the former host. Take a second run in which nothing was forced, and voters 0 and 1 simply stay down. The four have the same drives and notes in both, and in the second they must go on: six nodes are promised to survive a cold start without a zone.
 The former host is in effect a second old drive. So this belongs to [the known issue](unreached-voters-elect-a-replaced-host.md).
 
+The proof's test plays that both with 3, 4 and the former host killed, and after a blackout of all six. So no rule that looks at who has a note can tell the runs apart either.
+Nor can the forced side refuse: for all it knows, those three were destroyed.
+
+**A stricter count was built and undone.** With an even number of voters, a survey then needed one more reply. That ended this fork, by a wait that is the same in the second run: six voters, and eight with three missing, needed `force-quorum`
+after a blackout that left a zone down. Seven tests failed, among them `a_cold_start_without_one_zone_needs_no_operator_from_six_nodes_up`. That is the very case for which the count of voters is even.
+It would send operators with only one lost zone to the command that these forks begin with, and the former host could still fork with any majority that was not reached.
+
 ## Cost
 
 A reply to a survey is about twelve bytes longer, and sixteen for each newcomer. A survey that a revocation overtakes takes two more round trips.
