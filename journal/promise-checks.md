@@ -158,7 +158,7 @@ with seed 8161, and the eight with loss of power with seed 8261. 15 of 16 held, 
 
 | Promise | Scenario | What happened | Outcome |
 | --- | --- | --- | --- |
-| V23 | `mix_with_old_drives` with loss of power | A guest got no answer from 0.1 s before the checker began to migrate its disk. The destination opened the disk and read it, and the guest was refused from then on, as the disk was in use there. No process had been killed, and its gateway logged no hang-up. | Taken for the checker's race: its guest had closed by itself, which frees the disk. **Not proved,** since the checker records no closes and keeps no event log. |
+| V23 | `mix_with_old_drives` with loss of power | A guest got no answer from 0.1 s before the checker began to migrate its disk. The destination opened the disk and read it, and the guest was refused from then on, as the disk was in use there. No process had been killed, and its gateway logged no hang-up. | The checker's race: its guest had closed by itself. [Proved later](#two-failures-that-the-checker-caused). |
 
 ### At `34b8afc`, and at `60fdd37` after the last change to a node or a gateway
 
@@ -170,6 +170,16 @@ The unchanged checker ran all 34 scenarios and the eight with loss of power at e
 | `60fdd37` | 8501 and 8601 | 40 of 42 | `requests` (V17) and `minority_with_two_replicas` (V3). |
 
 All 126 scenarios of the audit passed at `60fdd37`, from seed 9500 on, with 6,289,994 requests.
+
+### Two failures that the checker caused
+
+One of the checker's faults has a guest close a connection and open another, and it is the only one that is not logged. But a seed fixes the stream of random numbers. So a logged fault can be found in that stream, and the
+draws after it replayed. For two runs that broke V23, the replay gives such a close, and then the faults that the log has next, with the same hosts and at the same times.
+
+| Run | The replay | The record | Why Paddock was right |
+| --- | --- | --- | --- |
+| `mix_with_old_drives` with loss of power, seed 8261 | After the cut at 1.27 s, the guest of the migrating disk closes its only connection, at about 1.56 s. The cuts at 1.90 s and 2.55 s follow. | The migration began at 1.53 s. The guest's last request left at 1.57 s, the destination read at 1.62 s, and the source's first refusal came at 2.02 s. | While the destination has a client, [the source admits a new one only beside one that is still connected](../docs/ownership.md#migration). A guest may already run at the destination. |
+| `mix_with_moves` with loss of power, seed 7401 | After the cut at 68.69 s, five draws find three faults in force. The sixth has the source's guest close a connection, at about 71.1 s. The faults at 71.36 s and 74.19 s follow. | That guest never had over 16 requests open, the limit of one connection. | It opened the disk anew [after the hold of a destination that was cut off](bugs/cut-off-destination-is-barred.md). |
 
 ### What the audit lacked
 

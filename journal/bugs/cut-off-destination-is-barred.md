@@ -40,6 +40,6 @@ None.
 
 A sceptic went through the record and the checker's code again, and agrees.
 
-- The close is inferred, since the checker does not log it. But the draw at 71.0 is the only unlogged one before the first refusal, and the refusals come singly, as for a guest with one connection.
+- The checker does not log the close. But [a replay of its random draws](../promise-checks.md#two-failures-that-the-checker-caused) shows it, for that very guest, which had one connection.
 - It was the client that dropped its socket, on the gateway's own host and with no `NBD_CMD_DISC`. The checker ends its guests for good in just the same way, from the same process, and expects their disks to be free. So no rule can hold the disk for one and not the other.
 - A connection that the gateway or the network ends is another matter, and the second story covers it.
