@@ -24,10 +24,15 @@ Logging the watermarks with the exclusion, as [a reconciliation does](inspection
 An epoch for each exclusion in the state. A check beside an absent replica waits for one commit after any node has left or rejoined, and so for space if a file system is full.
 In the second case above, `accept-loss` now cuts clients off even if the unverified drive was intact. It does so for every disk of the slot, also for those without an exclusion.
 
+That breaks V6, and [a check with real processes](../promise-checks.md#at-81323db-before-the-last-fixes) has met it. No rule can spare the guest, unless it hides a write that a drive still has. Take two runs, in both of which C is excluded,
+A is wiped, B loses power, and only C then has a certain write. In the first, that write is an orphan, B is intact, and the guest has read the older data. In the second, A and C acknowledged it, and B has gone back to before the check.
+The drives and the log are the same, and the guest's gateway may have restarted. A guest that goes on needs the older data in the first, and C's in the second.
+
 ## Test
 
 *sim* `a_write_that_only_the_excluded_replica_still_has_is_not_ruled_out`, with two mutants, and `a_replica_that_cannot_record_a_departure_takes_part_in_no_exclusion`, with one.
 `an_exclusion_outlasts_a_blackout_that_follows_it_at_once` shows that intact drives need no operator.
+`one_dead_drive_beside_an_unverified_and_an_excluded_replica_cuts_no_guest_off` shows the cost, and is expected to fail.
 
 ## Attack
 

@@ -542,6 +542,34 @@ fn a_write_that_only_the_excluded_replica_still_has_is_not_ruled_out() {
     }
 }
 
+/// Only one drive fails here. But the unverified one looks just as in [`OldDrives::WipedAndCheck`], where the
+/// excluded replica's copy must count, and this guest has read that it does not.
+#[test]
+fn one_dead_drive_beside_an_unverified_and_an_excluded_replica_cuts_no_guest_off() {
+    let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
+    let (mut cluster, old, block) = monday(sim);
+    let [dead, unverified, excluded] = cluster.replicas(block);
+    let guest = take_over_without(excluded, &mut cluster, old, block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+
+    cluster.stop_all(&[dead, unverified], Ending::PowerLoss);
+    cluster.wipe(dead);
+    for node in [dead, unverified, excluded] {
+        cluster.launch(node);
+    }
+    cluster.wait_until(|cluster| {
+        cluster.nodes().into_iter().all(|node| cluster.takes_requests(node))
+            && cluster.state().is_lost(cluster.slot_id(block))
+    });
+    let read = cluster.begin_read(guest, block);
+    cluster.accept_loss();
+
+    let answer = cluster.finish(read);
+    assert_ne!(answer, Ok("tuesday"), "the orphan write shows");
+    expect_failure("the guest was cut off", || assert_eq!(answer, Ok("monday"), "the guest was cut off"));
+}
+
 /// The log keeps the exclusion, but no drive counts as proven any more.
 #[test]
 fn a_forced_quorum_does_not_hide_drives_that_have_gone_back_to_before_an_exclusion() {
