@@ -221,6 +221,36 @@ Only the audit and the scripts are independent of the code's authors. A test of 
 | V61 | The audit's `hostile_gateway`; `hosts/rogue.rs`; `a_gateway_that_says_that_a_node_misses_its_writes_*`; outside scripts that forge damage and commits. | Held as listed. Such a gateway can still [hold up a drain](bugs/exclusion-holds-up-a-drain.md) and [a plain eviction](bugs/gateway-keeps-its-eviction-out-of-date.md). | Reserving others' space is only in the store's tests. |
 | V62 | Outside scripts that forge an object's digest, a slot's digest and one replica's data; the snapshots of `hostile_gateway`. | Held. | Within the project, only the simulator forges writes. |
 
+## At `81323db`, before the last fixes
+
+The checker was unchanged, and the load average 70 to 150 on 32 cores. It ran all 34 scenarios with seed 8700, and the eight with loss of power five times, with seeds 8710 to 8714. 70 of 74 runs held.
+**None of 469,341 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.**
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V17 | `requests` | The gateway hung up, as at `9870e01`. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| V6, V7 | `mix_with_old_drives` with loss of power, seed 8710 | **A guest got `EIO` although only one drive was bad.** Its disk had been taken over while one replica was away. A second then lost power, and the third was wiped 2.5 s later. `accept-loss` counted two of its slots as lost, and cut it off. All reads of the disk afterwards were right. | [Broken by a fix's cost](bugs/exclusion-rules-out-the-last-copy.md#cost), which now has an expected failure. The checker does not record exclusions. But no node was out, only the wiped one had lost data and the disk had no snapshot, which leaves no other rule that counts data as lost. |
+| V23 | `mix` with loss of power, seed 8710 | A take-over, sent just as the quorum returned, was refused as `overtaken`. The checker ignores that answer, and started a second guest. That one was refused for as long as the first was served. | The checker's fault. [The command rule](../docs/design.md#the-command-rule) spares a client that has come back meanwhile, and the first guest had been reconnecting for seconds. |
+
+With loss of power, 10 of the 40 runs needed the operator: four of `old_drives`, all five of `mix_with_old_drives` and one of `mix_with_moves`. They took one to three `accept-loss`, and two also a `force-quorum`.
+
+### The outside reproductions
+
+The scripts of all seven sections ran, those for old drives and voters also with loss of power, and so did the eight attacks on a voter's note and every ported copy. 179 of 194 runs behaved.
+
+| Runs | What happened | Outcome |
+| --- | --- | --- |
+| 7 | Six scripts can no longer stage their bugs, and one of them ran in both modes. Tokens need a quorum, an idle VM's hold does not expire, a node refuses another cluster's log, and events have a new encoding. Wiped voters that have their notes need no `force-quorum`, and a node refuses notes that it cannot update. | Each one's ported copy behaved. |
+| 1 | The slot had healed before the script's second `accept-loss`, which was refused. | Its ported copy behaved. |
+| 2 | With loss of power and one empty drive, three nodes waited for `force-quorum`. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). In a further run of each, that and `accept-loss` gave the waiting guest all its data. |
+| 2 | A script and its copy: cut-off replicas served under the last epoch for 5 s. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| 2 | A script and its copy: a voter that was reverted with its memory began a second history. | [It has no cure](bugs/voter-reverted-with-its-memory.md). |
+| 1 | Small writes filled a whole device. | [A known issue](../README.md#misleading-answers-to-the-operator). |
+
+Nine ported copies also ran against `cdf07e0`, and showed their bugs there. That for voters at new addresses did so only in its variant that renumbers hosts, since the other needs a newer option. Two more cannot run there:
+one needs the new encoding, and the other the notes. The former does get its forged attachment, so its pass is not an empty one.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
