@@ -1,5 +1,6 @@
 //! Drives that are put back after they were replaced.
 
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, HostId, Sim, Traffic};
 
@@ -199,6 +200,17 @@ fn drives_that_are_put_back_after_a_loss_of_power_wait_for_an_operator_and_lose_
 
 #[test]
 fn a_copy_from_an_earlier_clean_stop_does_not_pass_for_the_drive_that_was_replaced() {
+    put_back_an_older_copy_and_then_the_drive(Ending::PowerLoss);
+}
+
+/// The host's note of the older copy names the same store, and so passes for proof that the drive is old too.
+#[test]
+fn a_drive_that_is_put_back_counts_although_its_host_has_just_run_an_older_copy_of_it() {
+    expect_failure("waited in vain", || put_back_an_older_copy_and_then_the_drive(Ending::Kill));
+}
+
+/// `ending` is how the process on the older copy ends, and so decides whether the host keeps its note.
+fn put_back_an_older_copy_and_then_the_drive(ending: Ending) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [_, replaced @ ..] = cluster.replicas(block);
     cluster.stop(replaced[0], Ending::Goodbye);
@@ -218,6 +230,7 @@ fn a_copy_from_an_earlier_clean_stop_does_not_pass_for_the_drive_that_was_replac
     cluster.lose(resyncs);
     assert_stays_lost(&mut cluster, block);
 
+    cluster.stop(replaced[0], ending);
     put_back(&mut cluster, replaced[0], latest);
     assert_eq!(cluster.read(guest, block), "tuesday");
 }

@@ -1,0 +1,5 @@
+# A story about returning drives that depended on chance
+
+| Test | Why it failed | What is now as strict |
+| --- | --- | --- |
+| story `a_copy_from_an_earlier_clean_stop_does_not_pass_for_the_drive_that_was_replaced` | Its last step needs a host that has lost its note, and left that to the simulator's coin for clean stops. Longer control messages changed the toss. | The host now loses power before that step, and every assertion is the same. The other side of the coin is [a bug](../bugs/older-copy-spoils-the-return-of-a-drive.md), with an expected failure. |
