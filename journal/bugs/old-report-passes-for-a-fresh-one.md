@@ -28,3 +28,11 @@ A heartbeat is a few bytes longer. Status lacks the space of a node that has res
 
 `a_process_that_has_yet_to_register_does_not_report_for_the_one_before`, `wait_never_takes_a_report_from_before_it_began_however_slow_the_link_of_a_gateway_with_a_disk`
 and `a_report_is_no_younger_than_when_it_was_gathered`.
+
+## Attack
+
+Someone else read every caller of the voters' reports. Only a leader leaves out those of another process, on the grounds that nobody takes the others for proof. `wait` needs a leader, and so does `maintenance begin` unless it is forced.
+But the wait between the waves of a `roll` did not. A status says that it has a quorum if a barrier was committed, and the leader can step down just after that, while every voter still says that it votes.
+That wait now needs a leader too: `a_status_that_no_leader_has_reported_does_not_show_three_copies`. The race itself was not staged. The wait at the end of a `scrub` and `maintenance begin --force` can still go by such a report, and neither promises three copies.
+
+The arithmetic of the second and third fixes was read, and nothing was found.

@@ -142,7 +142,9 @@ impl Status {
     /// slots to be moving.
     pub fn is_fully_replicated(&self) -> bool {
         let absent = self.nodes.away + self.nodes.catching_up + self.slots.degraded;
-        self.quorum && absent == 0 && self.voters.iter().all(|status| status.state.votes())
+        // Only a leader leaves out the reports of a process that has restarted and not yet rejoined.
+        let has_leader = self.voters.iter().any(|status| status.state == VoterState::Leading);
+        self.quorum && has_leader && absent == 0 && self.voters.iter().all(|status| status.state.votes())
     }
 
     /// Whether every running process has sent a heartbeat within the last `span`. A node that has just died
@@ -154,5 +156,42 @@ impl Status {
     /// Why the cluster is not settled, in a few words.
     pub fn obstacle(&self) -> &str {
         self.exceptions.first().map_or("not every node has been heard yet", |exception| &exception.message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn without_absent_nodes(voters: [VoterState; 3]) -> Status {
+        Status {
+            epoch: 7,
+            format: 1,
+            health: Health::Ok,
+            verdict: String::new(),
+            quorum: true,
+            nodes: NodeCounts { up: 3, ..NodeCounts::default() },
+            slots: SlotCounts::default(),
+            voters: voters.map(|state| VoterStatus { node: String::new(), state, process: None }).into(),
+            disks: 0,
+            used_bytes: 0,
+            capacity_bytes: 0,
+            bytes_to_move: 0,
+            seconds_to_move: None,
+            operations_per_second: 0,
+            copied_bytes_per_second: 0,
+            catch_up_bytes_per_second: 0,
+            exceptions: Vec::new(),
+            settled: false,
+            heard_within_ms: Some(1),
+        }
+    }
+
+    /// The node had a quorum when the request began, and the leader stepped down before it was asked for its reports.
+    #[test]
+    fn a_status_that_no_leader_has_reported_does_not_show_three_copies() {
+        use VoterState::{Leading, Voting};
+        assert!(without_absent_nodes([Leading, Voting, Voting]).is_fully_replicated());
+        assert!(!without_absent_nodes([Voting; 3]).is_fully_replicated());
     }
 }
