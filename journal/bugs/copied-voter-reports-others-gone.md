@@ -20,3 +20,11 @@ A node's heartbeat is about twelve bytes longer, and a gateway's two. A report t
 ## Test
 
 `a_voter_reports_nobody_gone_beside_a_copy_of_its_drive`
+
+## Attack
+
+Someone else ran 1,500 seeded cases in the consensus tests' world, with three nodes and with six. The original was deaf, the gateway was cut off from it and from the leader, and the copy started at a random moment of the lease.
+The leader also lost its control links for up to two seconds. The gateway was reported gone in 147 cases, and in none before its lease had run out. The cases were not kept as a test.
+
+By reading, the last sentence of the fix says too much. A verdict that is already in the leader's queue, or in an entry that is not committed yet, is not taken back when a boot is logged. It would do harm only if the copy had begun to vote
+unknown to a leader that has lost its majority, in the second before that steps down, and if its verdict were then committed. No case hit that.

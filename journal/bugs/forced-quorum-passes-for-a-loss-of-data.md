@@ -19,3 +19,11 @@ None.
 ## Test
 
 *sim* `giving_up_a_verifier_after_a_forced_quorum_cuts_nobody_off_although_a_replica_is_left_out`, with a mutant.
+
+## Attack
+
+Someone else staged the case that the fix now misjudges. One drive got only stamps before the forced quorum, and the other was wiped, so the left-out replica had the last data.
+The first `accept-loss` named no disk, status then showed `BLOCKS_LOST`, and the second brought all 100 blocks back. That story is kept:
+`a_left_out_replica_s_data_is_kept_if_only_stamps_from_before_a_forced_quorum_are_left_beside_it`.
+
+By reading, a node that left before the forced quorum and returns without its data is misjudged in the same way, since its loss is dated by its departure. That was not staged.

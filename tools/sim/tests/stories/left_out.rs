@@ -1195,3 +1195,52 @@ fn restart(cluster: &mut Cluster, node: HostId) {
     cluster.start(node);
     cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
 }
+
+/// The small drive got its stamps before the quorum was forced, and so passes for one that has data.
+#[test]
+fn a_left_out_replica_s_data_is_kept_if_only_stamps_from_before_a_forced_quorum_are_left_beside_it() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, last, small] = cluster.replicas(block);
+    let blocks = Vec::from_iter((1..=100).map(|number| block.plus(number)));
+    for &block in &blocks {
+        cluster.write(guest, block, "tuesday");
+    }
+    cluster.settle();
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    let inspection = hold_transfers(&mut cluster);
+    cluster.start(away);
+    cluster.wipe(small);
+    cluster.launch_with_capacity(small, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.takes_requests(small));
+    cluster.run_for(MOMENT);
+    _ = cluster.read_at(small, block, cluster.state().epoch());
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(small), cluster.slot_id(block)));
+    let survivor = cluster.voters().into_iter().find(|it| !cluster.replicas(block).contains(it)).unwrap();
+    cluster.run_for(MOMENT);
+    cluster.stop_all(&cluster.nodes_but(&[]), Ending::PowerLoss);
+    for node in cluster.nodes_but(&[survivor]) {
+        cluster.lose_log(node);
+    }
+    cluster.wipe(last);
+    for node in cluster.nodes_but(&[]) {
+        cluster.launch(node);
+    }
+    cluster.run_for(minutes(1));
+    cluster.force_quorum_back_to(survivor);
+    cluster.run_for(minutes(1));
+
+    cluster.accept_loss();
+    cluster.release(inspection);
+    cluster.run_for(minutes(2));
+    let plan = cluster.state().plan_loss(&[]).unwrap();
+    assert_eq!((&plan.disks, &plan.lost_slots), (&vec![block.disk], &Vec::new()));
+    cluster.command(plan.command());
+
+    finish_transfers(&mut cluster);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    for block in blocks {
+        assert_eq!(cluster.read(guest, block), "tuesday");
+    }
+}
