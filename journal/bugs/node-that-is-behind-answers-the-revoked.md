@@ -11,8 +11,7 @@ Those requests exist for the time when there is no quorum, and without one a nod
 ## What was tried
 
 - Starting a scrub now needs a quorum.
-- Before it answers without one, a node asks the voters for their last revocation, and applies the log that far. If it cannot within a second, it sends the admin elsewhere. Only `/self/credentials`, which every command
-  asks of two nodes, does without that.
+- Before it answers without one, a node asks the voters for their last revocation, and applies the log that far. If it cannot within a second, it sends the admin elsewhere.
 - A voter refuses `force-quorum` if any entry of its log revokes the caller. It went by the applied entries only, and a voter that loses power just after a commit has not recorded that commit.
 
 A revocation that has returned is in the logs of a majority of the voters. So the voters that obey its subject are a minority, unless one of the others has lost its log or has an old drive.
@@ -23,23 +22,18 @@ every node's lease would not help, since these requests must work without a leas
 
 ## Cost
 
-No scrub starts without a quorum. The other routes under `/self` take a round trip to the voters, or 0.4 s while there is no leader. A voter's report has one more position, and the message that forces a quorum names its caller.
+No scrub starts without a quorum. The other routes under `/self` take a round trip to the voters, or 0.4 s while there is no leader. Every command asks two nodes for one of them, `/self/credentials`, and now gives those a second where it gave half. A voter's report has one more position, and the message that forces a quorum names its caller.
 A revocation that was never committed also keeps its subject from forcing a quorum.
 
 ## Test
 
-`a_node_that_is_behind_and_alone_starts_no_scrub_for_a_revoked_admin`, `a_node_that_is_behind_and_can_reach_a_voter_tells_a_revoked_admin_nothing`, `voters_that_know_of_a_revocation_let_its_subject_force_no_quorum` and
+`a_node_that_is_behind_and_alone_starts_no_scrub_for_a_revoked_admin`, `a_node_that_is_behind_and_can_reach_a_voter_tells_a_revoked_admin_nothing`,
+`a_node_that_is_behind_and_can_reach_a_voter_shows_a_revoked_admin_no_list_of_revocations`, `voters_that_know_of_a_revocation_let_its_subject_force_no_quorum` and
 `voters_that_have_a_revocation_but_forgot_that_it_was_committed_let_its_subject_force_no_quorum`. What remains is in `a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum`, which is expected to fail.
 
 ## Attack
 
 The node that was behind passed `force-quorum` on to voters that knew better. They now check the caller.
 
-Someone else then checked the proof, by reading. It holds for a node that can reach no voter which knows. A node that can is not covered, and it does still show `/self/credentials`: the list of revocations, and the highest serial.
-That was left, since every command asks two nodes for that list, and would otherwise wait for the voters twice more. It gives its reader no command, token or credential.
-
-A third reader left it too, and built nothing. Asking the voters takes 0.4 s while none leads, and a command gives its witnesses 0.5 s, so in an outage honest nodes would often pass for unconfirmed.
-A node that has not applied the revocation can only show what the log held before it.
-
-A fourth gave the case an expected failure, `a_node_that_is_behind_and_can_reach_a_voter_shows_a_revoked_admin_no_list_of_revocations`. The request begins before the revocation, and ends as the paused node resumes.
-This route checks its caller only at the head. So, by reading, such a request may also get the list of a node that has just caught up, in the second for which the connection outlives its credential.
+Someone else then checked the proof, by reading. It holds for a node that can reach no voter which knows. A node that could reach one still showed `/self/credentials`, the list of revocations and the highest serial, and checked its caller only at
+the head of the request. That was staged, and the route now asks the voters like the others.

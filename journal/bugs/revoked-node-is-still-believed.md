@@ -20,7 +20,11 @@ An admin learns the voters when it joins, and a gateway that has never run count
 What remains has no fix. Take a client that knows fewer than three nodes, and a run in which the one that answers is the whole cluster. The client must believe it there. In another run the cluster has grown, the node
 was revoked, and it sends the same bytes.
 
-Likewise, any two nodes that are revoked or behind can say all that two of three voters would say. Asking for more witnesses would not do, since the cluster may have shrunk to three nodes while the client was away.
+That covers an admin that keeps no list of the voters, however many addresses it was given. In one run only the first of those hosts has been started, and its admin must be able to use it. In the other that host is revoked, and the rest are silent.
+A gateway may go by the number of its contacts, since it has no use for a cluster of one.
+
+Likewise, any two nodes that are revoked or behind can say all that two of three voters would say. Asking for more witnesses would not do, since the cluster may have shrunk to three nodes while the client was away. In that run the two are a quorum, and the client must believe them.
+In the other they send the same bytes, and the nodes that know better are slow or cut off. A client also goes by one inquiry for two seconds, and by any answer that is under way, since no message can show that its sender has not been revoked meanwhile.
 A gateway that is cut off while it runs is [like a node that is behind](revoked-node-lies-to-a-voter-that-is-behind.md#what-remains).
 
 ## Cost
@@ -45,3 +49,6 @@ The proof was then checked by someone else. It covered less than was left open, 
   `a_gateway_that_has_never_run_does_not_follow_a_revoked_node_that_answers_alone`.
 - Such a node could show any admin a healthy cluster with a quorum, which no honest node that is alone does: `a_revoked_node_that_answers_alone_cannot_tell_an_admin_that_all_is_well`. Its other figures are still shown, as an outage needs.
 - It could [have a credential issued that no revocation covers](unused-credential-escapes-revocation.md#attack).
+
+A third reader found that a program which embeds Paddock asked for one second only, however many contacts it had, and then followed a revoked node that answered alone. With three contacts it now waits for two nodes, until its timeout:
+`a_program_that_embeds_paddock_does_not_follow_a_revoked_node_that_answers_alone`. That reader added the runs for an admin without a list, and for two witnesses.

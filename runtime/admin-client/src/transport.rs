@@ -38,8 +38,9 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_BROADCAST_NODES: usize = 24;
 /// How long a client goes by what it has heard of revocations, before it asks again.
 const REVOCATIONS_INTERVAL: Duration = Duration::from_secs(2);
-/// How long it waits for two nodes to agree on who is revoked, and before it asks one more.
-const REVOCATIONS_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long it waits for two nodes to agree on who is revoked, and before it asks one more. Each first asks the
+/// voters about the caller, which takes up to 0.8 s while none leads.
+const REVOCATIONS_TIMEOUT: Duration = Duration::from_secs(1);
 const REVOCATIONS_HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// The wait doubles up to this, where it cannot go on without them.
 const MAX_REVOCATIONS_TIMEOUT: Duration = Duration::from_secs(2);

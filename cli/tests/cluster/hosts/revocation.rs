@@ -23,7 +23,7 @@ use serde_json::json;
 use super::{Site, free_address, join_gateway, node_arguments};
 use crate::api::Api;
 use crate::isolation::{assert_in_own_process, in_own_process};
-use crate::rig::until;
+use crate::rig::{WAIT_TIMEOUT, until};
 
 const ADMIN_TOKEN: &str = r#"{"role": "admin", "lasts_seconds": 3600}"#;
 
@@ -221,19 +221,17 @@ fn a_node_that_is_behind_and_can_reach_a_voter_tells_a_revoked_admin_nothing() {
 fn a_node_that_is_behind_and_can_reach_a_voter_shows_a_revoked_admin_no_list_of_revocations() {
     let site = Site::with_nodes(3);
     let thieves = ["ada", "bo", "cy"].map(|name| (name, site.add_admin(name)));
-    expect_failure("the revoked admin is shown the list", move || {
-        for (name, thief) in thieves {
-            let begun = thief.begin("GET /self/credentials", &[], "{}");
-            site.set_admins_nodes("n1", &[site.address("n2")]);
-            site.signal(&["n1"], Signal::STOP);
-            site.run(&format!("credential revoke admin {name} --yes"));
+    for (name, thief) in thieves {
+        let begun = thief.begin("GET /self/credentials", &[], "{}");
+        site.set_admins_nodes("n1", &[site.address("n2")]);
+        site.signal(&["n1"], Signal::STOP);
+        site.run(&format!("credential revoke admin {name} --yes"));
 
-            let answer = thread::spawn(|| begun.finish());
-            site.signal(&["n1"], Signal::CONT);
+        let answer = thread::spawn(|| begun.finish());
+        site.signal(&["n1"], Signal::CONT);
 
-            assert!(answer.join().unwrap().0 != 200, "the revoked admin is shown the list");
-        }
-    });
+        assert!(answer.join().unwrap().0 != 200, "the revoked admin is shown the list");
+    }
 }
 
 #[test]
@@ -443,6 +441,24 @@ fn a_gateway_that_has_never_run_does_not_follow_a_revoked_node_that_answers_alon
             site.log("g1").contains("no two nodes have agreed") || impostor.is_followed.load(Ordering::SeqCst)
         });
 
+        assert!(!impostor.is_followed.load(Ordering::SeqCst));
+    });
+}
+
+#[test]
+fn a_program_that_embeds_paddock_does_not_follow_a_revoked_node_that_answers_alone() {
+    in_own_process(|| {
+        let mut site = Site::with_nodes(4);
+        site.run_with(&site.run("token create --role gateway"), &join_gateway("g1"));
+        let credential = Credential::load(&site.path("g1/gateway.pem")).unwrap();
+        let contacts = ["n4", "n1", "n2"].map(|node| site.address(node));
+        let impostor = Impostor::alone(&mut site, "[]".to_owned());
+
+        assert!(paddock_control::connect(&credential, &contacts, Duration::from_secs(3)).is_err());
+        assert!(!impostor.is_followed.load(Ordering::SeqCst));
+
+        site.signal(&["n1", "n2", "n3"], Signal::CONT);
+        paddock_control::connect(&credential, &contacts, WAIT_TIMEOUT).unwrap();
         assert!(!impostor.is_followed.load(Ordering::SeqCst));
     });
 }

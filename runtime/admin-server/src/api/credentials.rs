@@ -88,15 +88,16 @@ pub(super) async fn revocations(State(cluster): State<Cluster>) -> JsonResult<Ve
 
 /// Show what this node knows of serials and revocations. It needs no quorum
 #[utoipa::path(get, path = "/self/credentials", responses((status = OK, body = KnownCredentials)))]
-pub(super) async fn known(State(cluster): State<Cluster>) -> Json<KnownCredentials> {
+pub(super) async fn known(State(cluster): State<Cluster>) -> JsonResult<KnownCredentials> {
+    cluster.confirm_caller().await?;
     let view = cluster.handle.view();
     let min_bases =
         view.revoked().map(|(subject, _)| (subject.to_owned(), view.min_basis(subject))).collect();
-    Json(KnownCredentials {
+    Ok(Json(KnownCredentials {
         highest_serial: view.highest_serial(),
         revocations: revocations_in(&view),
         min_bases,
-    })
+    }))
 }
 
 /// Revoke a subject's credentials and the tokens that it made, and cut its open connections
