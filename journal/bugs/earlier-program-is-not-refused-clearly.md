@@ -10,7 +10,7 @@ Control messages and heartbeats had gained fields, and kept their version.
 
 ## Fix
 
-Their version is now 2, so the node that is dialled hangs up, and logs which version the other has. That was run both ways round. Tokens of the two programs were refused already. A request without a provenance is still read under version 1. Only outside checks send those, which write them by hand.
+Their version was raised, so the node that is dialled hangs up, and logs which version the other has. That was run both ways round. Tokens of the two programs were refused already. A request without a provenance is still read under version 1. Only outside checks send those, which write them by hand.
 The data protocol keeps its version for the same checks. A process that gets no view and no lease never uses it.
 
 ## Cost

@@ -20,16 +20,38 @@ Nodes trust one another, and a node that has not heard of a revocation trusts it
 - **A voter that has applied a revocation neither votes for a node that has not, nor stops voting on its word.** Catching up first rids that node of hearsay, and of false entries of a later term.
 - **No message moves a node more than 256 eras beyond its log.** The limit rises with each revocation, so those who know of one can still elect a leader above any term that its subject has spread.
 
+A later attack gave that voter the true entries, the revocation among them, and one false entry after those. Nodes that knew of the revocation then fetched the entry from it. Ids cannot show that, since the liar writes them.
+But **it cannot make an honest process record its revocation and listen on:**
+
+- **No message takes its receiver beyond an entry that may revoke a node,** whether as fetched entries, as an append or with a refusal. The next message's sender is checked against that revocation, even if its frame had been read already.
+  A snapshot that revokes its own sender is refused. An honest leader loses nothing: it appends events only once all earlier entries are committed, and the empty entries that begin terms are still taken.
+- **The state records where each node was revoked, and each message has a digest of the records that precede its entries.** The receiver takes the entries only if its own digest is the same, and a digest that contradicts its history shows a fork.
+  A snapshot has the records and not their digest, so a liar cannot copy that. A node that only gets a new drive keeps its credential, and makes no record.
+- **A candidate whose log ends in a later term than it has installed gets a vote only once it has installed all that the voter has,** if any node has been revoked. That rids it of a liar's empty entries.
+- **Once a node has been revoked, the entries that come with a refusal are ignored,** and fetched from the refusing node. The data protocol has no room for the digest.
+
+So whoever has the true record has got all its later events from processes that had it too, and none from the liar.
+
 ## What remains
 
-A revoked node can still call false entries or a false snapshot committed, or give false entries the ids of true ones. It can also lie about blocks. It needs a node or gateway that missed the revocation while it was paused or cut off, or a node that started while no two contacts
-that knew answered within a second.
+A revoked node can still give false entries, a false snapshot or false blocks to a node or gateway that missed the revocation while it was paused or cut off, or to a node that started while no two contacts that knew answered within a second.
 
 No rule can keep that node from believing it. Take a second run in which nobody is revoked, and the sender is honest, and the only node in reach. The receiver has the same drive, and gets the same bytes. It must install them there: with three voters, the two may be
-the whole quorum (`a_voter_that_is_behind_cannot_tell_a_revoked_node_from_the_only_one_that_it_can_reach`).
+the whole quorum (`a_voter_that_is_behind_cannot_tell_a_revoked_node_from_the_only_one_that_it_can_reach`). The same two runs show that it must pass them on to another node that has missed the revocation.
 
-That it can then pass them on is **not** proved to be beyond repair, and no repair was built. A digest of the history in each message would not be enough, since the revoked node may have followed the log up to its revocation, and can copy
-any digest into a false snapshot. It would take entries that a majority has signed, which is Byzantine fault tolerance.
+The fix above was then attacked, and two ways round it were staged. Neither gives a false event to a process that has applied the revocation.
+
+1. **False entries or a false snapshot from before the revocation,** followed by the true revocation. The voter's records are then true, and its state is not. It runs on, and gives that state to a process that starts or is far behind.
+   If that voter is the only node in reach, no rule helps: in a second run the false entries are the true ones, and both processes get the same bytes. If others are in reach, the receiver could have the snapshot confirmed by a second node.
+   That was not built. Nodes keep no earlier states, so it needs a digest of the whole state at a position that two of them agree on beforehand. A digest of the entries would not do, since a false snapshot can copy it.
+2. **An empty entry of a high term after the revocation,** if the leader dies just as it commits the first events after that. No voter then knows that those are committed, so the misled one is elected, and they are lost.
+   The voter cannot refuse the empty entry, since an honest leader may need it to commit its own revocation. And with seven voters no rule can choose. A has led, and committed L's revocation. C and D have A's next entry, and B and E
+   have L's empty one. Those four are left, and must go on. In one run F had A's entry, which was committed, and L lied. In the other L had not heard of any commit, was elected by B, E and F, and committed the empty entry with them.
+   The four have the same drives in both runs, and each run needs the other entry. With other numbers of voters an election that compared all their logs might tell. That was not built.
+
+Nothing keeps a node from passing on false blocks, which have no signature. And a misled node that believes in a quorum stops those that have none when it meets them, as any [other history](../../docs/operating.md#two-histories) does.
+Frames that were read already are checked by their serial alone, so a credential that is revoked only [by its basis](unused-credential-escapes-revocation.md) can get a few more through. These three were found by reading.
+
 
 The operator has two ways out. A node that is given another's `revoked-` file before it starts refuses the credential even when it is alone. And one that may have been lied to can be wiped before it is let back.
 
@@ -38,26 +60,28 @@ The operator has two ways out. A node that is given another's `revoked-` file be
 A node's start takes a few more handshakes, and up to a second if fewer than two contacts answer while another is silent.
 An election just after a revocation may wait for its candidate to fetch that. A node whose credential is replaced by one with a lower serial must be restarted.
 
+The control protocol is version 3, and the event log version 5. A message is a few bytes longer, and about twenty once a node has been revoked. The state grows by a record for each such revocation.
+A process that catches up takes one more round trip for each. Once a node has been revoked or given a new host, so does a gateway that hears of an epoch from a refusal, and it may first have to dial that node.
+
 ## Test
 
 In the consensus tests, `a_revoked_node_does_not_shut_voters_out_by_way_of_one_that_never_heard_of_the_revocation`, `false_boots_stop_no_voter_and_no_lease_and_end_once_their_receiver_has_heard_of_the_revocation`,
 `a_voter_is_not_elected_for_entries_that_a_revoked_node_gave_it` and `a_revoked_node_does_not_use_up_the_terms_by_way_of_a_voter_that_is_behind`.
 With real processes, `a_node_that_starts_does_not_follow_a_node_that_was_revoked_while_it_was_down`, `a_revoked_contact_does_not_turn_a_node_that_starts_against_the_others`, `a_node_that_claims_a_later_credential_than_it_has_is_hung_up_on` and
 `a_node_that_is_given_the_list_of_revoked_nodes_refuses_them_although_it_starts_alone`.
-What remains is in `a_voter_that_is_behind_installs_no_entry_that_a_revoked_node_calls_committed`, which is expected to fail.
-So is `a_node_that_knows_of_a_revocation_gets_no_false_entries_by_way_of_one_that_did_not`.
+That false events are not passed on: `a_node_that_knows_of_a_revocation_gets_no_false_entries_by_way_of_one_that_did_not`, `a_revoked_node_is_not_heard_beyond_its_revocation_in_any_kind_of_message`,
+`a_voter_whose_false_entries_hide_or_put_off_a_revocation_is_stopped_and_misleads_nobody`, `entries_that_a_misled_voter_pushes_are_not_installed` and
+`a_voter_is_not_elected_for_an_empty_entry_that_a_revoked_node_put_after_its_revocation`. Each rule has a mutant. That honest nodes are not held up:
+`a_revocation_that_was_not_committed_before_a_blackout_holds_up_no_leader` and `one_sequence_of_entries_survives_random_faults_while_nodes_are_revoked`.
+
+What remains is in `a_voter_that_is_behind_installs_no_entry_that_a_revoked_node_calls_committed`, `a_gateway_that_starts_gets_no_false_state_from_a_voter_that_was_misled_before_the_revocation` and
+`an_empty_entry_of_a_revoked_node_does_not_replace_one_whose_leader_died_as_it_was_committed`, which are expected to fail.
 
 ## Attack
 
-The passing on was staged. The revoked node gave the voter the true entries, its own revocation among them, and one false entry after those. Once that voter was back, nodes that knew of the revocation fetched the entry from it.
-Three repairs were worked through on paper, and none was built:
+The passing on of entries was found by an attack on the first five rules. The four that stop it have been attacked only by their author, with the results above.
 
-- A node stops at the entry that revokes the sender. The liar then leaves that entry out, and keeps the true ids.
-- A node also takes nothing from one whose last revocation is earlier than its own. The liar then ends its entries with a false revocation.
-- The two compare what was revoked at the receiver's position. That needs a history of revocations in the state, and would stop false entries between nodes that both follow the log. It would not stop a false snapshot from before the revocation,
-  on which the true entries apply as well as on the true one, nor protect a receiver that is itself behind.
-
-The other parts held, by reading:
+The first five held otherwise, by reading:
 
 - Refusing a candidate that lacks a revocation cannot stop all elections. Whoever refuses it has committed more, and says so in its own requests for votes and surveys, so the candidate fetches that.
 - An honest cluster reaches the highest credible term only after 256 forced quorums that a node has missed. That node still fetches entries, which have no limit, and its limit rises with them.

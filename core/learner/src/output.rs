@@ -6,7 +6,6 @@ use std::sync::Arc;
 use paddock_membership::{Outcome, ProposalId, Refusal, View};
 use paddock_types::{Epoch, NodeId, Peer, Position, SlotId};
 
-use crate::fork::Provenance;
 use crate::{ControlUpdate, Message, QuorumStatus};
 
 #[derive(Clone, Debug)]
@@ -83,13 +82,7 @@ impl Outbox {
         self.0.is_empty()
     }
 
-    /// Takes the oldest output. A message leaves with the id of the sender's last installed entry, so that
-    /// the receiver can detect a fork.
-    pub(crate) fn pop(&mut self, provenance: Provenance) -> Option<Output> {
-        let mut output = self.0.pop_front()?;
-        if let Output::Send { message, .. } | Output::Contact { message, .. } = &mut output {
-            message.provenance = Some(provenance);
-        }
-        Some(output)
+    pub(crate) fn pop(&mut self) -> Option<Output> {
+        self.0.pop_front()
     }
 }

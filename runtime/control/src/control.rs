@@ -131,7 +131,10 @@ impl<M: ControlMachine> ControlThread<M> {
             Ok(message) if matches!(from, Peer::Node(_)) && message.claimed_serial() > serial.0 => {
                 self.links.disconnect(from, &"it claims a later credential than it has shown; restart it");
             }
-            Ok(message) => self.handle(now, ToControl::Message(from, message)),
+            Ok(mut message) => {
+                message.link_serial = Some(serial.0);
+                self.handle(now, ToControl::Message(from, message));
+            }
             Err(error) => self.links.disconnect(from, &error),
         }
     }

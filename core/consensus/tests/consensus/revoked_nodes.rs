@@ -1,15 +1,20 @@
 //! A node that was revoked lies to a voter that has not heard of that.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use paddock_consensus::{Exit, Message, Tuning};
 use paddock_known_issue::expect_failure;
+use paddock_learner::applied::Snapshot;
 use paddock_learner::liveness::KnownBoots;
-use paddock_learner::message::{Newcomers, RaftKind, RaftMessage, RecoveryReply, Statement};
-use paddock_membership::{Entry, Proposal, ProposalId, Session, VoterBoot};
+use paddock_learner::message::{
+    Newcomers, RaftKind, RaftMessage, RecoveryReply, Request, SnapshotChunk, Statement,
+};
+use paddock_membership::{Command, Entry, Event, Proposal, ProposalId, Session, VoterBoot};
 use paddock_types::{Peer, Position};
 
 use crate::cluster::{Cluster, creation};
-use crate::{LEASE, seconds};
+use crate::{LEASE, millis, seconds};
 
 const LAST_BOOT: VoterBoot = VoterBoot { serial: u64::MAX, number: 0 };
 
@@ -138,7 +143,190 @@ fn a_node_that_knows_of_a_revocation_gets_no_false_entries_by_way_of_one_that_di
     cluster.run_for(LEASE);
     let is_misled = |host| cluster.process(host).control.view().unwrap().disk_named("forged").is_some();
     let misled = Vec::from_iter(cluster.all().filter(|&host| host != behind && is_misled(host)));
-    expect_failure("false entries were passed on", || assert_eq!(misled, [], "false entries were passed on"));
+    assert_eq!(misled, [], "false entries were passed on");
+}
+
+#[test]
+fn a_revoked_node_is_not_heard_beyond_its_revocation_in_any_kind_of_message() {
+    let lies: [fn(&mut Scene); 6] = [
+        |scene| scene.lie(entries(scene.truth_and_a_lie())),
+        |scene| scene.append(scene.truth_and_a_lie()),
+        // All these frames were read before the link was closed.
+        |scene| {
+            for entry in scene.truth_and_a_lie() {
+                scene.lie(entries(vec![entry]));
+            }
+        },
+        // The voter keeps its own copy of the revocation in place of an empty entry with that id.
+        |scene| {
+            let mut lie = scene.truth_and_a_lie();
+            let message = RaftMessage { commit: 0, ..scene.append_of(lie.clone()) };
+            scene.lie(Statement::Raft { message, boot: scene.boot, newcomers: Newcomers::new() });
+            scene.hide_revocation(&mut lie);
+            scene.lie(entries(lie));
+        },
+        |scene| {
+            for entry in scene.truth_and_a_lie() {
+                scene.cluster.tell(scene.behind, |process, now| process.control.offer(now, &[entry]));
+            }
+        },
+        |scene| scene.give_snapshot(&scene.truth_and_a_lie()),
+    ];
+    for (number, lie) in lies.into_iter().enumerate() {
+        let mut scene = Scene::ready_for_forgery();
+        lie(&mut scene);
+        assert!(!scene.is_misled(scene.behind), "lie {number}");
+
+        scene.cluster.may_fork = false;
+        scene.cluster.cuts.clear();
+        scene.cluster.settle(LEASE * 2);
+        scene.cluster.create_disk(scene.behind, "later");
+        assert_eq!(scene.misled(), [], "lie {number}");
+    }
+}
+
+#[test]
+fn a_voter_whose_false_entries_hide_or_put_off_a_revocation_is_stopped_and_misleads_nobody() {
+    for (is_put_off, is_snapshot) in [(false, false), (true, false), (false, true)] {
+        let mut scene = Scene::ready_for_forgery();
+        let mut lie = scene.truth_and_a_lie();
+        let revocation = scene.hide_revocation(&mut lie);
+        if is_put_off {
+            let position = lie[lie.len() - 1].position.next();
+            lie.push(Arc::new(Entry { position, ..Entry::clone(&revocation) }));
+        }
+        if is_snapshot {
+            scene.give_snapshot(&lie);
+        } else {
+            scene.lie(entries(lie));
+        }
+        assert!(scene.is_misled(scene.behind));
+
+        scene.cluster.cuts.clear();
+        scene.cluster.run_for(LEASE);
+        assert_eq!(scene.cluster.hosts[scene.behind].exit, Some(Exit::Forked));
+        assert_eq!(scene.misled(), []);
+        scene.cluster.create_disk(scene.informed[0], "later");
+    }
+}
+
+/// The voter has heard nothing from the other node since the lie, and so has not noticed the fork itself.
+#[test]
+fn entries_that_a_misled_voter_pushes_are_not_installed() {
+    let mut scene = Scene::ready_for_forgery();
+    let mut lie = scene.truth_and_a_lie();
+    scene.hide_revocation(&mut lie);
+    scene.lie(entries(lie));
+    let (behind, informed) = (scene.behind, scene.informed[0]);
+    let (peer, after) = (scene.cluster.process(informed).peer, scene.cluster.position(informed));
+    scene.cluster.cuts.remove(&(behind, informed));
+
+    let request = Request::Pull { after };
+    scene.cluster.tell(behind, |process, now| process.control.receive(now, peer, request.into()));
+    scene.cluster.run_for(seconds(1));
+
+    assert_eq!(scene.misled(), [behind]);
+}
+
+/// The false entry comes before the revocation, so the voter's record of that is true.
+#[test]
+fn a_gateway_that_starts_gets_no_false_state_from_a_voter_that_was_misled_before_the_revocation() {
+    let mut scene = Scene::before_revocation();
+    scene.cluster.create_disk(scene.informed[0], "true");
+    scene.revoke();
+    scene.cluster.may_fork = true;
+    let mut lie = scene.missed_entries();
+    lie[0] = forged_entry(lie[0].position, lie[0].term);
+    scene.lie(entries(lie));
+
+    let gateway = scene.cluster.add_gateway();
+    scene.cluster.cuts.clear();
+    scene.cluster.cut_off(&[gateway]);
+    scene.cluster.cuts.retain(|&(from, to)| ![from, to].contains(&scene.behind));
+    scene.cluster.start([gateway]);
+    scene.cluster.run_for(seconds(2));
+
+    let is_misled = scene.is_misled(gateway);
+    expect_failure("a false state was passed on", || assert!(!is_misled, "a false state was passed on"));
+}
+
+#[test]
+fn a_voter_is_not_elected_for_an_empty_entry_that_a_revoked_node_put_after_its_revocation() {
+    let Scene { mut cluster, behind, .. } = lose_the_leader_after_an_empty_entry(seconds(1));
+    let end = cluster.now + seconds(3);
+    while cluster.now < end {
+        cluster.run_for(millis(1));
+        assert_ne!(cluster.process(behind).control.leader(), Some(cluster.id(behind)));
+    }
+    assert!(keeps_the_true_disk(cluster, behind));
+}
+
+#[test]
+fn an_empty_entry_of_a_revoked_node_does_not_replace_one_whose_leader_died_as_it_was_committed() {
+    let Scene { mut cluster, behind, .. } = lose_the_leader_after_an_empty_entry(Duration::ZERO);
+    cluster.run_for(seconds(3));
+    let is_kept = keeps_the_true_disk(cluster, behind);
+    expect_failure("a committed entry is lost", || assert!(is_kept, "a committed entry is lost"));
+}
+
+/// The leader dies `delay` after it has committed the true entry at that position. The misled voter is then back, and
+/// cannot fetch yet.
+fn lose_the_leader_after_an_empty_entry(delay: Duration) -> Scene {
+    let mut scene = Scene::before_revocation();
+    let Scene { ref mut cluster, behind, informed, liar, .. } = scene;
+    cluster.run_for(seconds(1));
+    cluster.power_off([liar]);
+    let leader = cluster.leader();
+    let follower = informed.into_iter().find(|&host| host != leader).unwrap();
+    let revoke = Command::Revoke { subject: format!("node/n{liar}"), through: 1 };
+    cluster.order(leader, Event::command(revoke, cluster.newest.position()), seconds(1)).unwrap();
+    let mut lie = scene.missed_entries();
+    let revocation = lie[lie.len() - 1].clone();
+    let (position, term) = (revocation.position.next(), revocation.term + 100);
+    lie.push(Arc::new(Entry { position, term, proposals: Vec::new() }));
+    scene.append(lie);
+
+    let cluster = &mut scene.cluster;
+    assert_eq!(cluster.position(behind), revocation.position, "the empty entry passed for committed");
+    cluster.create_disk(leader, "true");
+    cluster.run_for(delay);
+    cluster.power_off([leader]);
+    cluster.lose_frames_for(&[follower]);
+    cluster.run_for(seconds(3));
+    cluster.may_fork = true;
+    cluster.cuts.clear();
+    cluster.hosts[follower].loses_entries = true;
+    scene
+}
+
+fn keeps_the_true_disk(mut cluster: Cluster, behind: usize) -> bool {
+    for host in &mut cluster.hosts {
+        host.loses_entries = false;
+    }
+    cluster.create_disk(behind, "later");
+    cluster.process(behind).control.view().unwrap().disk_named("true").is_some()
+}
+
+/// The next leader commits it along with the empty entry that begins its term.
+#[test]
+fn a_revocation_that_was_not_committed_before_a_blackout_holds_up_no_leader() {
+    for seed in 0..40 {
+        let mut cluster = Cluster::new(seed, 3, 3, Tuning::default());
+        cluster.run_for(seconds(1));
+        let revoke = Command::Revoke { subject: "node/former".into(), through: 1 };
+        let event = Event::command(revoke, cluster.newest.position());
+        let leader = cluster.leader();
+        cluster.tell(leader, |process, now| process.control.propose(now, event));
+        cluster.run_for(Duration::from_micros(seed * 100));
+        cluster.tell(leader, |process, now| process.control.propose(now, creation("next")));
+        cluster.run_for(Duration::from_micros(seed * 50));
+        cluster.power_off(cluster.all());
+        cluster.run_for(seconds(1));
+
+        cluster.start(cluster.all());
+        cluster.settle(LEASE * 2);
+        cluster.create_disk(0, "later");
+    }
 }
 
 #[test]
@@ -219,18 +407,92 @@ impl Scene {
     /// Another host has replaced the liar.
     fn after_revocation() -> Self {
         let mut scene = Self::before_revocation();
-        let Self { cluster, liar, .. } = &mut scene;
+        scene.revoke();
+        scene
+    }
+
+    /// The same, and nothing more is being ordered.
+    fn ready_for_forgery() -> Self {
+        let mut scene = Self::after_revocation();
+        scene.cluster.run_for(seconds(1));
+        scene.cluster.may_fork = true;
+        scene
+    }
+
+    fn revoke(&mut self) {
+        let Self { cluster, liar, .. } = self;
         cluster.power_off([*liar]);
         cluster.hosts[*liar].serial = 2;
         cluster.start([*liar]);
         let subject = format!("node/n{liar}");
         cluster.wait(LEASE, "its first host is revoked", |cluster| cluster.newest.is_revoked(&subject, 1));
-        scene
     }
 
     fn lie(&mut self, lie: Statement) {
         let from = Peer::Node(self.cluster.id(self.liar));
-        self.cluster.tell(self.behind, |process, now| process.control.receive(now, from, lie.into()));
+        let mut message = Message::from(lie);
+        message.link_serial = Some(1);
+        self.cluster.tell(self.behind, |process, now| process.control.receive(now, from, message));
+    }
+
+    fn missed_entries(&self) -> Vec<Arc<Entry>> {
+        self.cluster.newest.entries_after(self.cluster.position(self.behind))
+    }
+
+    /// The false entry has the id that the next true one would have.
+    fn truth_and_a_lie(&self) -> Vec<Arc<Entry>> {
+        let mut entries = self.missed_entries();
+        let last = &entries[entries.len() - 1];
+        entries.push(forged_entry(last.position.next(), last.term));
+        entries
+    }
+
+    /// Empties the revocation and the true entries after it, which would revoke the liar too. Returns the revocation.
+    fn hide_revocation(&self, entries: &mut [Arc<Entry>]) -> Arc<Entry> {
+        let hidden = self.cluster.newest.last_revocation()..=self.cluster.newest.position();
+        let revocation = entries.iter().find(|entry| entry.position == *hidden.start()).unwrap().clone();
+        for entry in entries.iter_mut().filter(|entry| hidden.contains(&entry.position)) {
+            Arc::make_mut(entry).proposals.clear();
+        }
+        revocation
+    }
+
+    /// A leader's message that calls them all committed.
+    fn append_of(&self, entries: Vec<Arc<Entry>>) -> RaftMessage {
+        let (previous, last) = (self.last_entry(), entries[entries.len() - 1].clone());
+        RaftMessage {
+            index: previous.position.0,
+            log_term: previous.term,
+            commit: last.position.0,
+            entries,
+            ..raft(RaftKind::Append, last.term + 1)
+        }
+    }
+
+    fn append(&mut self, entries: Vec<Arc<Entry>>) {
+        let message = self.append_of(entries);
+        self.lie(Statement::Raft { message, boot: self.boot, newcomers: Newcomers::new() });
+    }
+
+    /// The snapshot that the entries would lead to.
+    fn give_snapshot(&mut self, entries: &[Arc<Entry>]) {
+        let mut state = self.cluster.process(self.behind).control.view().unwrap().state().clone();
+        for entry in entries {
+            state.apply(entry);
+        }
+        let (position, term) = (state.position(), entries[entries.len() - 1].term);
+        let bytes = postcard::to_stdvec(&Snapshot { state, term, ..Snapshot::blank() }).unwrap().into();
+        self.lie(Statement::Compacted { head: position });
+        self.lie(Statement::SnapshotChunk(SnapshotChunk { position, offset: 0, bytes, is_last: true }));
+    }
+
+    fn is_misled(&self, host: usize) -> bool {
+        let view = self.cluster.hosts[host].process.as_ref().and_then(|process| process.control.view());
+        view.is_some_and(|view| view.disk_named("forged").is_some())
+    }
+
+    fn misled(&self) -> Vec<usize> {
+        self.cluster.all().filter(|&host| self.is_misled(host)).collect()
     }
 
     fn last_boots(&self, hosts: impl IntoIterator<Item = usize>) -> Newcomers {
@@ -248,6 +510,10 @@ impl Scene {
         let head = last.position.next();
         Statement::Entries { entries: vec![forged_entry(head, last.term)], head }
     }
+}
+
+fn entries(entries: Vec<Arc<Entry>>) -> Statement {
+    Statement::Entries { head: entries[entries.len() - 1].position, entries }
 }
 
 fn forged_entry(position: Position, term: u64) -> Arc<Entry> {

@@ -43,6 +43,14 @@ impl Change<'_> {
     }
 
     pub(super) fn revoke(&mut self, subject: &str, through: u64) {
+        if !self.state.is_revoked(subject, through) {
+            self.state.credentials.node_revocations.record(self.state.position, subject, through);
+        }
+        self.revoke_unused(subject, through);
+    }
+
+    /// For credentials that nobody is known to hold, and that two histories therefore need not be compared for.
+    pub(super) fn revoke_unused(&mut self, subject: &str, through: u64) {
         if self.state.is_revoked(subject, through) {
             return;
         }

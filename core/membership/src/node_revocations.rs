@@ -1,0 +1,116 @@
+//! Which nodes a history has revoked, and where (in-order-log rule).
+//!
+//! A revoked node can write any entry, with a true entry's id, and give it to a process that has missed the
+//! revocation. But it cannot make that process record the revocation and listen on. So two processes compare these
+//! records before one takes entries from the other.
+
+use std::collections::BTreeMap;
+
+use imbl::{OrdMap, Vector};
+use paddock_types::{NodeId, Position};
+use ring::digest::{Context, SHA256};
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Entry, Event, State};
+
+const NODE_PREFIX: &str = "node/";
+
+/// Stands for all revocations of nodes up to some position. The default stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevocationDigest(Option<[u8; 16]>);
+
+/// Only the revocations are encoded. A forged snapshot could otherwise have the true digest, and spare its forger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<NodeRevocation>", into = "Vec<NodeRevocation>")]
+pub(crate) struct NodeRevocations {
+    /// Oldest first, each with the digest that ends in it.
+    history: Vector<(NodeRevocation, RevocationDigest)>,
+    /// For each node, the serial through which its credentials are revoked.
+    through: OrdMap<NodeId, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct NodeRevocation {
+    position: Position,
+    node: NodeId,
+    through: u64,
+}
+
+impl NodeRevocations {
+    /// Ignores a subject that is no node.
+    pub(crate) fn record(&mut self, position: Position, subject: &str, through: u64) {
+        if let Some(name) = subject.strip_prefix(NODE_PREFIX) {
+            self.push(NodeRevocation { position, node: NodeId::of(name), through });
+        }
+    }
+
+    fn push(&mut self, revocation: NodeRevocation) {
+        let NodeRevocation { position, node, through } = revocation;
+        let mut hash = Context::new(&SHA256);
+        hash.update(&self.history.back().and_then(|(_, digest)| digest.0).unwrap_or_default());
+        for number in [position.0, node.0.into(), through] {
+            hash.update(&number.to_le_bytes());
+        }
+        self.history.push_back((revocation, RevocationDigest(hash.finish().as_ref().first_chunk().copied())));
+        let highest = self.through.entry(node).or_default();
+        *highest = through.max(*highest);
+    }
+}
+
+impl From<Vec<NodeRevocation>> for NodeRevocations {
+    fn from(list: Vec<NodeRevocation>) -> Self {
+        let mut revocations = Self::default();
+        for revocation in list {
+            revocations.push(revocation);
+        }
+        revocations
+    }
+}
+
+impl From<NodeRevocations> for Vec<NodeRevocation> {
+    fn from(revocations: NodeRevocations) -> Self {
+        revocations.history.iter().map(|&(revocation, _)| revocation).collect()
+    }
+}
+
+impl State {
+    /// The nodes' revocations up to and including `position`.
+    pub fn revocations_at(&self, position: Position) -> RevocationDigest {
+        let mut history = self.credentials.node_revocations.history.iter();
+        history.rfind(|(it, _)| it.position <= position).map(|&(_, digest)| digest).unwrap_or_default()
+    }
+
+    pub fn has_revoked_any_node(&self) -> bool {
+        !self.credentials.node_revocations.history.is_empty()
+    }
+
+    /// Whether the node's credential with this serial is revoked.
+    pub fn has_revoked(&self, node: NodeId, serial: u64) -> bool {
+        self.credentials.node_revocations.through.get(&node).is_some_and(|&through| serial <= through)
+    }
+
+    /// The first position after this state's at which one of the entries may revoke a node. They may be rivals for
+    /// the same positions: no mix of them revokes a node any earlier.
+    pub fn first_possible_revocation<'a>(
+        &self,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) -> Option<Position> {
+        let mut newcomers = BTreeMap::new();
+        // A node that shows another credential revokes its former hosts.
+        let mut has_changed = |node, serial| {
+            let known = self.member(node).map(|member| member.serial);
+            serial != known.unwrap_or_else(|| *newcomers.entry(node).or_insert(serial))
+        };
+        let mut may_revoke = |event: &Event| match event {
+            Event::Command(Command::Revoke { subject, .. } | Command::RevokeAll { subject, .. }, _) => {
+                subject.starts_with(NODE_PREFIX)
+            }
+            &Event::Supersede { node, serial } => has_changed(node, serial),
+            Event::Arrive(arrival) => has_changed(NodeId::of(&arrival.name), arrival.serial),
+            _ => false,
+        };
+        let later = entries.into_iter().filter(|entry| entry.position > self.position);
+        let revoking = later.filter(|entry| entry.proposals.iter().any(|it| may_revoke(&it.event)));
+        revoking.map(|entry| entry.position).min()
+    }
+}
