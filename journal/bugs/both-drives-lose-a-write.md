@@ -25,6 +25,14 @@ The same answer is stale in the first. An error or a wait in both would make eve
 A gateway that survives has seen the watermarks, and could refuse its own guest. That [was built once](gateway-s-evidence-protects-too-little.md) and taken out: it protects no other host, move or transfer, and cannot bring the data back.
 Waiting for the third replica before each acknowledgement would only move the limit to three drives, and would stall writes during every reboot.
 
+### During a move
+
+Seed 300010799 of `second-losses`, at 81323db2, met the same limit with a third copy. A slot was moving from C to D, and D had been backfilled. A, B and C stored a write, and D refused it.
+A and B are a quorum of both the old and the new replicas, so the write was acknowledged. Both lost it unnoticed, and the slot was handed over before either had rejoined. C's copy was then no part of the slot.
+
+A last resync from C at each handover would have saved that run. We did not build it, since it promises nothing more: the write is acknowledged just the same if its message to C is lost, and that is run 1 above.
+It would also make each handover wait for the outgoing replica, which is often the one that is away. If only one of A and B loses the write, the other has it, and is a verifier.
+
 ## Cost
 
 That of the voters' notes. More rollbacks in a blackout are noticed, and a drive that is known to have lost data verifies no other. So its slots then wait for the operator,
@@ -32,5 +40,6 @@ even if it is the only one. Before, a single drive that lost only its last secon
 
 ## Test
 
-`right_although_both_drives_that_acknowledged_a_write_lose_it_unnoticed`, which is expected to fail. The simulator proves such runs from the drives, and counts them apart.
+`right_although_both_drives_that_acknowledged_a_write_lose_it_unnoticed` and `right_although_both_replicas_that_stay_lose_a_write_unnoticed_just_before_a_handover`, which are expected to fail.
+`right_although_one_replica_that_stays_loses_a_write_just_before_a_handover` passes. The simulator proves such runs from the drives, and counts them apart.
 `no_older_data_is_read_when_both_drives_lose_a_write_in_a_blackout_before_its_watermarks_are_logged` passes, and fails without the notes.

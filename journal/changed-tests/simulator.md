@@ -80,3 +80,13 @@ A second review, also by reading, finds both corrections justified, and each a l
 | --- | --- |
 | The trial beside a paused node | As strict wherever a majority was left. Elsewhere it does not ask whether the first failure was for want of one, so a stall with another cause passes if it does not recur. A voter that never recovers excuses nothing, since the wait for it fails. |
 | The record of erased versions | Wider than its row says. "No data anywhere" is tested for the older stamp alone. If a drive with the newer version's data is put back, the older stamp still excuses an error. That needs an accepted loss and no later write. Such stamps also count as lost blocks, so those runs skip the paused node's trial. |
+
+## After the long run at 81323db2
+
+No limit, timing, workload or seed changed. Each of these seeds makes the same run as before, up to the check that failed.
+
+| Check | Why it was wrong | What is as strict now |
+| --- | --- | --- |
+| The record of writes that both drives lost (300010799 of `second-losses`) | It looked for a last copy only at each rollback. Here an outgoing replica had one, and handed the slot over before either old drive had rejoined. | The drives are also read at a handover. A write counts as gone only if both replicas that stay have lost it, neither has rejoined since, and none of the three new ones has it or a later one. Both must then still rejoin unnoticed. One bad drive excuses nothing, nor does a handover after a rejoin. |
+| The right to `force-quorum`, and the trial beside a hung replica (300003898) | A wiped voter's loss was closed once its store was rebuilt, although it had not voted since. Another of the three voters then lost power, and the rule makes them wait. | The trial still runs. Its failure is excused, and the command allowed, only while no majority may vote and one of the waiting voters has never recovered since a fault took its log. A wiped voter that fails to recover beside a majority still fails the run. |
+| The record of lost verifiers (300026442) | One entry handed a slot to a verifier's successor and logged that successor's rejoin with an empty drive. The record noted the loss before the wait, and so never joined the two. | The pair is recorded if the successor rejoins in the step in which it inherits the role, and a fault has taken its data. The same two events in separate entries were always allowed. |
