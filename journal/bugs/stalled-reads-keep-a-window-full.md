@@ -14,15 +14,18 @@ So their repeats filled it again each time.
 
 A request that has been sent waits behind all that had begun by then. First tries still go oldest first, and no repeat waits behind requests that are later than its previous try.
 
+At first a new epoch made all of them first tries again. With 20 epochs a second, from an operator's commands, a write to a sound slot then did not end in ten seconds.
+So an operation that has had to repeat an unanswered request keeps that repeat's place in later epochs. It has the one place at all replicas, or its requests might never go out in the same epoch.
+A request that is still in transit or in a slow replica's queue is not repeated, so behind a slow link the oldest still go first.
+
 ## Cost
 
-None. Beside stalled reads a request is still slower, by a ping for each window of them. A new epoch makes them first tries again, so epochs that come faster than they can all be sent still hold it up.
-That was found by reading, and has no test. With the story below and 40 epochs from growing other disks, a tenth or a hundredth of a lease apart, the write still ended before the last epoch.
+None. Beside stalled reads a request is still slower, by a ping for each window of them.
 
 ## Test
 
-`reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_full`
+`reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_full` and `frequent_epochs_do_not_put_the_reads_that_wait_for_a_verifier_first_again`, each with a mutant.
 
 ## Attack
 
-By reading only, and nothing was found. Only the order of waking has changed, and every operation that waits is still woken.
+The first part was attacked by reading only, and nothing was found. Only the order of waking has changed, and every operation that waits is still woken.

@@ -23,6 +23,10 @@ use crate::{CallStatus, Need, WaitReason};
 #[derive(Debug)]
 pub(crate) struct QuorumCall {
     operation: OperationId,
+    /// The turn in which each replica is first asked.
+    first_turn: Turn,
+    /// See [`Self::turn_in_next_epoch`].
+    turn_in_next_epoch: Turn,
     epoch: Epoch,
     slot_id: SlotId,
     pub slot: Slot,
@@ -64,11 +68,13 @@ enum CallState {
 
 impl QuorumCall {
     /// `None` if the slot is gone, because what used it was removed.
-    pub(crate) fn new(cx: &Context, operation: OperationId, slot_id: SlotId) -> Option<Self> {
+    pub(crate) fn new(cx: &Context, (operation, turn): (OperationId, Turn), slot_id: SlotId) -> Option<Self> {
         let slot = cx.view.slot(slot_id)?;
 
         Some(Self {
             operation,
+            first_turn: turn,
+            turn_in_next_epoch: turn,
             epoch: cx.view.epoch(),
             slot_id,
             slot,
@@ -84,6 +90,13 @@ impl QuorumCall {
         self.slot_id
     }
 
+    /// An operation that has had to repeat an unanswered request stays behind those that had begun by then. Otherwise
+    /// each epoch would put the requests for a stalled slot first again. It has one turn at all replicas, since it needs
+    /// its answers in one epoch.
+    pub(crate) fn turn_in_next_epoch(&self) -> Turn {
+        self.turn_in_next_epoch
+    }
+
     /// Sends `node` the request, unless the node is absent, has answered, was asked too recently, or may
     /// still get or answer the previous request. Returns whether it sent one.
     pub(crate) fn ask(
@@ -93,8 +106,9 @@ impl QuorumCall {
         node: NodeId,
         ask: impl FnOnce() -> RequestBody,
     ) -> bool {
-        let operation = self.operation;
-        let entry = self.entry_mut(node);
+        let Self { operation, first_turn, .. } = *self;
+        let entry =
+            self.entries.iter_mut().find(|entry| entry.node == node).expect("only replicas are asked");
         let due = match entry.state {
             CallState::Unasked | CallState::Waiting => true,
             CallState::Asked { request, again_at } => {
@@ -108,7 +122,7 @@ impl QuorumCall {
         if !due || !cx.view.is_present(node) {
             return false;
         }
-        let turn = entry.next_turn.unwrap_or(Turn::first_of(operation));
+        let turn = entry.next_turn.unwrap_or(first_turn);
         if let CallState::Asked { request, again_at } = &mut entry.state {
             if let Some(until) = tracker.queued_until(cx, *request) {
                 *again_at = until;
@@ -118,6 +132,7 @@ impl QuorumCall {
                 tracker.wait_for(cx, node, (operation, turn));
                 return false;
             }
+            self.turn_in_next_epoch = self.turn_in_next_epoch.max(turn);
         }
         let Some(request) = tracker.send(cx, node, (operation, turn), ask()) else {
             entry.state = CallState::Waiting;

@@ -1,7 +1,9 @@
 //! A request that must wait for one slot holds up no request for another (promise 4).
 
+use std::time::Duration;
+
 use paddock_gateway::{IoError, Need, WaitReason};
-use paddock_membership::Command;
+use paddock_membership::{Command, Event};
 use paddock_placement::{Salts, slot_of};
 use paddock_sim::story::{
     Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Thread, Traffic,
@@ -82,10 +84,11 @@ fn reads_that_wait_for_a_verifier_do_not_fill_the_window_of_their_disk() {
     assert_eq!(cluster.read(guest, stalled), "tuesday");
 }
 
-#[test]
-fn reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_full() {
+/// The same, with so many reads that they fill the other replicas' windows many times over.
+fn with_windows_of_stalled_reads() -> (Scene, Vec<Pending>) {
     let sim = seven_nodes().tune(|tuning| tuning.gateway.window_bytes = 64 << 10);
-    let Scene { mut cluster, guest, stalled, sound, verifier } = after_a_blackout_during_a_reboot(sim);
+    let mut scene = after_a_blackout_during_a_reboot(sim);
+    let Scene { ref mut cluster, guest, stalled, verifier, .. } = scene;
     let blocks = (0..OBJECTS).map(|object| stalled.plus(object * OBJECT_BYTES / BLOCK_BYTES as u64));
     let blocks = Vec::from_iter(blocks.filter(|&block| cluster.replicas(block).contains(&verifier)));
     let mut reads = Vec::new();
@@ -93,10 +96,34 @@ fn reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_
         reads.extend((0..8).map(|number| cluster.begin_long_read(guest, block.plus(number * 8), 8)));
     }
     cluster.run_for(MOMENT);
+    (scene, reads)
+}
+
+#[test]
+fn reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_full() {
+    let (Scene { mut cluster, guest, sound, .. }, reads) = with_windows_of_stalled_reads();
 
     let write = cluster.begin_write(guest, sound, "tuesday");
     let has_ended = cluster.comes_within(cluster.lease() * 2, |cluster| cluster.has_ended(write));
     assert!(has_ended, "a write to a sound slot waits for the stalled ones");
+    assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
+}
+
+/// The leader leaves no gaps between an operator's commands about nodes.
+#[test]
+fn frequent_epochs_do_not_put_the_reads_that_wait_for_a_verifier_first_again() {
+    let (Scene { mut cluster, guest, sound, verifier, .. }, reads) = with_windows_of_stalled_reads();
+    let (node, leader, before) = (cluster.id(verifier), cluster.leader().unwrap(), cluster.state().epoch());
+    cluster.command(Command::PauseRecovery(true));
+
+    let write = cluster.begin_write(guest, sound, "tuesday");
+    for weight in [1, 2].into_iter().cycle().take(200) {
+        let command = Event::command(Command::SetWeight { node, weight }, cluster.state().position());
+        cluster.propose_as_node(leader, command);
+        cluster.run_for(Duration::from_millis(50));
+    }
+    assert!(cluster.state().epoch().0 > before.0 + 150);
+    assert!(cluster.has_ended(write), "a write to a sound slot waits for the stalled ones");
     assert!(reads.iter().all(|&read| !cluster.has_ended(read)));
 }
 
