@@ -35,7 +35,7 @@ All had rejoined after 200 s and caught up after 230 s, and the log had recorded
 A verified slot is recorded later: by up to two gaps, of 3 s each with 600 nodes. A rebuilt slot may wait for the report before it. No format changes.
 
 What remains is linear, but large: every process applies every copy's rejoin and verification, which takes it about 3 s with 40,000 disks. With 19 nodes to a core, that is most of the 400 s.
-The reports of backfills and of rebuilds without data are still repeated with changes every 2 s. They do not come from all nodes' slots at once.
+The reports of backfills and of rebuilds without data [piled up too](reports-of-backfills-pile-up.md), which is fixed.
 
 ## Test
 

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Event, Proposal};
+use paddock_membership::{Event, Intent, Proposal};
 use paddock_sim::story::{Cluster, Ending, HostId, Interception, Sim, Traffic};
+
+use crate::{monday, set_intent};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -52,6 +54,33 @@ fn reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still() {
     assert!(last < first * 3 / 2, "the node sent {first} bytes at first, and then {last}");
     cluster.lose(ordering);
     cluster.wait_until(|cluster| unverified(cluster) == 0);
+}
+
+/// The guest's writes keep raising the watermark of the incoming replica.
+#[test]
+fn reports_of_backfills_do_not_pile_up_while_the_log_stands_still() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(20));
+    let ([drained, ..], resyncs) = (cluster.replicas(block), cluster.intercept_all(Traffic::Resyncs));
+    set_intent(&mut cluster, drained, Intent::Drain);
+    cluster.wait_until(|cluster| cluster.incoming_replica(block).is_some());
+    let node = cluster.incoming_replica(block).unwrap();
+    assert!(!cluster.voters().contains(&node), "a voter sends no proposals while it knows of no leader");
+    cluster.run_for(5 * SECOND);
+    let ordering = cluster.intercept(Traffic::Events, &cluster.voters(), &cluster.voters());
+    cluster.release(resyncs);
+
+    let [_, second, .., last] = [(); 6].map(|()| {
+        let before = cluster.control_bytes(node);
+        for _ in 0..20 {
+            cluster.write(guest, block, "tuesday");
+            cluster.run_for(SECOND);
+        }
+        cluster.control_bytes(node) - before
+    });
+
+    assert!(last < second * 5 / 4, "the node sent {second} bytes at first, and then {last}");
+    cluster.lose(ordering);
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&drained));
 }
 
 #[test]
