@@ -1,22 +1,25 @@
-# Beside 64 lost blocks, the operator cannot accept a last copy that nobody can confirm
+# Beside 64 lost blocks, the operator could not accept a last copy that nobody can confirm
 
 ## How it showed
 
 By reading, and then in a story. Only a left-out replica had a block of a snapshot, and [no checksum was left to confirm it](unconfirmed-last-copy-is-destroyed.md). The 64 blocks before it were damaged on every replica.
-Its read waited, and `accept-loss` had nothing to accept. With 63 such blocks it covered the disk. The good copy is kept, and no answer is wrong.
+Its read waited, and `accept-loss` had nothing to accept. With 63 such blocks it covered the disk. The good copy was kept, and no answer was wrong.
 
 ## Cause
 
 The gateway's inspection finds the case from the replicas' answers, and waits. The state finds it from the nodes' lists of damaged blocks, which hold 64 each. Blocks that are lost for good keep their places there.
 
-## What was tried
+## Fix
 
-Nothing was built: it was found minutes before the code was frozen. The inspection could report the layer that it waits for in an event, so that the state need not infer it.
+A node whose list is full may have any block damaged. So `accept-loss` also covers a layer whose other replicas are all new and have full lists, while a trusted replica that is left out of it runs.
+
+Nothing is let in without the operator, who is shown the disks and snapshots, and their clients are cut off as before. A copy that a checksum refutes is still outranked.
 
 ## Cost
 
-None, since nothing has changed.
+While such a layer is being inspected, `accept-loss` may name a disk that has no such block, and cut off its clients needlessly. That takes both other replicas replaced since the snapshot, each with 64 damaged blocks.
+Status names only the blocks that are listed.
 
 ## Test
 
-The expected failure `the_operator_can_accept_a_copy_that_nobody_can_confirm_however_many_other_blocks_are_lost`.
+`the_operator_can_accept_a_copy_that_nobody_can_confirm_however_many_other_blocks_are_lost`, with a mutant.

@@ -30,4 +30,4 @@ No story makes a coalesce wait for this reason.
 
 ## Attack
 
-A story showed that [a full list of damaged blocks hides the case from the operator](full-damage-list-hides-an-unconfirmed-copy.md), which is open. The rest was only read, and nothing more was found.
+A story showed that [a full list of damaged blocks hides the case from the operator](full-damage-list-hides-an-unconfirmed-copy.md), which is fixed. The rest was only read, and nothing more was found.

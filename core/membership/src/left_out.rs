@@ -111,20 +111,38 @@ impl State {
         })
     }
 
+    /// The layers and slots that have such blocks, with their disks. They include those that only may have one, because
+    /// the other replicas' lists of damaged blocks are all full.
+    pub fn unconfirmed_copies(&self) -> impl Iterator<Item = (&Disk, LayerId, SlotId)> {
+        let listed = self.unconfirmed_blocks().map(|(disk, layer, block)| (disk, layer, block.object.slot));
+        let disks = self.background_jobs.iter().filter_map(|&disk| self.disk(disk));
+        let left_out = disks.flat_map(|disk| {
+            let layers = disk.history.left_out.iter();
+            layers.flat_map(move |(&layer, it)| it.replicas.keys().map(move |&slot| (disk, layer, slot)))
+        });
+        listed.chain(left_out.filter(|&(_, layer, slot)| self.has_no_checksum(layer, slot, |_| false)))
+    }
+
     fn is_unconfirmed(&self, layer: LayerId, block: BlockId) -> bool {
-        let slot = block.object.slot;
+        let (slot, lists_it) = (block.object.slot, |node| self.damage_on(node).contains(&block));
+        self.left_out(layer, slot).is_some_and(|node| !lists_it(node))
+            && self.chain(layer).any(|it| it == block.object.layer)
+            && self.has_no_checksum(layer, slot, lists_it)
+    }
+
+    /// Whether a replica is left out of the layer, and each other is new and may have a block's stamp alone. It may if it
+    /// `lists_it` as damaged, or can list no more.
+    fn has_no_checksum(&self, layer: LayerId, slot: SlotId, lists_it: impl Fn(NodeId) -> bool) -> bool {
         let Some(left_out) = self.left_out(layer, slot) else { return false };
-        let is_damaged_on = |node| self.damage_on(node).contains(&block);
+        let may_be_damaged = |node| lists_it(node) || self.damage_on(node).len() == BlockId::MAX_LISTED;
         let replicas = self.slots.nodes(slot).into_iter().flatten();
         let others = Vec::from_iter(replicas.filter(|&node| node != left_out && !self.is_out(node)));
         self.may_have_forged_data(layer, slot)
-            && self.chain(layer).any(|it| it == block.object.layer)
             && self.is_source(left_out, slot)
-            && !is_damaged_on(left_out)
             && !others.is_empty()
             && others
                 .into_iter()
-                .all(|node| is_damaged_on(node) && !self.has_reconciled_copy(node, layer, slot))
+                .all(|node| may_be_damaged(node) && !self.has_reconciled_copy(node, layer, slot))
     }
 
     /// Whether a replica that is left out may have the last data in the slot, because no other has more than stamps.

@@ -102,13 +102,12 @@ impl State {
             }
         }
         let mut lineages = state.lineages_in(&plan.lost_slots);
-        for (disk, layer, block) in state.unconfirmed_blocks().filter(|_| named.is_empty()) {
-            if plan.unconfirmed.insert((layer, block.object.slot)) {
+        for (disk, layer, slot) in state.unconfirmed_copies().filter(|_| named.is_empty()) {
+            if plan.unconfirmed.insert((layer, slot)) {
                 lineages.insert(disk.lineage);
-                let is_damaged = |&node: &NodeId| state.damage_on(node).contains(&block);
-                plan.given_up
-                    .extend(state.slots.nodes(block.object.slot).into_iter().flatten().filter(is_damaged));
-                numbers.extend([layer.0, block.object.slot.0.into()]);
+                let others = state.slots.nodes(slot).into_iter().flatten();
+                plan.given_up.extend(others.filter(|&node| Some(node) != state.left_out(layer, slot)));
+                numbers.extend([layer.0, slot.0.into()]);
             }
         }
         for disk in state.disks().filter(|_| !lineages.is_empty()) {

@@ -133,7 +133,7 @@ impl Step<'_> {
                         layers.any(|it| self.earlier.layer(it).is_some_and(|it| it.lineage == of.lineage))
                     };
                     self.earlier.disks_using(&slots).iter().any(|it| it.id == disk.id)
-                        || self.earlier.unconfirmed_blocks().any(|(of, ..)| shows(of))
+                        || self.earlier.unconfirmed_copies().any(|(of, ..)| shows(of))
                 }
                 Event::HoldsElapsed(ref holds) => holds.iter().any(|reading| {
                     claim.hold == Hold::Running(reading.since)

@@ -643,13 +643,13 @@ fn a_left_out_replica_s_good_copy_that_nobody_can_confirm_is_kept_for_the_operat
 #[test]
 fn the_operator_can_accept_a_copy_that_nobody_can_confirm_however_many_other_blocks_are_lost() {
     let listed = BlockId::MAX_LISTED as u64;
-    assert!(is_unconfirmed_copy_offered_behind(listed - 1));
-    let is_offered = is_unconfirmed_copy_offered_behind(listed);
-    expect_failure("there is nothing to accept", || assert!(is_offered, "there is nothing to accept"));
+    for count in [listed - 1, listed, 2 * listed] {
+        accept_unconfirmed_copy_behind(count);
+    }
 }
 
-/// Whether `accept-loss` covers such a copy, if this many blocks before it are damaged on every replica.
-fn is_unconfirmed_copy_offered_behind(count: u64) -> bool {
+/// This many blocks before that copy are damaged on every replica.
+fn accept_unconfirmed_copy_behind(count: u64) {
     let (mut cluster, guest, first) = monday(seven_nodes());
     let (lost, block) = (Vec::from_iter((0..count).map(|index| first.plus(index))), first.plus(count));
     for &block in lost.iter().chain([&block]) {
@@ -684,7 +684,13 @@ fn is_unconfirmed_copy_offered_behind(count: u64) -> bool {
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
 
-    cluster.state().plan_loss(&[]).unwrap().disks == [block.disk]
+    let plan = cluster.state().plan_loss(&[]).unwrap();
+    assert_eq!(plan.disks, [block.disk], "there is nothing to accept");
+    cluster.command(plan.command());
+    finish_transfers(&mut cluster);
+    let guest = cluster.take_over(guest.gateway, block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    assert!(cluster.state().plan_loss(&[]).unwrap().is_empty());
 }
 
 /// No reader can have seen other data, since the block had no good copy when it was reconciled.
