@@ -19,3 +19,8 @@ On a replica that is slower than the other two, that pruning holds up its slot f
 ## Test
 
 *store* `a_block_that_is_copied_and_pruned_shows_in_one_of_its_layers_all_the_time`
+
+## Attack
+
+Nothing was found. `an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coalesce_interleave` shuffles the copies and repeated prunings of up to three steps with an overwrite and the device's work, and then cuts the power.
+It passes its 200 seeds, and fails without the fix. By reading: a replica builds a listing's page from all layers at one instant, no snapshot names a source without its destination, and the end of a commit retries a pruning that waits.

@@ -21,3 +21,8 @@ The note takes about 1 KB. A voter that knows of more than 32 such boots keeps n
 
 `a_voter_that_keeps_its_note_does_not_forget_a_copy_s_boot_by_being_wiped`, `a_host_does_not_vote_beside_a_forced_replacement_although_a_voter_restarts_with_its_note_and_an_old_drive`
 and `a_voter_s_note_has_all_of_its_newcomers_or_is_empty`.
+
+## Attack
+
+Nothing was found. `a_note_keeps_a_copy_s_boot_through_any_number_of_wipes` starts the voter with its note 28 times beside the original, with an empty and an old drive in turn, and kills it after 1 ms to 8 s.
+No leader is elected, and without the fix the history forks. By reading: a kill between the file's write and the note's, a boot that is forgotten because the log has it, and a note that is emptied for being too long.

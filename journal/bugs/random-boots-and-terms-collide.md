@@ -23,3 +23,8 @@ A boot takes seven more bytes in a message or a frame, and a term four more. The
 ## Test
 
 `two_copies_of_one_drive_do_not_share_a_boot_however_alike_their_sessions_are` and `two_forced_histories_do_not_pass_for_one_although_their_sessions_differ_in_only_one_of_forty_bits`.
+
+## Attack
+
+By reading only, and nothing was found. Both kinds of process draw all 64 bits of their session at random. The largest skip leaves half of its era for elections. No term reaches JSON or a metric, where it could be rounded.
+A founder that is killed between its first term and its first entry may begin the same term in two later starts. But that takes a revert with its memory, which is [a known issue](voter-reverted-with-its-memory.md).

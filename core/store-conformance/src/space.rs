@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use fastrand::Rng;
 use paddock_store_api::{BlockStore, Done, FileSystemSpace, MemoryDevice, Op, OpError, Requester};
 use paddock_types::Content::{Data, Zero};
 use paddock_types::{BlockRange, Blocks, Epoch, GatewayId, LayerId, Peer, ReserveAccess, SlotId, Time};
@@ -10,6 +11,7 @@ use paddock_types::{BlockRange, Blocks, Epoch, GatewayId, LayerId, Peer, Reserve
 use crate::Engine;
 use crate::bench::{Bench, MIB, settings, version, write};
 use crate::model::{build, object};
+use crate::seeds::for_each_seed;
 
 fn attempt_for<E: Engine>(bench: &mut Bench<E>, gateway: &str, op: Op) -> Result<Done, OpError> {
     bench.store.submit_for(Requester::Gateway(Peer::Gateway(GatewayId::of(gateway))), 0, op);
@@ -212,6 +214,35 @@ pub(crate) fn a_block_that_is_copied_and_pruned_shows_in_one_of_its_layers_all_t
         }
     }
     assert_eq!(listed(&bench), [into]);
+}
+
+/// The steps of a coalesce, a guest's overwrite and the device's work interleave at random, until the power fails.
+pub(crate) fn an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coalesce_interleave<E: Engine>() {
+    for_each_seed(200, |seed| {
+        let mut random = Rng::with_seed(seed);
+        let mut bench = Bench::<E>::on(MemoryDevice::new(seed), settings::<E>(64 * MIB));
+        let (source, into, steps) = (object(0, 1, 0), object(0, 0, 0), [0..1, 1..3, 500..564]);
+        let mut ops = vec![write(into, 0..2, version(2, if random.bool() { Data } else { Zero }))];
+        for step in &steps[..random.usize(1..=steps.len())] {
+            bench.apply(write(source, step.clone(), version(1, Data)));
+            let prune =
+                Op::Prune { object: source, range: BlockRange::new(step.start, step.end), into: into.layer };
+            ops.extend([write(into, step.clone(), version(1, Data)), prune.clone(), prune]);
+        }
+        random.shuffle(&mut ops);
+        let is_listed = |bench: &Bench<E>| bench.store.objects(into..=source).next().is_some();
+
+        for op in ops {
+            bench.store.submit(0, op);
+            assert!(is_listed(&bench), "a listing would miss the object");
+            for _ in 0..random.usize(..3) {
+                bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+                assert!(is_listed(&bench), "a listing would miss the object");
+            }
+        }
+        bench.lose_power();
+        assert!(is_listed(&bench), "the object is lost");
+    });
 }
 
 pub(crate) fn a_store_is_full_before_its_file_system_is_and_grows_again_with_it<E: Engine>() {

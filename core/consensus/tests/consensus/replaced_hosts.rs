@@ -148,6 +148,34 @@ fn a_voter_that_keeps_its_note_does_not_forget_a_copy_s_boot_by_being_wiped() {
     assert_eq!(cluster.quorum_status(1).leader, None);
 }
 
+/// The same, but each process that starts with the note is killed and wiped in turn, ever later.
+#[test]
+fn a_note_keeps_a_copy_s_boot_through_any_number_of_wipes() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    cluster.kill(cluster.all());
+    let original = (cluster.hosts[2].file.clone(), cluster.hosts[2].note.take());
+    let old_drive = cluster.hosts[1].file.clone();
+    cluster.start(cluster.all());
+    cluster.wait(seconds(3), "the copy votes", |cluster| cluster.hosts[2].note.is_some());
+    cluster.kill([1]);
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0, 2]);
+    cluster.run_for(seconds(1));
+
+    (cluster.hosts[2].file, cluster.hosts[2].note) = original;
+    cluster.start([2]);
+    for power in 0..14 {
+        for file in [Vec::new(), old_drive.clone()] {
+            cluster.hosts[1].file = file;
+            cluster.start([1]);
+            cluster.run_for(millis(1 << power));
+            assert_eq!(cluster.quorum_status(1).leader, None);
+            cluster.kill([1]);
+        }
+    }
+}
+
 /// Voter 1 knows of the copy's boot, from its survey or from the log, but the original cannot reach voter 1.
 #[test]
 fn a_voter_grants_no_lease_beside_a_copy_of_its_drive() {
