@@ -12,10 +12,11 @@ An incoming replica takes nothing from an [excluded](../exclusions.md) one that 
 
 No fix was built. The backfill could store the damaged stamp first, and ask the outgoing replica last. But it would then learn too late that this drive only fails to read the block, and the handover would delete bytes that may come back.
 
-Two more designs were worked through on paper, and not built:
+Three more designs were worked through on paper, and not built:
 
 - *Empty the slot again if that last pass finds the copy unreadable.* But the other replicas' repairs usually read it first. Both sides then have the same damaged stamp, the digests agree, and the pass asks nothing.
 - *Wait only for the stamps that the others have shown as damaged.* That is safe, but the backfill must remember them all. A gateway can write any number, so a bound on the list brings the wait back for the very gateway that causes it.
+- *Read the ruled-out blocks without storing them, and wait only if one is unreadable.* The good copy could be fetched only in a later pass. A drive that fails in between would lose it, so this trades data for the wait.
 
 ## Cost
 
