@@ -66,7 +66,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The simulator](simulator.md) | What did it find, and where was it wrong? |
 | [Guests that reconnect](reconnecting-guests.md) | Why did a million seeds miss that a reconnecting guest could overwrite its successor? |
 | [Seeds that nobody had run](fresh-seeds.md) | Was the simulator clean, or only used up? |
-| [The mutants that survive](mutants.md) | Do the stories still catch the broken code that they were written for? |
+| [The mutants that survived](mutants.md) | Do the stories still catch the broken code that they were written for? |
 | [The simulator's earlier samples](earlier-samples.md) | How many seeds failed at each earlier commit? |
 | [Stalls after the faults had stopped](stalls-after-faults.md) | Why did some fresh seeds never finish? |
 | [Seeds on which the simulator was wrong](wrong-checks.md) | Which checks failed a sound cluster, and what replaced them? |

@@ -1,19 +1,41 @@
-# The mutants that survive
+# The mutants that survived
 
-At 954372a8, 291 of [the 355 mutants](../docs/simulator.md#mutants) were applied one at a time, in the test profile, and each one's own story was run. No seeds were run.
-279 were caught. One, `corrupt_copy_undone_after_drive_rollback`, no longer compiles. The stories of these eleven passed although the code was broken:
+[The mutants](../docs/simulator.md#mutants) were applied one at a time, in the test profile, and each one's own story was run. No seeds were run.
+Of 355, 291 were tried at 954372a8, and the other 64 at 81323db2, whose cores are the same. Sixteen survived, and one no longer compiled. **All of those are caught now.**
+None showed a bug, and no mechanism was deleted.
 
-- `check_precedes_record_of_departure`
-- `coalesce_prunes_nothing`, which `a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken` does catch
-- `discard_fails_without_overflow_area`
-- `heartbeat_not_hastened`
-- `new_link_served_at_once`
-- `one_gateway_fills_the_store`
-- `reads_overtake_admitted_writes`
-- `reverted_process_keeps_running`
-- `survey_teaches_no_newcomer`
-- `unclean_read_skips_incoming_replica`
-- `voters_keep_only_the_latest_watermark`
+## A later fix guarded the story's case a second time
 
-So those stories no longer show what they were written for. Either a later fix guards the same case a second time, or it has changed the run so that the case no longer comes about.
-We have not found out which, for any of them. Each needs a new staging, or its mechanism deleted if that has become needless.
+Each of these now has a story in which only the broken mechanism stands in the way.
+
+| Mutant | The second guard | What only the mechanism itself guards |
+| --- | --- | --- |
+| `new_link_served_at_once` | A read also waits for a heartbeat after the entry that gave its gateway the disk. | The writer reads its own write, after others' writes have made up for the revert. |
+| `heartbeat_not_hastened` | That wait hastens a heartbeat too. | A new link while the log stands still. |
+| `reverted_process_keeps_running` | A process stops when the log shows a successor. | It hears nothing of the log. |
+| `voters_keep_only_the_latest_watermark` | The next process compares its predecessor's trail. | A loss of power takes the trail. |
+| `survey_teaches_no_newcomer` | A voter adopts the boots in the replies once it has recovered. | The replaced host's reply must not count before then. The voter would lose an entry that it committed with the new host. |
+| `check_precedes_record_of_departure` | The voters log no exclusion before they have heard of the record. | We found no wrong answer that only the replica's wait prevents, so the story asks the replica itself. `exclusion_precedes_record_of_departure` removes both guards. |
+| `hang_ups_release_a_claim` | A connection that has outlived a newer one that broke counts as broken. | The guest closed the newer one itself. `hang_ups_on_all_connections_release_a_claim` removes both guards. |
+| `coalesce_prunes_nothing` | A store lends space for eight steps. | A coalesce of more steps than that. |
+| `discard_fails_without_overflow_area` | The first write after a snapshot waits for the store's record. | A later discard, in an object that has no table yet. |
+| `last_close_keeps_disk` | A gateway notices that the client's process has ended. | The process goes on. |
+
+## The story no longer reached its case
+
+| Mutant | Why | Now |
+| --- | --- | --- |
+| `reads_overtake_admitted_writes` | A simulated node whose drive hangs sends no heartbeat, and so serves no new link. | The drive is only slow. |
+| `one_gateway_fills_the_store` | The same. | The links are in use before the drive hangs. |
+| `lease_renewed_after_report` | The race depends on how the voters' heartbeats lie to the node's, which the story left to chance. | A second story sets that. |
+| `disk_changes_worker` | The only two connections that wrote shared a worker even so. | A third one writes. |
+| `hang_up_proves_stop` | No closed link enters the voter-recovery rule any more. | It still ends a rejoining voter's wait for watermarks, and a new story shows that. |
+
+## The mutant no longer fitted
+
+- `unclean_read_skips_incoming_replica` broke a function that no longer decides about restamps, and now breaks the one that does. Its old edit is kept as `transfer_skips_incoming_replica`, with a new story.
+- `corrupt_copy_undone_after_drive_rollback` called a function that is gone.
+
+## What is left
+
+The tests check only that each mutant's text is found and that its story exists. They do not notice a mutant that survives or no longer compiles. Only `cargo sim-mutants` does.

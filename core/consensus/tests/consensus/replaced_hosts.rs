@@ -417,6 +417,38 @@ fn a_voter_with_an_old_drive_does_not_recover_on_the_word_of_a_host_that_has_bee
     }
 }
 
+/// Voter 1 and the newcomer commit an entry that voter 0 misses. Voter 1 then returns with an older drive, and the first
+/// host answers its survey. Only voter 0's reply shows that this answer must not count.
+#[test]
+fn a_replaced_host_does_not_vouch_for_a_voter_that_has_lost_what_it_committed_with_the_new_host() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(seed, 3, 3, Tuning::default());
+        cluster.run_for(seconds(1));
+        cluster.kill([2]);
+        let mut swap_hosts = new_host_for(2);
+        swap_hosts(&mut cluster);
+        cluster.power_off([0, 1]);
+        let old_file = cluster.hosts[1].file.clone();
+        cluster.start(cluster.all());
+        cluster.run_for(seconds(3));
+        let seen = cluster.quorum_status(0).running.clone();
+        cluster.cut_off(&[0]);
+        for voter in cluster.all() {
+            cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone(), None));
+        }
+        cluster.create_disk(1, "committed");
+        cluster.power_off([1, 2]);
+        cluster.run_for(seconds(1));
+
+        swap_hosts(&mut cluster);
+        cluster.hosts[1].file = old_file;
+        cluster.cuts = [(0, 2), (2, 0)].into();
+        cluster.start([2, 1]);
+        cluster.run_for(LEASE * 2);
+        assert_eq!(cluster.quorum_status(1).leader, None, "seed {seed}");
+    }
+}
+
 /// Voter 2 answers the newcomer's survey, and recovers with an older drive before anything is committed. Voter 3 is
 /// never reached.
 #[test]

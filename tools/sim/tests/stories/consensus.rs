@@ -2,7 +2,7 @@
 
 use paddock_consensus::VoterState;
 use paddock_membership::{Command, Intent, MemberState};
-use paddock_sim::story::{Ending, Sim, Thread, Traffic};
+use paddock_sim::story::{Cluster, Ending, HostId, Sim, Thread, Traffic};
 use paddock_wire::Refusal;
 
 use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
@@ -68,11 +68,36 @@ fn a_cut_off_node_stops_answering_before_it_is_reported_gone() {
 /// Each voter misses the node for just over a lease, and the first hears it again before the second's grant ends.
 #[test]
 fn voters_that_miss_a_node_in_turn_do_not_report_it_gone_while_its_lease_runs() {
+    miss_a_node_in_turn(|_, _| {});
+}
+
+/// A voter reports silence with its own next heartbeat. Just over half an interval after the node's is the earliest
+/// that it can, which brings the two reports close enough to be added up.
+#[test]
+fn voters_that_miss_a_node_in_turn_do_not_report_it_gone_although_they_report_as_early_as_they_can() {
+    miss_a_node_in_turn(|cluster, node| {
+        let interval = cluster.lease() / 8;
+        for voter in cluster.nodes() {
+            cluster.pause(voter, &[Thread::Liveness]);
+        }
+        cluster.run_for(interval);
+        cluster.resume(node);
+        cluster.run_for(interval * 5 / 8);
+        for voter in cluster.nodes_but(&[node]) {
+            cluster.resume(voter);
+        }
+        cluster.run_for(cluster.lease());
+    });
+}
+
+/// `prepare` is given the node, and may shift the voters' heartbeats against each other.
+fn miss_a_node_in_turn(prepare: fn(&mut Cluster, HostId)) {
     for (head_start, extra) in (1..=4).flat_map(|intervals| (0..12).map(move |extra| (intervals, extra))) {
         let (mut cluster, ..) = monday(Sim::new());
         cluster.run_for(cluster.lease() * 2);
         let (node, interval) = (cluster.leader().unwrap(), cluster.lease() / 8);
         let [first, second] = cluster.nodes_but(&[node])[..] else { unreachable!() };
+        prepare(&mut cluster, node);
         let to_first = cluster.intercept(Traffic::Heartbeats, &[node], &[first]);
         cluster.run_for(interval * head_start);
         let to_second = cluster.intercept(Traffic::Heartbeats, &[node], &[second]);

@@ -5,7 +5,7 @@ use paddock_membership::{Access, BlockId, Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BYTES};
 
-use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent};
+use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 #[test]
 fn a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
@@ -129,6 +129,28 @@ fn a_coalesce_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
     remove_snapshot(&mut cluster, block);
     assert!(!cluster.comes_within(minutes(1), |cluster| has_no_background_jobs(cluster, block)));
     cluster.start(sound);
+    cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_coalesce_gives_up_no_block_while_an_incoming_replica_may_have_it() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    take_snapshot(&mut cluster, block);
+    cluster.write(guest, block, "tuesday");
+    cluster.command(Command::Snapshot { disk: block.disk, name: "later".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@later").is_some());
+    cluster.settle();
+    let moving = begin_move(&mut cluster, block);
+    cluster.wait_for_copy(moving.incoming_replica, block, "tuesday");
+    let replicas = cluster.replicas(block);
+    corrupt(&mut cluster, &replicas, block, |_| {});
+    assert_eq!(cluster.copy_on(moving.incoming_replica, block), Some("tuesday"));
+
+    let silence = cluster.intercept(Traffic::Io, &cluster.nodes(), &[moving.incoming_replica]);
+    remove_snapshot(&mut cluster, block);
+    assert!(!cluster.comes_within(minutes(1), |cluster| !cluster.disk(block).history.is_coalescing()));
+    cluster.lose(silence);
     cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
     assert_eq!(cluster.read(guest, block), "tuesday");
 }

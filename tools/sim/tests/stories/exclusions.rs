@@ -5,7 +5,7 @@ use paddock_known_issue::expect_failure;
 use paddock_membership::{Code, Command, Event, History, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Traffic};
 use paddock_types::{BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectIndex};
-use paddock_wire::{FencingToken, RequestBody};
+use paddock_wire::{FencingToken, Refusal, ReplyBody, RequestBody};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
@@ -655,6 +655,23 @@ fn an_exclusion_outlasts_a_blackout_that_follows_it_at_once() {
     }
     cluster.settle();
     assert_eq!(cluster.copy_on(lucky, block), Some("monday"));
+}
+
+/// The voters refuse such an exclusion too, so only the replica's answer shows whether it does its own part.
+#[test]
+fn a_replica_that_cannot_record_a_departure_answers_no_consistency_check() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [full, _, absent] = cluster.replicas(block);
+    cluster.exhaust_drive(full);
+    cluster.stop(absent, Ending::Goodbye);
+    cluster.run_for(MOMENT);
+    let token = FencingToken { disk: block.disk, generation: cluster.disk(block).generation };
+    let check = RequestBody::ObjectDigests { token, slot: cluster.slot_id(block), from: ObjectIndex(0) };
+    assert_eq!(cluster.ask_as(guest.gateway, full, check.clone()), ReplyBody::Refused(Refusal::NotReady));
+
+    cluster.free_drive(full);
+    cluster.run_for(cluster.lease());
+    assert!(!matches!(cluster.ask_as(guest.gateway, full, check), ReplyBody::Refused(_)));
 }
 
 /// Its drive would pass for an old one after a loss of power.

@@ -4,6 +4,7 @@ use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
@@ -392,12 +393,28 @@ fn writes_that_wait_for_space_on_every_replica_do_not_keep_reads_out_of_the_wind
     assert_eq!(writes.map(|write| cluster.finish(write)), [Ok(""); 4]);
 }
 
+/// The first write after a snapshot waits until the stores have recorded that.
 #[test]
 fn a_discard_over_a_snapshot_waits_for_space_when_the_overflow_area_is_used_up() {
+    discard_over_a_snapshot_without_an_overflow_area(|_, _, _| {});
+}
+
+/// This one reaches the stores, which have no space for its object's table.
+#[test]
+fn a_discard_after_a_write_to_another_object_waits_for_space_when_the_overflow_area_is_used_up() {
+    discard_over_a_snapshot_without_an_overflow_area(|cluster, guest, block| {
+        cluster.command(Command::GrowDisk { disk: block.disk, size: 2 * OBJECT_BYTES });
+        cluster.run_for(MOMENT);
+        cluster.write(guest, block.plus(OBJECT_BLOCKS.into()), "wednesday");
+    });
+}
+
+fn discard_over_a_snapshot_without_an_overflow_area(after_the_snapshot: fn(&mut Cluster, Guest, Block)) {
     let (mut cluster, guest, block) = monday(Sim::new());
     cluster.write(guest, block.plus(1), "tuesday");
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    after_the_snapshot(&mut cluster, guest, block);
     cluster.settle();
     let replicas = cluster.replicas(block);
     for node in replicas {

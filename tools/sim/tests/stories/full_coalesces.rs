@@ -4,7 +4,7 @@ use paddock_gateway::{IoError, Tuning, WaitReason};
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
-use paddock_types::BLOCK_BYTES;
+use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
 
 use crate::full_cluster::{SMALL_BYTES, fill};
 use crate::layers::take_snapshot;
@@ -49,6 +49,33 @@ fn removing_a_snapshot_frees_its_space_in_a_full_cluster() {
     cluster.run_for(minutes(1));
     let write = cluster.begin_write(guest, refused, "wednesday");
     assert_eq!(cluster.finish(write), Ok(""), "the removal freed nothing");
+}
+
+/// Each block takes a step of its own, so there are more steps than a store lends space for.
+#[test]
+fn removing_a_snapshot_frees_its_space_in_a_full_cluster_whose_blocks_are_scattered() {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk_of("web-1", 8 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), block);
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.settle();
+    }
+    let mut blocks = (0..).map(|number| block.plus(number * 64));
+    for block in blocks.clone().take(20) {
+        cluster.write(guest, block, "monday");
+    }
+    take_snapshot(&mut cluster, block, "daily");
+    cluster.settle();
+    let is_refused = |&block: &Block| {
+        let write = cluster.begin_write(guest, block, "tuesday");
+        cluster.finish(write) == Err(IoError::NoSpace)
+    };
+    let refused = blocks.find(is_refused).unwrap();
+
+    remove_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.is_coalescing());
+    cluster.write(guest, refused, "wednesday");
 }
 
 #[test]

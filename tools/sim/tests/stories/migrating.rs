@@ -534,6 +534,19 @@ fn a_source_that_opens_the_disk_anew_takes_it_from_a_destination_only_after_its_
     }
 }
 
+/// The guest has closed its newer connection itself, so only the hang-up on the older one shows that it will be back.
+#[test]
+fn a_source_keeps_its_disk_although_its_gateway_has_hung_up_on_the_connection_that_it_kept() {
+    let (mut cluster, older, block) = monday(Sim::new());
+    open_at_destination(&mut cluster, block);
+    let newer = cluster.reconnect(older, "web-1").unwrap();
+    cluster.write(newer, block, "tuesday");
+    cluster.disconnect(newer);
+    let overwrite = cluster.begin_write(older, block, "wednesday");
+    assert!(cluster.stalls(overwrite) || cluster.finish(overwrite).is_err());
+    assert!(cluster.disk(block).ownership.owner().is_some(), "the running guest's disk was released");
+}
+
 #[test]
 fn a_source_keeps_its_disk_although_its_gateway_has_hung_up_on_all_its_connections() {
     let (mut cluster, older, block) = monday(Sim::new());

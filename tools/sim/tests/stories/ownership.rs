@@ -185,16 +185,19 @@ fn a_guest_does_not_reconnect_to_another_disk_of_the_same_name() {
     assert!(matches!(restart_and_reconnect(&mut cluster, guest), Err(OpenError::ClientBarred { .. })));
 }
 
+/// That holds whether or not the client's process ends too.
 #[test]
 fn closing_the_last_client_releases_a_disk_and_bars_nobody() {
-    let (mut cluster, first, block) = monday(Sim::new());
-    let second = cluster.open(first.gateway, block);
-    cluster.close(first);
-    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::InUse { .. })));
-    cluster.close(second);
-    let elsewhere = cluster.open(cluster.gateway(2), block);
-    cluster.close(elsewhere);
-    cluster.open(first.gateway, block);
+    for close in [Cluster::close, Cluster::disconnect] {
+        let (mut cluster, first, block) = monday(Sim::new());
+        let second = cluster.open(first.gateway, block);
+        close(&mut cluster, first);
+        assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::InUse { .. })));
+        close(&mut cluster, second);
+        let elsewhere = cluster.open(cluster.gateway(2), block);
+        close(&mut cluster, elsewhere);
+        cluster.open(first.gateway, block);
+    }
 }
 
 #[test]

@@ -100,6 +100,30 @@ fn a_replica_answers_a_new_generation_only_after_the_old_ones_writes_are_durable
     assert_eq!(cluster.read_from(&[slow, quick], new, block), first);
 }
 
+/// A node whose drive hangs sends no heartbeat, and so answers no new gateway at all. This drive is only slow, and gets
+/// the write just before its node hears of the take-over.
+#[test]
+fn a_read_of_a_new_generation_does_not_overtake_a_write_that_a_slow_drive_has_yet_to_store() {
+    let (mut cluster, old, block) = monday(seven_nodes().drive_delay(MOMENT / 30));
+    let [slow, quick, _] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[slow]));
+    let write = cluster.intercept(Traffic::Io, &[old.gateway], &[slow]);
+    let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[slow]);
+    cluster.begin_write(old, block, "tuesday");
+    cluster.wait_until(|cluster| cluster.has_intercepted(write));
+    let new = cluster.take_over(cluster.gateway(2), block);
+    let answer = cluster.intercept(Traffic::Io, &[slow], &[old.gateway]);
+    cluster.release(write);
+    cluster.run_for(MOMENT / 1000);
+    assert!(!cluster.has_intercepted(answer), "the write is over already");
+    cluster.release(entries);
+
+    let first = cluster.read(new, block);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read_from(&[slow, quick], new, block), first);
+}
+
 #[test]
 fn a_write_during_a_move_waits_for_two_of_the_new_replicas_too() {
     let (mut cluster, guest, block) = monday(seven_nodes());

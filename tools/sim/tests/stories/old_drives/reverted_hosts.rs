@@ -2,7 +2,8 @@
 
 use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Thread, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Thread, Traffic};
+use paddock_wire::RequestBody;
 
 use super::is_trusted;
 use super::proofs::awaits;
@@ -79,15 +80,21 @@ fn a_gateway_takes_no_answer_from_a_reverted_node_that_has_not_found_out_yet() {
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
+/// The log shows that the process has had a successor. Without the log, the answers to its heartbeats must tell it.
 #[test]
 fn a_voter_that_is_reverted_to_before_a_restart_stops_rather_than_vote_with_what_it_has_forgotten() {
-    let (mut cluster, _, _, [reverted, _]) = revert_a_replica(|cluster, node| {
-        cluster.run_for(cluster.lease() / 2);
-        cluster.stop(node, Ending::Kill);
-        cluster.start(node);
-    });
-    assert!(cluster.voters().contains(&reverted));
-    assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
+    for hears_the_log in [true, false] {
+        let (mut cluster, _, _, [reverted, _]) = revert_a_replica(|cluster, node| {
+            cluster.run_for(cluster.lease() / 2);
+            cluster.stop(node, Ending::Kill);
+            cluster.start(node);
+        });
+        if !hears_the_log {
+            cluster.intercept(Traffic::Events, &cluster.everyone(), &[reverted]);
+        }
+        assert!(cluster.voters().contains(&reverted));
+        assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
+    }
 }
 
 /// The host has sent heartbeats since the write, but its first one after the revert is lost.
@@ -99,6 +106,31 @@ fn right_although_a_host_is_reverted_with_its_memory() {
     awaits(&mut cluster, block, |cluster| cluster.resume(partner));
 }
 
+/// The writer reads its own write, so no entry comes between the two. Nor does it see the watermark fall, since
+/// another gateway's writes have made up for the revert. Only its link, which is younger than the snapshot, is new.
+#[test]
+fn right_although_a_reverted_host_that_has_made_up_for_its_commits_is_asked_by_the_writer() {
+    let [(mut cluster, [other, writer], [elsewhere, block]), (earlier, ..)] = [(); 2].map(|()| {
+        let (mut cluster, other, elsewhere) = monday(Sim::new());
+        let block = cluster.create_disk("web-2");
+        let writer = cluster.open(cluster.gateway(2), block);
+        cluster.run_for(cluster.lease() * 2);
+        (cluster, [other, writer], [elsewhere, block])
+    });
+    let [reverted, partner, behind] = cluster.replicas(block);
+    cluster.intercept(Traffic::Resyncs, &[behind], &cluster.everyone());
+    cluster.write_to(&[reverted, partner], writer, block, "tuesday");
+    cluster.run_for(cluster.lease() / 8);
+    cluster.pause(partner, &[Thread::Data]);
+    cluster.revert(reverted, earlier);
+    make_up_for_the_revert(&mut cluster, other, elsewhere, reverted);
+
+    let read = cluster.begin_read(writer, block);
+    cluster.run_for(MOMENT);
+    cluster.resume(partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
 #[test]
 fn the_first_request_of_a_link_waits_for_a_round_trip_to_the_voters_and_not_for_the_next_heartbeat() {
     let (mut cluster, guest, block) = monday(seven_nodes());
@@ -106,6 +138,16 @@ fn the_first_request_of_a_link_waits_for_a_round_trip_to_the_voters_and_not_for_
     let guest = cluster.take_over(cluster.gateway(2), block);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.comes_within(cluster.lease() / 200, |cluster| cluster.has_ended(read)));
+}
+
+/// Above, the entry that gave the gateway its disk hastens a heartbeat too. Here only the link is new.
+#[test]
+fn a_new_link_hastens_a_heartbeat_although_the_log_has_not_changed() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    cluster.run_for(cluster.lease() * 2);
+    let asked = cluster.age();
+    assert!(cluster.ask_as(cluster.gateway(2), cluster.replicas(block)[0], RequestBody::Ping).is_done());
+    assert!(cluster.age() - asked < cluster.lease() / 200);
 }
 
 /// The voters have logged the watermark that the node has forgotten, and it sends no heartbeat.
@@ -131,6 +173,16 @@ fn right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_wr
 /// Its note went back with it, and proves the drive. Only the voters can tell.
 #[test]
 fn a_reverted_node_that_is_killed_before_it_finds_out_is_not_trusted() {
+    end_a_reverted_node_before_it_finds_out(Ending::Kill);
+}
+
+/// No trail is left to compare, so the highest watermark that the voters have heard is the only evidence.
+#[test]
+fn a_reverted_node_that_loses_power_before_it_finds_out_is_not_trusted() {
+    end_a_reverted_node_before_it_finds_out(Ending::PowerLoss);
+}
+
+fn end_a_reverted_node_before_it_finds_out(ending: Ending) {
     let (mut cluster, _, block, [reverted, partner]) =
         revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 8));
     // The voters' latest heartbeats then show the older watermark.
@@ -138,7 +190,7 @@ fn a_reverted_node_that_is_killed_before_it_finds_out_is_not_trusted() {
     let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[reverted]);
     cluster.run_for(cluster.lease() / 4);
     assert!(cluster.control(reverted).is_some());
-    cluster.stop(reverted, Ending::Kill);
+    cluster.stop(reverted, ending);
     cluster.lose(answers);
     cluster.lose(entries);
     cluster.start(reverted);
