@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use paddock_store_api::{BlockStore, Device, Done, Identity, MemoryDevice, Op, OpenError, Requester};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{
-    BlockRange, DriveProof, Epoch, GatewayId, HistoryMark, LayerId, Losses, NodeId, ObjectIndex, Peer,
-    Position, SlotId, StoreId, Time,
+    BLOCK_BYTES, BlockRange, Blocks, DriveProof, Epoch, GatewayId, HistoryMark, LayerId, Losses, NodeId,
+    ObjectIndex, Peer, Position, ReserveAccess, SlotId, StoreId, Time,
 };
 
 use crate::Engine;
@@ -146,6 +146,12 @@ pub(crate) fn a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it<E: E
     assert_eq!(bench.read(object, BlockRange::new(0, 2)), Ok(expected));
     bench.lose_power();
     assert_ne!(bench.digests(SlotId(0)), sound, "a resync will see the difference");
+
+    let damaged = bench.digests(SlotId(0));
+    let other = Blocks::uniform(FIRST, version(1, Data), vec![7; BLOCK_BYTES].into());
+    bench.apply(Op::Write { object, blocks: other, reserve_access: ReserveAccess::Ordinary });
+    bench.apply(write(object, 0..1, version(1, Zero)));
+    assert_eq!(bench.digests(SlotId(0)), damaged, "other data has taken the stamp's place");
 
     bench.apply(write(object, 0..1, version(1, Data)));
     assert_eq!(bench.digests(SlotId(0)), sound);

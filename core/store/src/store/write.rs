@@ -230,7 +230,8 @@ impl Store {
         for ((block, version), entry) in
             range.iter().zip(blocks.versions()).zip(self.contents.entries(old, range))
         {
-            if version > entry.version {
+            let data = blocks.data.get(data_at..data_at + BLOCK_BYTES).filter(|_| version.has_data());
+            if version > entry.version && !self.is_other_data((object, block), entry, version, data) {
                 // Safe where a torn write harms nothing, and no checkpoint or replay will write over it.
                 let in_place = self.is_large(blocks.data.len())
                     && version.has_data()
@@ -244,6 +245,20 @@ impl Store {
             run.in_place &= self.is_large(run.range.bytes());
         }
         plan
+    }
+
+    /// Whether the entry's checksum shows that a copy with its stamp is not what was stored here. To repair the block from
+    /// that would hide the difference from a reconciliation, although the old data may be on its way to another replica.
+    /// A space reservation has no `data`, and so shows nothing.
+    fn is_other_data(
+        &self,
+        (object, block): (ObjectId, u16),
+        entry: Entry,
+        version: Version,
+        data: Option<&[u8]>,
+    ) -> bool {
+        let differs = |data| !entry.matches(self.contents.block_key, object, block, data);
+        entry.has_bytes() && entry.version.stamp == version.stamp && data.map_or(!version.has_data(), differs)
     }
 
     fn is_large(&self, bytes: usize) -> bool {

@@ -843,6 +843,105 @@ fn other_data_that_a_drive_fails_to_read_during_the_reconciliation_does_not_show
     }
 }
 
+/// Each replica's drive is sound, fails to read the block, or has corrupted it. The first has other data, or zeroes.
+#[test]
+fn no_mix_of_unreadable_and_corrupt_copies_lets_the_replicas_of_a_snapshot_differ() {
+    for (faults, is_zero) in (0..27).flat_map(|faults| [(faults, false), (faults, true)]) {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let replicas = cluster.replicas(block);
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        cluster.write_to(&replicas[1..], guest, block, "tuesday");
+        let mut version = cluster.version_at(replicas[1], block);
+        if is_zero {
+            version.content = Content::Zero;
+        }
+        let forgery = Forgery { version, ..cluster.forgery(block, "forged") };
+        assert!(cluster.forge(guest.gateway, replicas[0], forgery).is_done());
+        let repairs = cluster.intercept_all(Traffic::ResyncData);
+        cluster.lose(resyncs);
+        let reconciliation = hold_transfers(&mut cluster);
+        let layer = take_snapshot(&mut cluster, block, "daily");
+        // Zeroes have no bytes that could be damaged.
+        let faulty = replicas.into_iter().zip([faults % 3, faults / 3 % 3, faults / 9]).skip(is_zero.into());
+        for (node, _) in faulty.clone() {
+            restart(&mut cluster, node);
+        }
+        for (node, fault) in faulty {
+            match fault {
+                1 => cluster.fail_reads_of(node, block),
+                2 => cluster.corrupt_block_unnoticed(node, block),
+                _ => {}
+            }
+        }
+        cluster.release(reconciliation);
+        cluster.run_for(cluster.lease() * 2);
+
+        for node in replicas {
+            cluster.restore_reads(node);
+            cluster.scrub(node);
+        }
+        cluster.run_for(cluster.lease());
+        cluster.lose(repairs);
+        finish_transfers(&mut cluster);
+        cluster.run_for(minutes(1));
+        let copies = replicas.map(|node| cluster.layer_at(node, layer, block));
+        assert_eq!(copies, [copies[0]; 3], "faults {faults}, zeroes: {is_zero}");
+    }
+}
+
+#[test]
+fn other_data_that_is_on_its_way_to_a_replica_is_not_hidden_by_a_repair_of_its_source() {
+    reconcile_while_other_data_is_on_its_way(|cluster, [source, _], block| {
+        cluster.fail_reads_of(source, block)
+    });
+}
+
+#[test]
+fn other_data_that_is_on_its_way_to_a_replica_is_not_hidden_by_the_lack_of_a_good_copy() {
+    reconcile_while_other_data_is_on_its_way(|cluster, [source, other], block| {
+        cluster.corrupt_block_unnoticed(source, block);
+        cluster.fail_reads_of(other, block);
+    });
+}
+
+/// Two replicas have different data under one stamp. Their drives `fail` while the third is fetching the first one's.
+fn reconcile_while_other_data_is_on_its_way(fail: impl Fn(&mut Cluster, [HostId; 2], Block)) {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let replicas @ [source, other, behind] = cluster.replicas(block);
+    let resyncs = cluster.intercept(Traffic::Resyncs, &[behind], &[source, other]);
+    for (node, word) in [(source, "forged"), (other, "tuesday")] {
+        assert!(cluster.forge(guest.gateway, node, cluster.forgery(block, word)).is_done());
+    }
+    let reconciliation = hold_transfers(&mut cluster);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    for node in [source, other] {
+        restart(&mut cluster, node);
+    }
+    cluster.stop(behind, Ending::Goodbye);
+    let second_source = cluster.intercept(Traffic::Resyncs, &[other], &[behind]);
+    let fetched = cluster.intercept(Traffic::ResyncData, &[source], &[behind]);
+    cluster.lose(resyncs);
+    cluster.start(behind);
+    cluster.wait_until(|cluster| cluster.has_intercepted(fetched));
+    let later = cluster.intercept(Traffic::Resyncs, &[source], &[behind]);
+    fail(&mut cluster, [source, other], block);
+    cluster.scrub(source);
+    cluster.run_for(cluster.lease());
+
+    cluster.release(reconciliation);
+    cluster.run_for(cluster.lease());
+    cluster.restore_reads(other);
+    cluster.scrub(other);
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    cluster.release(fetched);
+    cluster.run_for(MOMENT);
+    cluster.release(later);
+    cluster.release(second_source);
+    cluster.run_for(minutes(2));
+    let copies = replicas.map(|node| cluster.layer_at(node, layer, block).1);
+    assert_eq!(copies, [copies[0]; 3]);
+}
+
 /// Forces a quorum whose log ends before a reconciliation that has left a replica out, and opens the clone again.
 fn give_up_reconciliation(is_read_before: bool) -> Scene {
     let (mut cluster, guest, block) = monday(seven_nodes());

@@ -1,0 +1,34 @@
+# A repair hid other data from a reconciliation, and the snapshot then read two ways
+
+## How it showed
+
+By reading, and then in a story. A gateway gave two replicas different data under one stamp, and the third neither. The third fetched the first one's copy, and that answer was slow.
+Meanwhile the first drive failed to read the block, and was repaired from the second. The reconciliation found two equal copies. Then the answer arrived, and the replicas differed for good.
+
+They did so too if the first copy was corrupted instead, and the second drive failed to read its own until the reconciliation was over.
+
+## Cause
+
+A good copy replaced a damaged one with the same stamp, whatever its data. So data could vanish from every replica that a comparison hears, and yet come back.
+And a single unreadable copy was not waited for, since no other seemed to be left from which it could differ.
+
+## Fix
+
+A store keeps the checksum of a block that it has found damaged. Under that stamp it now takes only data that matches, and no zeroes.
+
+So whichever replica first got some data keeps its checksum until a higher stamp replaces it. A comparison [checks that one](unreadable-copy-escapes-comparison.md), and outranks all copies if it differs.
+A drive loses a checksum in no other way but with a rejoin or a handover. Those make an epoch, and no resync stores an answer of an earlier one.
+
+If no good copy is left to check, a reconciliation now waits for even one unreadable copy.
+
+A move is not covered in one case, which was only read. Both copies must be corrupt, while each is on its way to another replica: one to the third, and one to the incoming one.
+
+## Cost
+
+One more checksum for each block that is repaired. If a gateway has given the replicas different data, a damaged copy of it is repaired only once an overwrite or a comparison has outranked it. No honest gateway does that.
+
+While a block has no good copy and one drive fails to read its own, other hosts wait for that snapshot and the disk's later ones, until the drive reads it or is replaced. That took two such drives before.
+
+## Test
+
+*sim* `other_data_that_is_on_its_way_to_a_replica_is_not_hidden_by_a_repair_of_its_source` and `other_data_that_is_on_its_way_to_a_replica_is_not_hidden_by_the_lack_of_a_good_copy`, each with a mutant; *store* `a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it`.
