@@ -30,3 +30,11 @@ That wait, during which the coalesce makes a pass every second. A disk has one c
 
 `a_coalesce_frees_what_it_can_and_waits_for_a_second_copy_while_one_replica_is_away_and_another_is_too_full`, which takes both ways out of the wait, and
 `a_coalesce_does_not_end_without_an_absent_replica_while_another_is_too_full_to_catch_up_on_other_layers`, with a mutant.
+
+## Attack
+
+By someone who had not written the fix. Nothing was found.
+
+- By reading: a listing only says which objects to look at. Each block is still read from a quorum, pruned only once its copy is on a write quorum, and only by a replica that has the copy itself. A partial page of any slot keeps its whole pass from ending the coalesce, and no other transfer gets one.
+- After the partial passes, the drive of either running replica was wiped. Every block was read back, and the audit of the copies passed: `a_coalesce_that_has_pruned_on_a_partial_listing_loses_nothing_with_the_drive_of_either_running_replica`.
+- The cost is more than it seems: each pass reads again all the data that it cannot copy, four steps at a time.

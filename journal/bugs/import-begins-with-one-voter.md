@@ -20,3 +20,7 @@ An import in a cluster's first moment waits for the voters, as a creation does.
 ## Test
 
 `no_import_begins_while_the_founder_is_the_only_voter`, which fails without the fix.
+
+## Attack
+
+By reading only, and nothing was found. The only other command that makes a disk is a clone. The two lists that still name a creation without an import are about voiding commands, where leaving it out is the safe side.

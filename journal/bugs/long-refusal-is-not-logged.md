@@ -20,3 +20,8 @@ The refusal of a large wave no longer names all its nodes.
 ## Test
 
 `a_large_wave_that_was_refused_is_not_reserved_by_a_late_copy_of_that_request`, which fails without the fix.
+
+## Attack
+
+By reading only, and nothing was found. A refusal has no other field that a request can lengthen. The cut respects characters, and leaves the code alone, by which `maintenance begin` and `roll` decide whether to try again.
+The cost is a little wider than stated: any refusal that is logged loses the end of a text of over 512 bytes.

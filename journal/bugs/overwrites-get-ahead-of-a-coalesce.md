@@ -19,7 +19,7 @@ No answer can change. The write has sent no data, and keeps its lock like [any w
 ## What remains
 
 After 20 s the write still fails. The source must be reconciled before the coalesce begins, at 96 MiB a second, and both can wait for a fault to end. So a large layer can take hours, and a guest that has got a sixty-fourth of a node ahead can still get `ENOSPC`.
-An overwrite also fails at once if a flattening has put the coalesce off, or if the same request adds a new block.
+An overwrite also fails at once if a flattening has put the coalesce off, or if it begins [while a snapshot is pending](waiting-overwrites-starve-a-snapshot.md). A request that adds a new block fails too.
 
 Waiting without a bound is safe, but trades an error in a cluster that refuses new blocks anyway for a hang: the write holds up reads of its blocks, and its disk's snapshots and switch-over.
 Two cures without a wait were worked out on paper, and each risks a wrong answer. Say that the block's old version is in the source on A and B, and that C missed it.
@@ -33,10 +33,18 @@ Having the coalesce copy the refused blocks first was not built. It would shorte
 
 ## Cost
 
-A new refusal in the data protocol. An overwrite that fails in the end does so 20 s later. For that long it holds up reads of its blocks, its disk's snapshot and switch-over, and a guest whose queue such writes fill.
+A new refusal in the data protocol. An overwrite that fails in the end does so 20 s later. For that long it holds up reads of its blocks, its disk's snapshot and switch-over, the reads at a migration's destination, and a guest whose queue such writes fill.
 The reads must wait: one that passed the write of a dead connection would see the block change afterwards, with no write in between.
 
 ## Test
 
 `an_overwrite_that_is_ahead_of_a_coalesce_waits_for_it_and_is_not_overtaken`, with a mutant, and for the bound `a_coalesce_that_is_held_up_keeps_overlapping_overwrites_and_their_reads_for_only_one_wait`.
 `a_full_cluster_takes_any_number_of_overwrites_ahead_of_a_coalesce` holds the coalesce up for good, and is expected to fail.
+
+## Attack
+
+By someone who had not written the fix. The stories are in `waiting_overwrites.rs`.
+
+- **A stream of such writes [kept a snapshot from being taken](waiting-overwrites-starve-a-snapshot.md),** for far longer than one wait. That is fixed.
+- No write landed late or was overtaken: after its `ENOSPC`, after its connection had ended in any of three ways, after a take-over that its gateway had not heard of, or after a destination had read, with or without its source's knowledge.
+- By reading: only a refused reservation leads to the wait, so no data has been sent. A read's repair takes the new refusal for an ordinary one, and a resync never meets it. A new generation starts the 20 s again.

@@ -12,3 +12,12 @@
 - **The story that is no longer expected to fail** keeps its steps and its assertion, and now also runs with a wiped replica. Stricter.
 - **The accepted wait** was weaker than its proof allows. The two runs cannot be told apart, so a block that the full replica lacks must wait, and with it the reconciliation's end, which the story asserts.
   But the proof says nothing of a block that both running replicas have, and a read of that waits too. That part is an expected failure and a known issue again: `another_host_reads_a_block_that_a_full_replica_has_while_a_third_is_away`.
+
+## The simulator and the overwrite that waits
+
+Reviewed by someone who did not write the changes. Neither followed a failed test.
+
+| Change | Verdict |
+| --- | --- |
+| `FullUntilPruned` counts as a refusal by a full store. | As strict. A store gives it only where it gave `Full` before, and the simulator still asks the store whether it is full. So the same errors are excused. |
+| Seeded runs wait two leases for a coalesce. | No limit has changed. It is a new timer, scaled like the others so that a run reaches its end. The stories use the real 20 s. |

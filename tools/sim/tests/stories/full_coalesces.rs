@@ -12,7 +12,7 @@ use crate::{minutes, monday, seven_nodes};
 
 /// Three stores of 64 blocks are full. A snapshot has the first 30 blocks, and the guest has since written those from
 /// `first` on. Also returns the block that was refused.
-fn full_after_a_snapshot(first: u64) -> (Cluster, Guest, Block, Block) {
+pub(crate) fn full_after_a_snapshot(first: u64) -> (Cluster, Guest, Block, Block) {
     let (mut cluster, guest, block) = monday(Sim::new());
     for node in cluster.nodes() {
         cluster.set_capacity(node, SMALL_BYTES);
@@ -253,11 +253,25 @@ fn many_coalesces_at_once_end_with_three_copies_although_over_half_of_the_reserv
 #[test]
 fn a_coalesce_frees_what_it_can_and_waits_for_a_second_copy_while_one_replica_is_away_and_another_is_too_full()
  {
-    coalesce_beside_a_full_replica(|cluster, away, _| cluster.start(away));
-    coalesce_beside_a_full_replica(|cluster, _, full| cluster.set_capacity(full, 64 << 20));
+    coalesce_beside_a_full_replica(|cluster, [away, ..]| cluster.start(away));
+    coalesce_beside_a_full_replica(|cluster, [.., full]| cluster.set_capacity(full, 64 << 20));
 }
 
-fn coalesce_beside_a_full_replica(way_out: impl Fn(&mut Cluster, HostId, HostId)) {
+#[test]
+fn a_coalesce_that_has_pruned_on_a_partial_listing_loses_nothing_with_the_drive_of_either_running_replica() {
+    for lost in [1, 2] {
+        coalesce_beside_a_full_replica(|cluster, replicas @ [away, _, full]| {
+            cluster.wipe(replicas[lost]);
+            cluster.start(away);
+            cluster.start(replicas[lost]);
+            cluster.run_for(minutes(1));
+            cluster.set_capacity(full, 64 << 20);
+        });
+    }
+}
+
+/// `way_out` is given the replica that is away, the one that has everything, and the full one.
+fn coalesce_beside_a_full_replica(way_out: impl Fn(&mut Cluster, [HostId; 3])) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [away, running, full] = cluster.replicas(block);
     let into = take_snapshot(&mut cluster, block, "daily");
@@ -277,10 +291,12 @@ fn coalesce_beside_a_full_replica(way_out: impl Fn(&mut Cluster, HostId, HostId)
     assert!(!cluster.comes_within(minutes(1), has_ended), "a block is left on one drive");
     assert_eq!(cluster.layer_at(running, into, block).1, "tuesday", "the overwritten block is not freed");
 
-    way_out(&mut cluster, away, full);
+    way_out(&mut cluster, [away, running, full]);
     cluster.wait_until(has_ended);
     cluster.audit();
-    assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
+    for number in 0..=100 {
+        assert_eq!(cluster.read(guest, block.plus(number)), "tuesday");
+    }
 }
 
 /// The full replica may lack an object that it has acknowledged, and that only the absent one could list.

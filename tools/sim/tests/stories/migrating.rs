@@ -13,27 +13,27 @@ use crate::ownership::monday_over_tcp;
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 /// Names the second gateway as the destination, and opens the disk there.
-fn open_at_destination(cluster: &mut Cluster, block: Block) -> Guest {
+pub(crate) fn open_at_destination(cluster: &mut Cluster, block: Block) -> Guest {
     let gateway = cluster.gateway(2);
     cluster.command(Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(gateway)) });
     cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
     cluster.open(gateway, block)
 }
 
-fn cut_off(cluster: &mut Cluster, guest: Guest) -> [Interception; 3] {
+pub(crate) fn cut_off(cluster: &mut Cluster, guest: Guest) -> [Interception; 3] {
     [Traffic::Io, Traffic::Events, Traffic::Heartbeats]
         .map(|traffic| cluster.intercept(traffic, &[guest.gateway], &cluster.nodes()))
 }
 
 /// Ends the cuts, and gives the gateway time to return. It sees none of the views in between.
-fn come_back(cluster: &mut Cluster, cuts: [Interception; 3]) {
+pub(crate) fn come_back(cluster: &mut Cluster, cuts: [Interception; 3]) {
     for cut in cuts {
         cluster.lose(cut);
     }
     cluster.run_for(cluster.lease() * 3);
 }
 
-fn cancel(cluster: &mut Cluster, block: Block) {
+pub(crate) fn cancel(cluster: &mut Cluster, block: Block) {
     cluster.command(Command::Migrate { disk: block.disk, to: None });
     cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_none());
 }
