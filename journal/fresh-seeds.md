@@ -333,3 +333,4 @@ None of 5,300 seeds from 220,000,000 on failed: 3,000 ordinary ones, 800 of `lat
 | 300010799 (`second-losses`) | A stale read | n1 and n2 acknowledged a write, and both drives went back to before it, unnoticed. The incoming n6 had refused it. The outgoing n3 had it, and handed the slot over four seconds before the two rejoined. | [The first limit of promise 7](bugs/both-drives-lose-a-write.md#during-a-move), which stays open. The simulator now proves this form from the drives, and counts the run apart. |
 | 300003898 | I/O waited beside a hung replica. | Of three voters, n3 was wiped, and n2 lost power before n3 could vote again. The voters rightly waited for `force-quorum`. | [The check was wrong](changed-tests/simulator.md#after-the-long-run-at-81323db2). With it mended, the seed passes at that commit. |
 | 300026442 | A disk never became clean. | n3 was unverified after a loss of power. Its verifier n2 handed the slot to n8, which had just been wiped. The slot rightly waited for `accept-loss`, and the simulated operator did not know that it might. | The same. |
+| 300034885 | I/O waited for a hung node. | [A read beneath an excluded replica's orphan write needs both other replicas](bugs/read-beneath-an-orphan-needs-both-others.md). | A bug. The check is right. |

@@ -3,7 +3,9 @@
 
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Code, Command, Event, History, Intent, MemberState};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Traffic};
+use paddock_sim::story::{
+    Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Thread, Traffic,
+};
 use paddock_types::{BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectIndex};
 use paddock_wire::{FencingToken, Refusal, ReplyBody, RequestBody};
 
@@ -265,6 +267,23 @@ fn an_excluded_orphan_write_does_not_hide_a_sealed_block_that_another_replica_ha
     cluster.release(late);
     cluster.release(lagging);
     assert_eq!(cluster.finish(read), Ok("sunday"));
+}
+
+#[test]
+fn a_read_beneath_an_excluded_orphan_write_does_not_wait_for_a_hung_replica() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [hung, _, lucky] = cluster.replicas(block);
+    snapshot(&mut cluster, block);
+    let new = take_over_without(lucky, &mut cluster, old, block);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    cluster.pause(hung, &[Thread::Data]);
+    cluster.start(lucky);
+
+    let read = cluster.begin_read(new, block);
+    let has_ended = cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read));
+    cluster.resume(hung);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+    expect_failure("two replicas are not enough", || assert!(has_ended, "two replicas are not enough"));
 }
 
 #[test]
