@@ -24,6 +24,8 @@ pub(crate) struct Context {
 /// The flag of every command that asks before it acts.
 #[derive(clap::Args)]
 pub(crate) struct Confirmation {
+    // Off by default, because the question is the last check before a command that can lose data. It lets such a
+    // command run unattended. Use it in scripts. The gain was not measured. No journal entry covers it.
     /// Do not ask for confirmation
     #[arg(long, short)]
     yes: bool,

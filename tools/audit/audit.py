@@ -181,6 +181,8 @@ def main():
 
     command = commands.add_parser("soak", parents=[common], help="random faults for long, watching for leaks")
     command.add_argument("--duration", type=seconds, default="1h", help="such as 90s, 5m or 1h")
+    # Off by default, because the soak then cuts no host off. It lets the soak run without nftables. Use it only on
+    # such a machine. The gain was not measured. No journal entry covers it.
     command.add_argument("--no-partitions", action="store_true", help="for a machine without nftables")
     command.set_defaults(action=run_soak)
     command = commands.add_parser("one", help="run one scenario, saying what it does, and keep its folder")

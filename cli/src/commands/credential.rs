@@ -77,6 +77,9 @@ pub(crate) enum Command {
         /// Only serials up to this one [default: all until now]
         #[arg(long, value_name = "SERIAL")]
         through: Option<u64>,
+        // Off by default, because a revocation of a mistyped name would report success and revoke nobody. It revokes
+        // a credential that the cluster has no record of. Use it once the name and the role are checked. The gain was
+        // not measured. See journal/bugs/revocation-of-nobody-reports-success.md.
         /// Even if the cluster does not know the subject
         #[arg(long)]
         force: bool,
@@ -96,6 +99,9 @@ pub(crate) enum Command {
         /// The cluster's signing key
         #[arg(long, default_value = "/etc/paddock/authority.pem", value_name = "FILE")]
         authority: PathBuf,
+        // Off by default, because a node that answers alone may be a revoked one that lies. It gains a credential
+        // while no other node answers. Use it only if that node is known to be honest. The gain was not measured. See
+        // journal/bugs/unused-credential-escapes-revocation.md.
         /// Believe a node that answers alone, for a subject that was once revoked
         #[arg(long)]
         force: bool,

@@ -53,6 +53,9 @@ first.")]
     #[command(after_help = "Example:\n  paddock disk detach web-1")]
     Detach {
         name: String,
+        // Off by default, because any hypervisor could then read the stopped VM's disk. It spares the next host a
+        // `disk attach`. Use it to stop managing this disk's access. The gain was not measured. See
+        // journal/attaching.md.
         /// Let any gateway open it instead, like a new disk
         #[arg(long)]
         to_anyone: bool,
@@ -97,6 +100,9 @@ first.")]
     /// Delete a disk, or a snapshot (NAME@SNAPSHOT), and free its space
     Remove {
         name: String,
+        // Off by default, because it deletes the disk of a VM that may still run. It spares the wait for the client
+        // or its hold to end. Use it if that VM is known to be gone or unwanted. The gain was not measured. See
+        // journal/bugs/idle-vm-lost-its-disk.md.
         /// Even if a client has it open, or may reconnect to it
         #[arg(long)]
         force: bool,

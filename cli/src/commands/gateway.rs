@@ -24,6 +24,9 @@ pub(crate) enum Command {
     #[command(after_help = "Example:\n  paddock gateway evict hv-17 --yes")]
     Evict {
         name: String,
+        // Off by default, because a command that arrives late would cut off a VM that has started since. It evicts a
+        // host that keeps a plain eviction out of date. Use it for a hostile or runaway host. The gain was not
+        // measured. See journal/bugs/gateway-keeps-its-eviction-out-of-date.md.
         /// Also take the disks that it opens after this command was given, for a host that keeps doing so
         #[arg(long)]
         force: bool,
@@ -37,6 +40,9 @@ pub(crate) enum Command {
         /// Only this disk
         #[arg(long)]
         disk: Option<String>,
+        // Off by default, because a replaced VM that still runs would overwrite its successor's data. It lets in a
+        // new VM at a barred address or behind a barred proxy. Use it once the old VM is known to have ended. The
+        // gain was not measured. See journal/bugs/replaced-guest-writes-over-tcp-or-a-proxy.md.
         /// Also let in the processes and addresses that lost those disks; an old VM among them would write again
         #[arg(long)]
         force: bool,

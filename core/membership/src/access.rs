@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Claim, Disk, State};
 
+// Restricted access is off by default, because opening a disk is all that one VM on one host needs. With it a broken
+// hypervisor cannot read other hosts' disks, and a second VM is refused before it starts. Attach disks wherever a
+// control plane places the VMs. The gain was not measured. See journal/attaching.md.
 /// The operator's setting for one disk, made with `paddock disk attach` and `detach`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {

@@ -52,6 +52,9 @@ pub struct Disk {
     pub unfinished: Option<Unfinished>,
 }
 
+// Off by default, because the scheduler already shields a quiet disk, and a limit holds a disk back even on an idle
+// cluster. It gains a fixed ceiling. Set one for a disk that must not take more than its share. The gain was not
+// measured. See journal/fairness.md.
 /// How fast a disk's gateway lets its requests start. By default there is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {

@@ -15,6 +15,9 @@ pub struct AdminConfig {
     pub credential: PathBuf,
     /// Some nodes, as `host:port`. Any one that has a quorum will do.
     pub nodes: Vec<String>,
+    // Off unless set, because it needs a file that the admin may write; `AdminConfig::new` sets it. With it commands
+    // work while all of `nodes` are down. Set it wherever that file can be written. The gain was not measured. See
+    // journal/admin-api.md.
     /// A file that caches the addresses of other nodes, which responses list. Relative to this file's folder.
     pub remember: Option<PathBuf>,
     /// Where gateways serve NBD, for the URIs that commands print.

@@ -26,6 +26,9 @@ pub struct Settings {
     /// The most threads that serve disks. By default half of the cores, and at most 8: each worker has its own
     /// links to the nodes, and fewer workers send fuller batches.
     pub workers: Option<NonZeroUsize>,
+    // Off by default, because the hang-up is an I/O error for a client that does not reconnect. It lets a running
+    // client use its disk's new size. Turn it on if all clients reconnect. The gain was not measured. See
+    // journal/vhost-user.md.
     /// Hang up on a client that cannot be told that its disk has grown, so that it reconnects and finds out.
     pub reconnect_on_growth: bool,
 }

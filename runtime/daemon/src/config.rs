@@ -17,8 +17,17 @@ pub struct Config {
     pub credential: PathBuf,
     #[serde(default)]
     pub contacts: Vec<SocketAddr>,
+    // Off unless set; `init` and `join` set it for a node on the default port. It gains metrics, and a node's web
+    // page. It is off because it answers anybody over plain HTTP. Set it where Prometheus scrapes this process. The
+    // gain was not measured. See journal/web-page.md.
     pub metrics: Option<SocketAddr>,
+    // Off by default, because a node uses its own address and the kernel's choice suits most gateways. It gains a
+    // fixed address for outgoing connections. Set it on a host with several, if a firewall or a route needs one of
+    // them. The gain was not measured. No journal entry covers it.
     pub source: Option<IpAddr>,
+    // Off by default, because a hold that is forgotten shows only months later, as a feature that is refused. It
+    // gains a way back from an upgrade. Set it on one node before the upgrade, and remove it afterwards. The gain was
+    // not measured. See journal/upgrades.md.
     pub hold_format: Option<Format>,
     pub node: Option<NodeConfig>,
     #[serde(default)]
@@ -35,8 +44,18 @@ pub struct NodeConfig {
     pub zone: Option<String>,
     #[serde(default = "NodeConfig::default_weight")]
     pub weight: u32,
+    // Off by default, because it takes a whole blank device, on which each object with any data takes 4 MiB: 1.5 MiB
+    // of scattered writes once filled three devices of 2 GiB. It gains a store with no file system under it. Set it
+    // for a drive of the node's own, if the disks are written densely. The gain in speed was not measured. See
+    // journal/installing.md and journal/bugs/small-writes-fill-a-whole-device.md.
     pub device: Option<PathBuf>,
+    // Off on every node but the first, because whoever steals the key can sign new credentials. It lets hosts join
+    // and renew through this node. Set it on a second, well guarded node if that must work while the first is down.
+    // The gain was not measured. See journal/security.md.
     pub authority: Option<PathBuf>,
+    // Off unless set, because it needs a private folder on a tmpfs; `init` and `join` set it. With it a node proves
+    // its drive after a crash of its process, which otherwise counts as a loss of power. Set it on every node. The
+    // gain was not measured. See journal/voter-recovery.md.
     pub notes: Option<PathBuf>,
 }
 

@@ -21,6 +21,9 @@ use crate::{Error, Findings, cores, interrupt, trace};
     after_help = "Examples:\n  paddock-bench compare\n  paddock-bench compare --quick --jobs write-peak,read-peak"
 )]
 pub(crate) struct Args {
+    // Off by default, because one short run gives no range and no comparison. It gains a first figure sooner; how
+    // much was not measured. Use it to try a change, and not for a figure to publish. journal/baseline.md has runs of
+    // it.
     /// Change the defaults to Paddock alone, small disks and one short run
     #[arg(long)]
     quick: bool,
@@ -40,6 +43,9 @@ pub(crate) struct Args {
     /// Storage nodes, in 3 zones
     #[arg(long, default_value_t = 6)]
     nodes: usize,
+    // Off by default, because it needs cores enough for every node to have its own. It shows what more cores gain a
+    // node: from one to four, 63% for large reads, 33% for large writes and nothing for small operations. Use it to
+    // measure that. See journal/data-threads.md.
     /// Confine each storage node to so many cores of its own
     #[arg(long, value_name = "N")]
     node_cores: Option<NonZeroUsize>,

@@ -20,6 +20,8 @@ pub(crate) struct Args {
     /// nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH, each a different disk
     #[arg(required = true, value_name = "URI")]
     uris: Vec<Uri>,
+    // Off by default, because the load destroys what the exports hold. It lets the load run unattended. Use it in
+    // scripts, on scratch disks. The gain was not measured. No journal entry covers it.
     /// Overwrite the exports without asking
     #[arg(long)]
     yes: bool,
@@ -32,6 +34,8 @@ pub(crate) struct Args {
     /// Touch only the first SIZE of each export
     #[arg(long, default_value = "256M", value_name = "SIZE", value_parser = parse_size)]
     span: u64,
+    // Off by default, because it takes a write of the whole span. With it reads measure data and not holes. Use it on
+    // disks that were never written. The gain was not measured. No journal entry covers it.
     /// Write the span once beforehand, so that reads find data
     #[arg(long)]
     fill: bool,

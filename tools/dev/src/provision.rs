@@ -37,6 +37,8 @@ pub struct Options {
     pub lease: Duration,
     /// The capacity of each node. Its files are sparse.
     pub capacity_bytes: u64,
+    // Off by default, because a new cluster should have the newest format. It lets one build stand for an older
+    // release. Set it in a test of an upgrade. The gain was not measured. See journal/one-format.md.
     /// Makes every process claim to understand no later format than this, as those of an older release would.
     #[serde(default)]
     pub hold_format: Option<Format>,

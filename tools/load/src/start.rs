@@ -12,6 +12,9 @@ pub struct Options {
     /// Requests in flight on one disk. The default, 16, is QEMU's.
     pub depth: usize,
     pub threads: usize,
+    // Off by default, so that a lost connection shows as an error. It keeps the load going through a restart of the
+    // server. Turn it on if gateways are stopped during the load. The gain was not measured. No journal entry
+    // explains the switch; journal/measuring.md covers how a repeated write is judged.
     /// After losing a connection, dial again and repeat what was unanswered, as QEMU does with
     /// `reconnect-delay`. Otherwise the disk drops out of this load with an error.
     pub reconnect: bool,
@@ -21,6 +24,9 @@ pub struct Options {
     /// Let a write be in flight together with other operations on its sectors. NBD itself does not require
     /// that each sector then behaves as an atomic register, but Paddock promises it.
     pub overlap: bool,
+    // Off by default, because Paddock makes every write durable anyway. It makes the comparison with a server that
+    // caches writes a fair one. Turn it on for such a server. The gain was not measured. No journal entry explains
+    // the switch.
     /// Set FUA on writes, for servers that do not make every write durable.
     pub force_unit_access: bool,
 }

@@ -19,6 +19,8 @@ pub struct Args {
     /// nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH, each a different disk
     #[arg(required = true, value_name = "URI")]
     pub uris: Vec<Uri>,
+    // Off by default, because the load destroys what the exports hold. It lets the load run unattended. Use it in
+    // scripts, on scratch disks. The gain was not measured. No journal entry covers it.
     /// Overwrite the exports without asking
     #[arg(long)]
     pub yes: bool,
@@ -34,9 +36,15 @@ pub struct Args {
     /// Requests in flight on each export
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
     pub depth: u16,
+    // Off by default, because a correct NBD server may fail it. It checks that each sector is an atomic register.
+    // Turn it on against Paddock. The gain was not measured. No journal entry explains the switch;
+    // journal/measuring.md covers the checker.
     /// Race operations on the same sectors. Paddock keeps them apart; NBD does not demand it
     #[arg(long)]
     pub overlap: bool,
+    // Off by default, so that a lost connection shows as an error. It keeps the load going through a restart of the
+    // server. Turn it on if gateways are stopped during the load. The gain was not measured. No journal entry
+    // explains the switch; journal/measuring.md covers how a repeated write is judged.
     /// Reconnect and repeat unanswered requests, so that the server may restart meanwhile
     #[arg(long)]
     pub reconnect: bool,

@@ -25,15 +25,22 @@ struct Arguments {
     /// One seed, or a range without its end.
     #[arg(long, default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
+    // Off by default, because it skips the other seeds. It spends a run on the features under study. Use it after a
+    // change to one of them. The gain was not measured. No journal entry explains it.
     /// Of those seeds, run only the ones that draw all of these features.
     #[arg(long, value_delimiter = ',')]
     with: Vec<Feature>,
+    // Off by default, because each aim bends every run towards one kind of trouble. It finds what ordinary seeds
+    // rarely reach, such as repeats that filled a slow link; how much sooner was not measured. Run each aim beside
+    // the ordinary seeds after a change to a core. See journal/fresh-seeds.md.
     /// Lift a restriction of the ordinary runs, or make a rare situation common.
     #[arg(long)]
     aim: Option<Aim>,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    // Off by default, because it prints far too much for a range of seeds. It shows how a run came to fail. Use it on
+    // one seed. The gain was not measured. journal/fresh-seeds.md has diagnoses that were made with it.
     /// Tell what happens, in this much detail.
     #[arg(long, num_args = 0..=1, default_missing_value = "guests")]
     trace: Option<Detail>,

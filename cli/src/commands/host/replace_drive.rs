@@ -45,6 +45,9 @@ pub(crate) struct ReplaceDrive {
     /// Return only once the node is rebuilt, showing progress
     #[arg(long, conflicts_with = "preview")]
     wait: bool,
+    // Off by default, because this drive may have the last copy of a write. It lets the work go on where the check
+    // fails or cannot be made. Use it if the drive is dead anyway, or the other copies were checked from another
+    // host. The gain was not measured. See journal/bugs/replace-drive-checks-nothing.md.
     /// Go on although the other copies cannot be checked, or are not all in good order. This can lose data
     #[arg(long)]
     force: bool,

@@ -18,9 +18,14 @@ const FREE_SPACE_PERCENT: u64 = 80;
 
 #[derive(clap::Args)]
 pub(crate) struct StorageArgs {
+    // Off by default, because each object with any data then takes 4 MiB. It gains a store with no file system under
+    // it. Use it for a drive of the node's own, if the disks are written densely. The gain in speed was not measured.
+    // See journal/bugs/small-writes-fill-a-whole-device.md.
     /// A whole block device to store on, instead of a file in the data folder; best by its /dev/disk/by-id name
     #[arg(long, value_name = "PATH")]
     pub(super) device: Option<PathBuf>,
+    // Off by default, because a mistyped device would lose its data. It spares blanking the device by hand. Use it
+    // for a used drive whose contents nobody needs. The gain was not measured. See journal/installing.md.
     /// Destroy what the device holds. Without this, one that is not blank is refused
     #[arg(long, requires = "device")]
     erase: bool,

@@ -16,9 +16,15 @@ pub(crate) struct ReservationArgs {
     /// The maintenance reservation expires after this long, not counting the time for which a node is away
     #[arg(long = "for", default_value = "1h", value_name = "TIME", value_parser = parse_duration)]
     pub(super) lasts: Duration,
+    // Off by default, because a node that never returns then leaves its data with two copies for longer. It keeps a
+    // slow reboot from starting bulk recovery. Use it if the work may outlast the cluster's grace period. The gain
+    // was not measured. See journal/bugs/resumed-roll-ends-grace.md.
     /// A longer grace period for these nodes, while they are reserved
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     grace: Option<Duration>,
+    // Off by default, because guests may then wait or get errors. It lets maintenance begin beside a replica that is
+    // full or behind. Use it if the work is the cure, as when that very node is to be stopped. The gain was not
+    // measured. See journal/bugs/maintenance-ignores-a-replica-that-is-behind.md.
     /// Go on although a replica in another zone is full or has missed writes, so that guests may wait or get errors
     #[arg(long)]
     force: bool,

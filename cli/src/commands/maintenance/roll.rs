@@ -29,6 +29,9 @@ pub(crate) struct Roll {
     /// $PADDOCK_NODE set to the node's name, and $PADDOCK_ZONE and $PADDOCK_ADDRESS set too
     #[arg(long, value_name = "CMD")]
     exec: String,
+    // Off by default, because a hang before a reboot would pass for the restart, and two zones would be down at once.
+    // It lets a roll go on although no host reboots. Use it if the command restarts only the process. The gain was
+    // not measured. See journal/bugs/roll-takes-a-hang-for-a-reboot.md.
     /// The command restarts only the node's process, so do not wait for its host to reboot
     #[arg(long)]
     no_reboot: bool,

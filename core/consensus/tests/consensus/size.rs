@@ -72,6 +72,8 @@ fn attach_every_disk(cluster: &mut Cluster, host: usize) {
     });
 }
 
+// Off by default, for its time and memory. It shows how the traffic of this layer alone grows. Run it with
+// `--ignored` after a change to heartbeats or events. The gain was not measured. No journal entry covers it.
 #[test]
 #[ignore = "takes half a minute, and much memory"]
 fn two_thousand_nodes_agree_and_no_traffic_grows_faster_than_their_number() {

@@ -24,6 +24,8 @@ const GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct DetachOptions {
+    // Off by default, because any hypervisor could then read the stopped VM's disk. It spares the next host a `disk
+    // attach`. Use it to stop managing this disk's access. The gain was not measured. See journal/attaching.md.
     /// Let any gateway open the disk afterwards, as if it had never been attached.
     #[serde(default)]
     to_anyone: bool,

@@ -12,23 +12,41 @@ use super::NbdTls;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct GatewayConfig {
+    // Off unless set, because a node that only stores needs none; `init` and `join` set it. It lets this host's
+    // programs open disks. Set it on every hypervisor. The gain was not measured. See journal/nbd-server.md.
     /// A unix socket for NBD.
     pub socket: Option<PathBuf>,
+    // Off by default, because whoever reaches the address can write any disk. It serves clients that cannot use the
+    // unix socket. Set it only for those. The gain was not measured. See journal/nbd-server.md and
+    // journal/bugs/clients-at-one-address-cannot-be-told-apart.md.
     /// A TCP address for NBD. It must be a loopback address unless `tls` is set.
     pub listen: Option<SocketAddr>,
+    // Off by default, because it needs a file for each disk and a guest whose memory is shared, and a slow request
+    // holds up its queue: with 64 writes in flight, p99 was 3.3 to 4.0 ms against NBD's 2.1 to 2.3. It gains about
+    // 0.1 ms a request in an emulated guest, and 1.24 to 1.49 times NBD's rate of 1 MiB writes. Set it where those
+    // matter more than that tail. The figures are from before the fixes for correctness. See journal/vhost-user.md.
     /// A folder in which each empty file becomes a vhost-user-blk socket for the disk of that name.
     pub vhost_folder: Option<PathBuf>,
     /// The most threads that serve disks. By default half of the cores, and at most 8.
     pub workers: Option<NonZeroUsize>,
+    // Off by default, because the hang-up is an I/O error for a client that does not reconnect, and the gateway
+    // cannot tell which do. It lets a running NBD guest use its disk's new size. Turn it on if all of the host's
+    // clients reconnect. The gain was not measured. See journal/vhost-user.md.
     /// Hang up on the NBD clients of a disk that grows, so that they reconnect and learn its new size.
     /// Only for a host whose clients all do reconnect.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub reconnect_on_growth: bool,
+    // Off for every program but fio, because a second process that writes a disk is mostly an accident that ruins it.
+    // It lets a tool write from several processes. Name a program only if it keeps their writes apart itself. The
+    // gain was not measured. See journal/bugs/second-process-wrote-a-disk.md.
     /// The programs whose processes may write one disk together through `socket`, by their names in `ps`. By
     /// default only fio. Never name one that reconnects, nor a proxy.
     pub shared_writers: Option<Vec<String>>,
     /// Words in the names of the programs whose process is one VM, and so stays barred when its host is readmitted.
     pub hypervisors: Option<Vec<String>>,
+    // Off by default, because it needs certificates, and the unix socket needs none. It gains NBD for other hosts,
+    // encrypted and only for those with a certificate. Set it if `listen` is no loopback address. Neither its gain
+    // nor its cost was measured. See journal/nbd-server.md.
     pub tls: Option<NbdTls>,
 }
 

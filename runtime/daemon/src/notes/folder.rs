@@ -21,6 +21,9 @@ const LOCK_INTERVAL: Duration = Duration::from_millis(10);
 /// Chooses the folder for a new node's notes: in `$PADDOCK_VOLATILE`, or else in `parent`. The name is random, so
 /// that no two nodes share it and nobody can take it in advance.
 pub fn new_folder(parent: &Path, node: &str) -> PathBuf {
+    // Unset by default, because /run and /dev/shm suit an ordinary host. It keeps the notes through a restart of a
+    // container, which gets a new /dev/shm. Set it there, to a folder of the host's tmpfs. The gain was not measured.
+    // No journal entry covers the variable; journal/voter-recovery.md covers the notes.
     let parent = std::env::var_os("PADDOCK_VOLATILE").map_or(parent.to_owned(), PathBuf::from);
     let folder = parent.join(format!("paddock-notes-{node}-{:08x}", rand::random::<u32>()));
     std::path::absolute(&folder).unwrap_or(folder)

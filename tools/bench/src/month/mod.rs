@@ -33,6 +33,8 @@ Examples:
   paddock-bench month --quick                  Sized to this machine, with short absences
   paddock-bench month --nodes 60 --events      Only the costs, at a tenth of the size")]
 pub(crate) struct Args {
+    // Off by default, because the full run is the one at the size that matters. It gains a run that fits a small
+    // machine; the time saved was not measured. Use it to compare two builds, as in journal/cost-of-the-fixes.md.
     /// Change the defaults to a cluster that suits the cores, and to short absences
     #[arg(long)]
     quick: bool,

@@ -27,12 +27,16 @@ use crate::{Error, interrupt};
     after_help = "Examples:\n  paddock-bench wave --quick\n  paddock-bench wave --system paddock,ceph --rate 2000 --out results"
 )]
 pub(crate) struct Args {
+    // Off by default, because a small cluster and short absences say little of a real wave. It gains a result sooner;
+    // how much was not measured. Use it to try a change. No journal entry explains it.
     /// Change the defaults to a small cluster and short absences, to finish within a minute
     #[arg(long)]
     quick: bool,
     /// What to do to the cluster. A calm run always comes first [default: stop,kill,pause,cut,limp]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
     scenarios: Vec<Scenario>,
+    // Off by default, because each scenario adds to the run's time. It adds those that the default list leaves out.
+    // Use it for a full set of figures. The gain was not measured. No journal entry covers it.
     /// Play every scenario
     #[arg(long, conflicts_with = "scenarios")]
     all: bool,
@@ -65,6 +69,9 @@ struct Plan {
     /// The size of each disk, which is filled beforehand
     #[arg(long, default_value = "192M", default_value_if("quick", "true", "64M"), value_parser = parse_size)]
     disk_size: u64,
+    // Off by default, because reads then find no data. It spares the fill, and shows what a first write costs. Use it
+    // for that. The gain was not measured. No journal entry explains it; journal/disk-stalls.md has waves on empty
+    // disks.
     /// Leave the disks empty, so that the load is the first to touch them
     #[arg(long, requires = "rate")]
     empty: bool,

@@ -136,6 +136,8 @@ impl Sim {
 
     /// Starts the cluster, and returns once it has formed and has all its voters.
     pub fn start(self) -> Cluster {
+        // Unset by default, because a trace would bury the tests' results. It shows how a story came to fail. Set it
+        // for one story. The gain was not measured. No journal entry covers it.
         let detail =
             std::env::var("PADDOCK_TRACE").ok().and_then(|detail| Detail::from_str(&detail, true).ok());
         let trace = detail.map(|detail| Trace::new(std::io::stdout(), detail));

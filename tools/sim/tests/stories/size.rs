@@ -10,6 +10,8 @@ use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim};
 
 const WORDS: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
 
+// Off by default, because it takes minutes. It shows that files stay bounded: no log passed 2.5 MB in 48,383 entries.
+// Run it with `--ignored` after a change to the log. No journal entry covers it; docs/scale.md has the figures.
 /// The quiet hours of each day are left out, since nothing is logged in them but watermarks.
 #[test]
 #[ignore = "takes minutes"]
@@ -52,6 +54,9 @@ fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_throu
     assert_all_say(&mut cluster, &blocks, WORDS[364 % 7]);
 }
 
+// Off by default, for its time and memory. It shows how control traffic grows: the busiest voter sent 0.83, 1.48 and
+// 2.75 MB in 10 s at 500, 1,000 and 2,000 nodes. Run it with `--ignored` after a change to heartbeats or events. No
+// journal entry covers it; docs/scale.md has the figures.
 #[test]
 #[ignore = "takes minutes, and much memory"]
 fn two_thousand_nodes_agree_and_no_control_traffic_grows_faster_than_their_number() {
