@@ -3,6 +3,7 @@
 ## How it showed
 
 It ended with "413 Payload Too Large", and the disks stayed stalled.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 A node did not survive a blackout, or came back with an old drive. Status said `DATA_LOST`, although nothing was known to be lost. Going on took two commands, and cut
 off the guests. A verifier that had lost some data was not asked for the rest, although it could have the last copy of a write.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 In a seeded run two full replicas had rebuilt only their stamps, and the third was wiped. `accept-loss` took the slot for merely unverified, and some of its blocks then read as `EIO`.
+Found by [a fresh seed](../fresh-seeds.md).
 
 ## Cause
 

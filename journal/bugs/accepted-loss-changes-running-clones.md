@@ -3,6 +3,7 @@
 ## How it showed
 
 Status and `accept-loss` named only the image. A clone's guest and a backup of the snapshot then read zeroes where they had read data, with no error.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

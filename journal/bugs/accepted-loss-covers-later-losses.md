@@ -4,6 +4,7 @@
 
 Two replicas were gone, and the operator accepted that. The third went out before it had been copied. The new replicas rebuilt from each other, and the third deleted its
 copy when it returned. The disk read as zeroes, with no exception in status. A write on two replicas that were wiped again was lost in the same way.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 A gateway and two replicas were cut off from the voters, which then began an epoch. The two went on storing and serving the guest's I/O under the old
 epoch until their leases ended. No data was wrong: any quorum of a later epoch includes one of them, and makes it install that epoch first.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

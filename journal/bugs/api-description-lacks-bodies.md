@@ -3,6 +3,7 @@
 ## How it showed
 
 A client that was generated from it could not create a disk.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 `PUT /v1/disks/NAME/limits` with `{"iops": 5}` answered 200.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 While `apply` read the base snapshot for its check, a VM opened the disk and wrote two blocks. `apply` overwrote one, kept the other in its
 snapshot, and reported success.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 After a take-over the old QEMU kept trying. Attaching the disk to its host again lifted the bar, and its old write was acknowledged.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 n3 was cut off, and n1 and n2 went on. Both were killed, n1 returned with an old copy of its folder, and n3 attested to it. A disk was gone, and another read as before an
 acknowledged write. A firewall that resets links, a clock that stood still, or two quick restarts were each enough to deceive n3.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A guest kept up at 40% of its peak, until two replicas hung for 3 s. It then got half of what it asked for, and was 20 s behind after 34 s.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 The node ended at every start with an I/O error for `events`, although it starts with wrong bytes in that file.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Every host lost power, and one of three zones stayed down. Status asked for `force-quorum`.
+Shown by the outside check of cdf07e0, and known in part before it.
 
 ## Cause
 

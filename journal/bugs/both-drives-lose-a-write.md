@@ -3,6 +3,7 @@
 ## How it showed
 
 In the simulator. A and B acknowledge a write that C misses. Both lose power before their next heartbeats, and both drives come back from just before the write. A read returns the older data, with no error.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 In a consensus test of five voters. One was replaced while a second was down, and a third answered the newcomer's survey and was then cut off. The second later won an election with the votes
 of the third and of the former host, and began a second history.
+The record does not say who found it.
 
 ## Cause
 

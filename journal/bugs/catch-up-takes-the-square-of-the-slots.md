@@ -3,6 +3,7 @@
 ## How it showed
 
 A node with 122,000 empty slots had caught up on 9% of them after a minute, and its peers' guests slowed down too.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 After a host's reboot its disks stayed held, and the next open elsewhere barred the host.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A second program at a VM's address can write its disk. A replaced VM behind a tunnel that accepts no connection writes again after `gateway readmit`.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

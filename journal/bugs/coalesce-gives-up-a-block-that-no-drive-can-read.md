@@ -3,6 +3,7 @@
 ## How it showed
 
 By reading, and then in the simulator. All three drives failed to read a block while a snapshot below it was removed. When they could read it again, the block stayed lost. A flattening and a move did the same.
+The record does not say who found it.
 
 ## Cause
 

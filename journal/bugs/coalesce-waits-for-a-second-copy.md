@@ -3,6 +3,7 @@
 ## How it showed
 
 In the simulator. A small node had missed a hundred blocks of a snapshot, another was stopped, and the snapshot before it was removed. A minute later not even an overwritten block had been freed.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A rollback that nobody noticed took one copy of an acknowledged write, and the other rotted. The two other replicas kept the older data until a read met the damage.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

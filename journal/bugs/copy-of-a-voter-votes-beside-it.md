@@ -4,6 +4,7 @@
 
 In consensus tests. A second host started with a copy of a voter's drive and credential, recovered, and helped one voter to commit. The original then elected a leader with the third, which had
 not heard of the copy's rejoin. If the original had only been killed, its note let it do so at any later time.
+The record does not say who found it.
 
 ## Cause
 

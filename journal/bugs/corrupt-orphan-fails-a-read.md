@@ -3,6 +3,7 @@
 ## How it showed
 
 An unverified replica had no space to catch up. The only copy of an unacknowledged write was corrupt, on a replica that was not its verifier.
+Shown by the outside check of cdf07e0, and known in part before it.
 
 ## Cause
 

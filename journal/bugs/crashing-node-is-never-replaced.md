@@ -3,6 +3,7 @@
 ## How it showed
 
 A drive failed some writes, so its node stopped, and systemd started it again within the lease. After 19 starts and six grace periods its slots still had two copies.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 `paddock init --data /home/paddock` made a node that failed with "Permission denied".
+Found by the outside check of cdf07e0.
 
 ## Cause
 

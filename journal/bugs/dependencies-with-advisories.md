@@ -3,6 +3,7 @@
 ## How it showed
 
 A check of `Cargo.lock` against the RustSec database named `lru` 0.16 (RUSTSEC-2026-0253) and `protobuf` 2.28 (RUSTSEC-2024-0437).
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 In a seeded run a guest moved, wrote, lost its connection and ended before the switch-over. With every fault over, no new guest could open the disk on any host.
+Found by [a fresh seed](../fresh-seeds.md).
 
 ## Cause
 

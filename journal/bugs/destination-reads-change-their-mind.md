@@ -4,6 +4,7 @@
 
 A host crashed with a write on one replica. The VM started again, and was migrated while a node rebooted. At the destination it read the old
 data and then the new, with no write between. The same could happen if the source died in the middle of a write. Both checkers allowed it.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 A disk was rolled back past `tuesday` while a gateway was cut off. That gateway then served `qemu:dirty-bitmap:tuesday`, and showed a block
 as clean that differed from `tuesday`. A backup made from it would have been wrong.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

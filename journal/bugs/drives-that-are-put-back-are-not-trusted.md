@@ -4,6 +4,7 @@
 
 Two replicas of a slot were stopped cleanly, and started once with empty data folders. Their drives were then put back untouched, as the runbook said. The slot stayed
 `DATA_LOST` until `accept-loss`, which cut the guests off. No data was lost.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 With real processes. A node of commit cdf07e0 took the messages of a later gateway without a word, and that gateway never joined. A later node called an earlier gateway's messages malformed.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Eight guests filled a link of 1 Gbit/s. During a rebalance, which made four epochs a second, none of their writes completed in 20 s.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 In a story. Two voters forced a quorum, served writes, and lost their logs. The operator forced a quorum with the third, and a write that was then acknowledged lost against an older one.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 `credential renew` needs a credential that has not expired. A cluster's credentials mostly expire together, and only a metric showed when.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

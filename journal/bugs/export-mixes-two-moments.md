@@ -3,6 +3,7 @@
 ## How it showed
 
 A VM started on the same host during an export. The image had the VM's later write without its earlier one, and the command reported success.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 An import hung with its gateway. The operator removed the half-made disk, imported the image on another host, and started the VM.
 When the hung gateway was killed, the first import failed and removed the new disk, under the running VM.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Three drives had one bad sector each, in different blocks, and one read of 1 MiB lost 224 of 256 blocks for good. Half a second of read errors on two drives lost all 256.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

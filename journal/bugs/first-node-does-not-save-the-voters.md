@@ -3,6 +3,7 @@
 ## How it showed
 
 By reading, and then in its test. The file stayed missing until the node's next start. Had that start been with an empty drive, the node would have known nobody to ask.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Two of three voters lost their logs, and the operator forced a quorum, which the command called safe. A guest wrote a block, and read the older value on the same connection.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

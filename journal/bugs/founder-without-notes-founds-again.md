@@ -3,6 +3,7 @@
 ## How it showed
 
 With real nodes. The first node's `notes` were on no tmpfs, and its host was put back to before its first start. It elected itself, and answered that there were no disks.
+The record does not say who found it.
 
 ## Cause
 

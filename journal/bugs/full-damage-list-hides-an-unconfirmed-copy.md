@@ -4,6 +4,7 @@
 
 By reading, and then in a story. Only a left-out replica had a block of a snapshot, and [no checksum was left to confirm it](unconfirmed-last-copy-is-destroyed.md). The 64 blocks before it were damaged on every replica.
 Its read waited, and `accept-loss` had nothing to accept. With 63 such blocks it covered the disk. The good copy was kept, and no answer was wrong.
+Found by a helper who attacked [another fix](unconfirmed-last-copy-is-destroyed.md).
 
 ## Cause
 

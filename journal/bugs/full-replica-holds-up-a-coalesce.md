@@ -3,6 +3,7 @@
 ## How it showed
 
 In the simulator, a node lost power, the guest filled the other two, and the node returned with too little room for what it had missed. Five minutes after a snapshot's removal the guest still got `ENOSPC`.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A hypervisor wrote only to its own disk. After the nodes had restarted, another host's disk read as zeroes. A variant made a node panic at every start.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A broken-into host wrote blocks of its own disk as damaged, and kept reading them. With a grace period of 15 s, `paddock wait` had not ended after 70 s.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

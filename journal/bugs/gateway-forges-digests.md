@@ -3,6 +3,7 @@
 ## How it showed
 
 A reconciled snapshot read as zeroes after its nodes had been replaced one by one, with no fault. So did another host's clone, whose image shared a slot with the attacker's disk.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

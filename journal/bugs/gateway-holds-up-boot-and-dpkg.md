@@ -4,6 +4,7 @@
 
 The gateway's start held up `multi-user.target`, and an upgrade of the package, for as long as the cluster was away. An upgrade also started a node
 that the operator had stopped.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Every node was replaced in time, and status was clean. At its next restart a gateway knew only the nodes of the day on which it had joined, and its guests waited for good.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A gateway that had seen a later watermark waited for the last copy. After it restarted, or on another host, the read was stale. Moves and coalescing copied the older data.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

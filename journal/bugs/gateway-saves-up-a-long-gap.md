@@ -3,6 +3,7 @@
 ## How it showed
 
 By reading. While other epochs kept coming, as when a nightly job removes snapshots, a gateway that lied about its round trips earned a gap as long as the grace period. The next rebuild was then not recorded for that long.
+Found by a helper who attacked [another fix](epochs-starve-a-slow-resync.md).
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 In a story. A snapshot was removed, and its layer took a guest's write or a coalesce's copy. A forced quorum then went back to a voter that had missed the removal. The snapshot existed again, its replicas were trusted, and it showed the later write.
+Found by a helper who attacked [another fix](removed-snapshot-frees-nothing-in-a-full-cluster.md).
 
 ## Cause
 

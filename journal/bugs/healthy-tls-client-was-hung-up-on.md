@@ -3,6 +3,7 @@
 ## How it showed
 
 `nbdcopy -C 8` from another host failed in about half of its runs.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

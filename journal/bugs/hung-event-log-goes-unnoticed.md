@@ -3,6 +3,7 @@
 ## How it showed
 
 The store was on one drive and the event log on another, which hung. Status was `ok`, and `maintenance begin` let a second voter of three stop. Nothing was ordered after that.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

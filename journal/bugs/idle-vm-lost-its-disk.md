@@ -3,6 +3,7 @@
 ## How it showed
 
 QEMU reconnects only at its next request. Its hold expired, a look from another host barred it, and `disk remove` needed no `--force`.
+Shown by the outside check of cdf07e0, and known in part before it.
 
 ## Cause
 

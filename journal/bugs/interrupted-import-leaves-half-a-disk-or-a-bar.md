@@ -4,6 +4,7 @@
 
 An import that lost its terminal left half an image under the disk's name. One that lost its gateway to a restart barred its host from the
 name, so that running it again, as its message advised, was refused.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 After Ctrl-C at most of its syncs it refused its own leftovers. So did `paddock dev up`.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

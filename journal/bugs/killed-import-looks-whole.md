@@ -3,6 +3,7 @@
 ## How it showed
 
 After SIGKILL the disk was listed and served like any other, and the rest of the image read as zeroes.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 A node was cut off after it had proposed a roll-back. The client repeated it elsewhere, or gave up. When the cut healed, the node proposed it
 again, and it discarded what a VM had written since.
+Shown by the outside check of cdf07e0, and known in part before it.
 
 ## Cause
 

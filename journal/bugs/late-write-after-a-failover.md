@@ -3,6 +3,7 @@
 ## How it showed
 
 A client closed one of its two TCP connections, repeated a write on the other and overwrote the block. When a stall ended, the gateway took the old write from the closed socket.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 QEMU reconnected through a relay, repeated a write and overwrote the block. The relay then delivered the old write, and the guest read it.
+Shown by the outside check of cdf07e0, and known in part before it.
 
 ## Cause
 

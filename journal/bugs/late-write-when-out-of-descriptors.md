@@ -3,6 +3,7 @@
 ## How it showed
 
 A client's reconnection over loopback TCP took the gateway's last descriptor, and the old connection's write then undid an acknowledged one.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

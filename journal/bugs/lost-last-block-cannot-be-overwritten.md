@@ -3,6 +3,7 @@
 ## How it showed
 
 Writing all of its bytes gave `EIO`, and so did discarding the whole disk.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

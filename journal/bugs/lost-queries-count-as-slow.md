@@ -3,6 +3,7 @@
 ## How it showed
 
 Seed 200018955 did not converge. The pages of a resync had been dropped for 20 s, several times. After the faults, each batch of moves waited for 43 s, although every answer took under a millisecond.
+Found by [a fresh seed](../fresh-seeds.md).
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 With one replica full, or cut off from a gateway, status said `WRITES_MISSED` and `begin` said "may stop now". Guests then waited for the whole reboot.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

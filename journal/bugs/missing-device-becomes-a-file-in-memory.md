@@ -3,6 +3,7 @@
 ## How it showed
 
 A node that ran as root made a plain file under the device's name in `/dev`, rebuilt itself there, and acknowledged writes.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

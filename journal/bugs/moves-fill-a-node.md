@@ -3,6 +3,7 @@
 ## How it showed
 
 Where slots differed much in size, the moves that replaced a dead node filled its neighbour, and guests then got `ENOSPC` while another node rebooted.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

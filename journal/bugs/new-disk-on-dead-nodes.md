@@ -3,6 +3,7 @@
 ## How it showed
 
 Two nodes joined and died. A disk that was created within their grace period stalled, and then needed `accept-loss`, although it had never been written and six sound nodes ran.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

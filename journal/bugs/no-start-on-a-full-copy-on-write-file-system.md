@@ -3,6 +3,7 @@
 ## How it showed
 
 That is ZFS, or btrfs with a snapshot. The same would happen once the overflow area is used up.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

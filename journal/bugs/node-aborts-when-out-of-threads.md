@@ -3,6 +3,7 @@
 ## How it showed
 
 At a container's limit on tasks, each node that was asked aborted, and the client then asked the next.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A copy of a drive from the middle of a clean stop passed for sound, and gave a stale read.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

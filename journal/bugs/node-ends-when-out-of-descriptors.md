@@ -3,6 +3,7 @@
 ## How it showed
 
 With a limit of 1,024 open files, idle connections used up the rest, and the next event ended all three nodes.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 At boot a drive with `nofail` in `/etc/fstab` came ten seconds late. Its node made a new store on the root file system, and a clean shutdown of the
 cluster ended in `DATA_LOST`. Once the mount arrived, the node wrote into the real drive's event log, at the offsets of its own.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

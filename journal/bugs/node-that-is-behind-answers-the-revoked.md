@@ -3,6 +3,7 @@
 ## How it showed
 
 By reading: such a node showed its last known state, started a scrub and took `force-quorum` from an admin whose revocation it had not applied.
+The record does not say who found it.
 
 ## Cause
 

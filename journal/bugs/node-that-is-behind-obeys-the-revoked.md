@@ -4,6 +4,7 @@
 
 A node that had just restarted, or was cut off, made a token for a revoked admin and admitted a withdrawn token. Both credentials worked for good. By reading, a voter
 that was behind also passed a revoked node's commands to the leader.
+Shown by the outside check of cdf07e0, and known in part before it.
 
 ## Cause
 

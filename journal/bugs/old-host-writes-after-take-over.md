@@ -4,6 +4,7 @@
 
 A host and two replicas of a slot were cut off from the voters. `take-over` returned, and a new VM opened the disk elsewhere. The old VM then wrote,
 and was told that its write was saved.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -8,6 +8,8 @@ By reading [the dating of heartbeats](late-heartbeat-passes-for-a-fresh-one.md),
 2. A gateway's heartbeats took two leases to reach the leader, and kept arriving.
 3. The liveness thread was held up between gathering a report and sending it.
 
+Found by a helper who attacked [another fix](late-heartbeat-passes-for-a-fresh-one.md).
+
 ## Cause
 
 1. A report was filed under its sender's name, and not its process.

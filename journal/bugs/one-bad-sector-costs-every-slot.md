@@ -3,6 +3,7 @@
 ## How it showed
 
 After a power cut, a node with one unreadable sector under a block's data went back to before that commit, and was rebuilt.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

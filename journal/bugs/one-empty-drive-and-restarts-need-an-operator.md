@@ -4,6 +4,7 @@
 
 One replica was away, every voter restarted, and one drive came back empty. The disks stalled until `accept-loss`, which cut the guests off. The same came of a store that
 reported its lost stamps a second time, and of an orderly shutdown within 5 s of a write from which one node did not return.
+Shown by the outside check of cdf07e0, and known in part before it.
 
 ## Cause
 

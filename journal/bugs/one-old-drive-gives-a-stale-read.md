@@ -4,6 +4,7 @@
 
 A and B acknowledged a write that C missed. A crashed before its next heartbeat, and came back without the write. With B paused, another host read the older data. With B away
 past its grace, or during a coalesce, the older data was copied and the last copy deleted. Status then reported three copies.
+Shown by the outside check of cdf07e0, and known in part before it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Seed 77001187 did not converge in time. A replica had hung for 30 s. For the next two minutes each step of a move waited for up to 3.7 s, although every answer was prompt.
+Found by [a fresh seed](../fresh-seeds.md).
 
 ## Cause
 

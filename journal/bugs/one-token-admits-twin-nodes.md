@@ -3,6 +3,7 @@
 ## How it showed
 
 By reading: both had the same serial, so neither shut the other out, and both could vote.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A had an orphan write. Its drive went back to before that, and reads returned the older data. A lost power before any heartbeat, and got the later drive back. The orphan write then spread.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 In the simulator, a disk's only snapshot was removed in a full cluster, and the coalesce was held up. An overwrite of eight blocks was refused, although it would have fitted before the removal.
+The record does not say who found it.
 
 ## Cause
 

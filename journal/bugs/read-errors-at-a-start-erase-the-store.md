@@ -3,6 +3,7 @@
 ## How it showed
 
 Both checkpoint records could not be read for one start. The node formatted its store, and logged only that it had started. With that on two nodes, data was lost.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

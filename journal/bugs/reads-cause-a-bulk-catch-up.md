@@ -3,6 +3,7 @@
 ## How it showed
 
 The node that returned fetched all that guests had only read, and a clone took space for it.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 In a story. The gateway could not reach one replica, which then fetched all that the guest had only read.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 The cluster was full, a gateway had crashed, and one node got a new drive. Every node ran, and reads waited for as long as anybody watched.
+Shown by the outside check of cdf07e0, and known in part before it.
 
 ## Cause
 

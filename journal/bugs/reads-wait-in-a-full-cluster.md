@@ -3,6 +3,7 @@
 ## How it showed
 
 It took a disk whose gateway had crashed.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 By reading the first form of [the rejoin rule](../../docs/design.md#the-rejoin-rule). A replica that rejoined in entries that were given up, and shared a write, was no verifier.
+The record does not say who found it.
 
 ## Cause
 

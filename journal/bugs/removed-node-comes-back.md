@@ -3,6 +3,7 @@
 ## How it showed
 
 Three nodes were removed "for good". The operator emptied their folders while systemd still restarted them. They joined as new nodes and were given data, and the disk stalled when the hosts were switched off.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Each node went from 248 to 252 MiB of 256 and stayed there, with 60 MiB to be freed. Overwrites that had worked before got `ENOSPC` from then on.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -7,6 +7,8 @@ Meanwhile the first drive failed to read the block, and was repaired from the se
 
 They did so too if the first copy was corrupted instead, and the second drive failed to read its own until the reconciliation was over.
 
+Found by a helper who attacked [another fix](unreadable-copy-escapes-comparison.md).
+
 ## Cause
 
 A good copy replaced a damaged one with the same stamp, whatever its data. So data could vanish from every replica that a comparison hears, and yet come back.

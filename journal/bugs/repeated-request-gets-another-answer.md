@@ -3,6 +3,7 @@
 ## How it showed
 
 A repeat of `POST /v1/disks` with the same key answered 404 after the disk was removed. A removal that had found no disk removed a later one when it was repeated.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 On a stopped node it promised two copies while another replica was `Out`, and the result was `DATA_LOST`. Without an admin credential it checked nothing at all.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

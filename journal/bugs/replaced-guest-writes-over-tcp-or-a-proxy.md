@@ -4,6 +4,7 @@
 
 A replaced VM that came over TCP or through a proxy reconnected and wrote once its gateway had been readmitted. So did one whose hypervisor was not known by name.
 A proxy or tunnel that closed its connection released the disk of the VM behind it, and barred nobody.
+The record does not say who found it.
 
 ## Cause
 

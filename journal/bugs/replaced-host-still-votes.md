@@ -3,6 +3,7 @@
 ## How it showed
 
 n3 hung, and a new host joined under its name. The old process woke during a partition, and both sides had a majority. Without a partition the two took the name from each other for ever.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

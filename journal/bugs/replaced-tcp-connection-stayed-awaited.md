@@ -3,6 +3,7 @@
 ## How it showed
 
 The client wrote on its new connection and closed it. The disk stayed held, and the next open elsewhere barred the host.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

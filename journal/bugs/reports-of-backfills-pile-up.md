@@ -4,6 +4,7 @@
 
 By reading, and then in a story in which the log stood still while a guest wrote. In 80 s the incoming replica's traffic to the voters doubled.
 By the bounds, a node would have had 1,024 proposals open after 34 minutes, and its next rejoin would have waited behind the rest.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 By reading, and then in its test: a roll-back that a program sent without that header, and that reached the node after a VM had written, discarded those writes.
+The record does not say who found it.
 
 ## Cause
 

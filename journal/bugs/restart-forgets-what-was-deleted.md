@@ -3,6 +3,7 @@
 ## How it showed
 
 Removing a small disk let guests write again, but only until the node restarted.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 Where io_uring is forbidden, a drive failed one write. The node stopped, was started again, and acknowledged the repeated write, which was not on
 its drive. The loss of one other replica then lost it. The event log and the overflow area were read in the same way, with io_uring too.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 With `systemd-socket-proxyd`. The proxy was killed under a VM that gave no name, and another host wrote the disk and closed it. The VM then reconnected through a new proxy, and was let in.
+Found by a helper who attacked [another fix](replaced-guest-writes-over-tcp-or-a-proxy.md).
 
 ## Cause
 

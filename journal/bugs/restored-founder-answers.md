@@ -3,6 +3,7 @@
 ## How it showed
 
 The first node's whole host was put back to just after `init`, and started first after a power cut. It elected itself, listed no disks, and once its history was the longer one, stopped the other nodes.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 `roll --grace 1h` was interrupted and run again. A node that was still rebooting went `Out` at once. A reservation that expired did the same, while status showed the whole grace.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 After six seconds of congestion a catch-up kept its link full and stored nothing. With another node stopped, reads then never ended.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

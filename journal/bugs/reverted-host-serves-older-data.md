@@ -3,6 +3,7 @@
 ## How it showed
 
 A reverted node gave another gateway a stale read, although the voters had heard from it since the write.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

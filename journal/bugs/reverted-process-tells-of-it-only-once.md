@@ -3,6 +3,7 @@
 ## How it showed
 
 If that heartbeat was lost or overtaken, and later writes had carried the store past its old watermark, the drive was trusted at the next start.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 `credential revoke node g1` succeeded, while gateway g1 went on writing.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 It sent the head of a request, and the body after its revocation, and got a token. A token that it had made earlier also went on working.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

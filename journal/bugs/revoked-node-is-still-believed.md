@@ -3,6 +3,7 @@
 ## How it showed
 
 At its old address, a revoked node told an admin that a command had succeeded. A gateway that started took its state for the cluster's.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

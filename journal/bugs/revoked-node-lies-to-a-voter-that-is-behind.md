@@ -4,6 +4,7 @@
 
 In a consensus test. A voter was cut off while a node was revoked. That node then sent it one message, which named the latest possible [boot](copy-of-a-voter-votes-beside-it.md) for every node.
 The voter ignored all the others from then on, and named those boots to them. Nothing was ordered again.
+Found by a helper who attacked [another fix](copy-of-a-voter-votes-beside-it.md).
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 The operator removed the node and ran the roll again. It rebooted the removed host and waited for it, every time. Meanwhile the dead node's copies were not made anew.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

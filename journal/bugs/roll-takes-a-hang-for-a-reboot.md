@@ -3,6 +3,7 @@
 ## How it showed
 
 A node hung for 7 s before it shut down. `roll` began the next zone, and a guest stalled for 15 s.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 After a power cut, two sectors of the last commit were corrupted. The node started without that commit, and a read returned the older data.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A second VM, or a tool, opened the disk of a running VM on the same host, and both wrote.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

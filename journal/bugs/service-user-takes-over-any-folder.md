@@ -4,6 +4,7 @@
 
 With `--data /var/lib/paddock/data`, a node that was broken into swapped that folder for a link to `/etc/systemd/system`, and exited. At the
 restart root gave it the link's target.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 The process ran on, until systemd killed it 20 s later.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

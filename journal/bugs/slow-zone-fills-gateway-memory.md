@@ -3,6 +3,7 @@
 ## How it showed
 
 With 20 slow nodes and 4 MiB of guest writes in flight, a gateway grew to over 3 GiB.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A 256 MiB disk with five snapshots filled three devices of 2 GiB with 1.5 MiB of writes. Status did tell the truth: it showed 4548 of 4704 MiB used, and `NEAR_FULL`.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

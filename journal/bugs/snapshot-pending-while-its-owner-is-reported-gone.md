@@ -3,6 +3,7 @@
 ## How it showed
 
 It took a consistency check of over four leases.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -13,6 +13,8 @@ Stories then showed the same answer in six more ways:
 - The same, on a connection over TCP that its client had replaced.
 - The write waited at the destination, and the source read. The write then even took the disk from the source's running guest, and overwrote an acknowledged write, with real processes too.
 
+Found by a helper who attacked [another fix](ended-source-writes-behind-the-destination.md).
+
 ## Cause
 
 The source gave such writes up only while its view showed a migration, and a view keeps no trace of one that has ended. It also looked only at the writes that waited for the attachment.

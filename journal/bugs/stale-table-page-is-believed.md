@@ -3,6 +3,7 @@
 ## How it showed
 
 In the store alone: an acknowledged block read as unwritten, with no error and no listed loss.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 The waiting requests of stalled disks filled a worker's 256 MiB. A healthy disk on that worker then hung at its first request of 2 MiB.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 The disk's next host waited until the read's replicas were back.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

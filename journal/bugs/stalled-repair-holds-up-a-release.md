@@ -3,6 +3,7 @@
 ## How it showed
 
 In the simulator. A read of an unclean disk had begun to write its repair when two replicas became unreachable. Its guest left, and the disk stayed attached until they were back.
+The record does not say who found it.
 
 ## Cause
 

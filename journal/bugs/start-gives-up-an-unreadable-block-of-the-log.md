@@ -4,6 +4,7 @@
 
 By reading, and then in a test. One page of logged data could not be read while a node started, although the drive read others. That block stayed damaged on this node, even if the page could be read later.
 It was lost if this was its last good copy. The same went for a page of an open shadow.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 `DATA_LOST` and `DISKS_STALLED` both advised starting nodes, and neither named the nodes that had lost their data.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 By reading, and then in stories. If the gateway died just then, that lasted until it was reported gone, which takes up to a lease. `maintenance begin`, and so `roll` and `replace-drive`, waited for fresh reports only from
 the nodes of other zones. So they missed standalone gateways, the gateways in the wave's own zone, and any write whose third copy was still unanswered.
+The record does not say who found it.
 
 ## Cause
 

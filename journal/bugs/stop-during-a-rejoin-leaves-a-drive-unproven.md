@@ -3,6 +3,7 @@
 ## How it showed
 
 Twice, with no loss of power, slots waited for `accept-loss`. One node had come back with an old drive, and another had been killed or stopped just after its start.
+Found by [a check of the promises](../promise-checks.md).
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 In two stories. A node handed a slot over, or deleted a disk, and then lost its log. After a forced quorum the log still gave it that slot and that disk, and trusted its empty copy.
+The record does not say who found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 On an ext4 whose files end at 16 GiB, small writes to 4,100 objects stopped every node with `EFBIG`, also at each later start. An ordinary ext4
 has that limit at 16 TiB, which a capacity above 8 TiB could pass.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

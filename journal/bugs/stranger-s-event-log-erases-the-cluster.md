@@ -4,6 +4,7 @@
 
 A host that had belonged to another cluster joined with a blank store and its old `events`. If that log was longer, every node of the live
 cluster stopped. If it was also thousands of epochs ahead, every node installed its snapshot, and deleted all its data.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 The newcomer wrote on its second connection, came after an inspection, or saw the gateway restart first. The old VM then read the new data with no error.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

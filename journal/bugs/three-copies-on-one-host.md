@@ -3,6 +3,7 @@
 ## How it showed
 
 Three hosts ran three nodes each, with the default zone. Ten of 16 objects had two or three copies on one host, and its crash stalled the disk.
+The outside check of cdf07e0 listed it as known; the record does not say who first found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 After one `kill -9`, acknowledged blocks of one guest read as another's, with no error, and a scrub found nothing.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 With a grace period of 20 s, a node was away for 15 s, and for 15 s more before it had caught up. It went `Out`, and 336 MiB moved.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 A credential whose gateway had never run attached an open disk, and released its claim. After `disk attach --to` another host it still wrote
 the disk, until that host opened it.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

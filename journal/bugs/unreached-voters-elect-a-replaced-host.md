@@ -3,6 +3,7 @@
 ## How it showed
 
 In a consensus test of five voters. Two were cut off, a third was replaced, and a quorum was forced. The former host then returned beside those two, and they began a second history.
+The record does not say who found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 A broken-into host gave one replica other data than the other two, and that replica's node rebooted. An export and another host's clone of the next
 snapshot gave the good data. After the reconciliation both gave the attacker's.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 In the simulator, full stores were shrunk until their reserve was used up. Two minutes after a snapshot's removal its coalesce had not ended. It ended once they had their capacity back.
+The record does not say who found it.
 
 ## Cause
 

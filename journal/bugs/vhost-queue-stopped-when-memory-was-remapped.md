@@ -3,6 +3,7 @@
 ## How it showed
 
 QEMU removed a region and added it again, and the guest's next request was never answered.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 The empty file stayed a file long after the shortage had ended.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 The memory was truncated under six large writes, and megabytes of the disk became zeroes.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 n3 is cut off, and n1 and n2 commit more. n1 goes down, and n2's whole VM is reverted to a snapshot with memory. n2 and n3 elect a leader without those entries.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 By reading, and then with real nodes. One voter of three could not append to its log. Status was `ok`, and `maintenance begin` let a second one stop.
+The record does not say who found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Most voters were replaced at other addresses, as the runbook allows, or a stopped cluster was renumbered. Status showed a quorum, but the nodes stayed `Away` and every disk was stalled.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

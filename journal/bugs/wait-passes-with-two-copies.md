@@ -4,6 +4,7 @@
 
 A node missed a write while it was up, and the gateway then stopped or died. `wait` succeeded at once, and only anti-entropy repaired the write, in about 20 minutes at 600 nodes.
 A `wait` within 250 ms of the write succeeded even beside a running gateway.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A node died during `replace-drive --wait`, which printed "n2 is rebuilt". A zone went `Out` during `drain --wait`, which exited 0 while the node had all its slots.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 A recorded guest on a new clone wrote part of a block, lost its connection, and overwrote the block on the next. Ten seconds later it read the first write's data.
+Found by a run of [the checker of the promises](../promise-checks.md).
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 After a power cut one voter's drive was old, a second's log was empty or had a flipped bit, and the voter with the latest entries was late. The others elected a leader with no
 operator, and disks were gone.
+Found by the outside check of cdf07e0.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 A token that was made under a fast clock gave a credential that `credential revoke` did not cover. After `token withdraw --all` under a fast clock, every new token
 counted as withdrawn.
+Found by the outside check of cdf07e0.
 
 ## Cause
 
