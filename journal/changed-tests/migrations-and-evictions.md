@@ -20,7 +20,7 @@ The bug has since been fixed, and the test is again as it was before that mark.
 
 ## Changed with the fixes for withdrawn requests and restarted proxies
 
-None of these had failed. Nobody else has reviewed them.
+None of these had failed. They were [reviewed later](review-after-81323db2.md).
 
 | Test | Change |
 | --- | --- |
