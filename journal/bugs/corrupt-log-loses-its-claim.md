@@ -20,3 +20,8 @@ None.
 ## Test
 
 `a_damaged_file_keeps_its_claim_although_an_earlier_number_looks_like_the_length_of_its_last_frame`
+
+## Attack
+
+A tester planted such a number, or flipped a bit, in six different frames of one log after a blackout of three real nodes. All twelve runs recovered by themselves.
+If the blackout came within about 50 ms of the last event, either kind of damage needed `force-quorum`, which lost nothing: by reading, the claim then names an entry that no voter knows to be committed.

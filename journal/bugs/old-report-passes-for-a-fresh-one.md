@@ -38,3 +38,5 @@ But the wait between the waves of a `roll` did not. A status says that it has a 
 That wait now needs a leader too: `a_status_that_no_leader_has_reported_does_not_show_three_copies`. The race itself was not staged. The wait at the end of a `scrub` and `maintenance begin --force` can still go by such a report, and neither promises three copies.
 
 The arithmetic of the second and third fixes was read, and nothing was found.
+
+A tester ran eight rolls of six real nodes under load, and cut the leader off every few seconds. All ended, and no wave began while a node of another zone was down. Nothing shows that the race itself occurred.

@@ -86,3 +86,6 @@ The first five held otherwise, by reading:
 
 - Refusing a candidate that lacks a revocation cannot stop all elections. Whoever refuses it has committed more, and says so in its own requests for votes and surveys, so the candidate fetches that.
 - An honest cluster reaches the highest credible term only after 256 forced quorums that a node has missed. That node still fetches entries, which have no limit, and its limit rises with them.
+
+A tester then tried to make those four rules stop an honest cluster, with real processes: about 2,800 revocations of unused names and replaced keys under load, while nodes were killed, paused, cut off or lost power. Every answer was right, and the cluster always recovered; no lying node was staged.
+One flaw showed at e61fb9a5: the record goes by a node's 32-bit id, so revoking another name with the same id silenced an honest voter.
