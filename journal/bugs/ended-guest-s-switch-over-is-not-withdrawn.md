@@ -40,3 +40,8 @@ Also `a_late_event_neither_brings_a_withdrawn_switch_over_back_nor_withdraws_the
 
 *cluster* `a_write_of_a_guest_that_ended_at_a_destination_that_was_cut_off_does_not_take_the_disk` cannot meet what remains: its guest ends before the destination can have heard that its request was logged.
 That is staged in `a_guest_that_ends_while_its_gateway_s_attachment_is_on_its_way_takes_no_disk`, which is expected to fail.
+
+## Attack
+
+On real processes, a tester ended guests at a destination 158 times while their first write was unanswered, with either gateway cut off, the source paused or the destination killed, and then opened the disk there again.
+No read was wrong, no such write landed, and in all 128 runs with a fault the source kept its disk. It moved in 9 of the 30 runs whose guest ended within 3 ms of its write, with no fault, which fits [what remains](#what-remains).

@@ -24,3 +24,8 @@ Status names only the blocks that are listed.
 ## Test
 
 `the_operator_can_accept_a_copy_that_nobody_can_confirm_however_many_other_blocks_are_lost`, with a mutant.
+
+## Attack
+
+On real processes, with a drive that failed to read the last copy while both others were replaced, a tester staged the case behind 3, 64 and 130 lost blocks. Each time the read waited, `accept-loss` named the disk and its snapshot, and the block then read right from both.
+The lost blocks still gave `EIO`, and another disk's client went on.

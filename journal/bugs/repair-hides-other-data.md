@@ -34,3 +34,8 @@ While a block has no good copy and one drive fails to read its own, other hosts 
 ## Test
 
 *sim* `other_data_that_is_on_its_way_to_a_replica_is_not_hidden_by_a_repair_of_its_source` and `other_data_that_is_on_its_way_to_a_replica_is_not_hidden_by_the_lack_of_a_good_copy`, each with a mutant; *store* `a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it`.
+
+## Attack
+
+On real processes, a tester used a gateway's credential to give replicas different data under one stamp, corrupted some of the copies, scrubbed, and took a snapshot. In three runs of 48 blocks it read the same with each replica cut off in turn, and in one run of random faults with bit rot every scrub succeeded and every read was right.
+A resync's late answer and the wait for an unreadable copy were only read, and nothing was found.

@@ -31,3 +31,8 @@ The same goes for any program that serves a socket of its own, is not named in `
 
 *cluster* `a_replaced_guest_stays_out_although_its_proxy_was_restarted`, also with the gateway down at the time; `a_guest_keeps_its_disk_while_its_proxy_is_restarted`;
 `a_guest_whose_proxy_has_ended_is_replaced_by_a_program_on_its_host_once_the_hold_is_over`. The simulator has no such proxy.
+
+## Attack
+
+On real processes, a tester ran 169 random histories of a guest behind a recognised proxy, with restarts of the proxy and the gateway, expired holds, take-overs, rollbacks and readmissions. The guest never found its disk changed, and never wrote after another client.
+But two proxies that hold an accepted TCP connection were not recognised, and showed the old bug in three runs of three: `socat` without `fork`, which closes its listener, and `systemd-socket-proxyd` in a network namespace of its own.

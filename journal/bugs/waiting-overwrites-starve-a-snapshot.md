@@ -19,3 +19,8 @@ Such a write gets `ENOSPC` at once, as before that fix. After the snapshot it wo
 ## Test
 
 `a_stream_of_overwrites_that_wait_for_a_coalesce_holds_up_a_snapshot_for_only_one_wait`, which fails without the fix, and has a mutant.
+
+## Attack
+
+In one run on real processes, a tester took a snapshot in a full cluster while a stream of overwrites waited for a coalesce. It was taken, and held one moment of the disk, and writes got `ENOSPC` as the cost says.
+That coalesce was only slow, so one that is held up for good was not tried.
