@@ -316,8 +316,14 @@ struct HalfCoalesced {
 
 impl HalfCoalesced {
     fn new() -> Self {
+        Self::after(|_, _| {})
+    }
+
+    /// `prepare` runs while the disk is still empty.
+    fn after(prepare: impl FnOnce(&mut Cluster, Block)) -> Self {
         let mut cluster = seven_nodes().start();
         let block = cluster.create_disk_of("web-1", 16 * OBJECT_BYTES);
+        prepare(&mut cluster, block);
         let old = cluster.open(cluster.gateway(1), block);
         cluster.write(old, block, "monday");
         let [first, behind, lucky] = cluster.replicas(block);
@@ -403,6 +409,37 @@ fn a_coalesce_that_begins_anew_does_not_rely_on_the_source_of_an_excluded_replic
     cluster.release(rest);
 
     assert_eq!(story.read(), "sunday");
+}
+
+#[test]
+fn the_removal_of_an_older_snapshot_does_not_turn_a_coalesce_away_from_the_top_layer() {
+    for is_removed_first in [false, true] {
+        let HalfCoalesced { ref mut cluster, guest, block, checks, rest, lagging } =
+            HalfCoalesced::after(|cluster, block| {
+                cluster.command(Command::Snapshot { disk: block.disk, name: "weekly".into() });
+                cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@weekly").is_some());
+            });
+        let [first, behind, lucky] = cluster.replicas(block);
+        let removal = Command::RemoveSnapshot { disk: block.disk, name: "weekly".into() };
+        let listings = cluster.intercept(Traffic::Io, &cluster.nodes(), &[behind]);
+        if is_removed_first {
+            cluster.command(removal.clone());
+        }
+        cluster.release(checks);
+        cluster.wait_until(|cluster| is_excluded(cluster, block));
+        if !is_removed_first {
+            cluster.command(removal);
+        }
+        cluster.release(rest);
+        start_unchecked(cluster, lucky, block);
+
+        cluster.wipe(first);
+        cluster.start(first);
+        for interception in lagging.into_iter().chain([listings]) {
+            cluster.release(interception);
+        }
+        assert_eq!(cluster.read(guest, block), "sunday", "is_removed_first: {is_removed_first}");
+    }
 }
 
 #[test]
