@@ -212,3 +212,45 @@ fn a_roll_does_not_take_a_restart_from_before_its_command_for_the_reboot() {
     assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
     assert_eq!(asked(&rig), ["n1", "n1", "n1"], "the next zone was rebooted before n1 was");
 }
+
+/// Restarts the node, unless its name is in the file `broken`.
+fn restart_unless_broken(rig: &Rig) -> String {
+    let dir = rig.dir().display();
+    format!(
+        "! grep -q {{}} {dir}/broken && {PADDOCK} dev stop --dir {dir} {{}} && {PADDOCK} dev start --dir {dir} {{}}"
+    )
+}
+
+/// A cluster of three whose roll has rebooted n1, and then failed for n2.
+fn after_a_failed_roll() -> Rig {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    fs::write(rig.dir().join("broken"), "n2").unwrap();
+    assert_eq!(roll(&rig, "", &restart_unless_broken(&rig)).status().unwrap().code(), Some(1));
+    fs::write(rig.dir().join("broken"), "").unwrap();
+    fs::remove_file(rig.dir().join("asked")).unwrap();
+    rig
+}
+
+#[test]
+fn a_roll_with_another_command_reaches_the_nodes_that_an_interrupted_one_had_finished() {
+    let rig = after_a_failed_roll();
+    succeed(&mut roll(&rig, "", &format!("true; {}", restart_unless_broken(&rig))));
+    let mut asked = asked(&rig);
+    asked.dedup();
+    assert_eq!(asked, rig.nodes());
+}
+
+#[test]
+fn a_resumed_roll_does_not_claim_the_nodes_that_it_has_skipped() {
+    let rig = after_a_failed_roll();
+    let said = succeed(&mut roll(&rig, "", &restart_unless_broken(&rig)));
+    assert_eq!(asked(&rig), ["n2", "n3"]);
+    assert!(said.contains("rebooted 2 nodes, and skipped 1"), "{said}");
+}
+
+#[test]
+fn a_roll_that_is_restarted_reaches_every_node_again() {
+    let rig = after_a_failed_roll();
+    succeed(&mut roll(&rig, "--restart", &restart_unless_broken(&rig)));
+    assert_eq!(asked(&rig), rig.nodes());
+}

@@ -14,6 +14,9 @@ use crate::context::Outcome;
 pub(super) struct Progress {
     #[serde(skip)]
     path: PathBuf,
+    /// The command by which the nodes in `done` were rebooted.
+    #[serde(default)]
+    command: String,
     done: BTreeSet<String>,
     /// The nodes of the wave under way that are not back yet.
     wave: BTreeMap<String, Reboot>,
@@ -59,6 +62,20 @@ impl Progress {
 
     pub(super) fn wave(&self) -> Vec<String> {
         self.wave.keys().cloned().collect()
+    }
+
+    pub(super) fn done(&self) -> Vec<String> {
+        self.done.iter().cloned().collect()
+    }
+
+    /// A roll with another command is another roll, which must reach every node.
+    pub(super) fn set_command(&mut self, command: &str) -> Outcome {
+        if self.command == command {
+            return Ok(());
+        }
+        command.clone_into(&mut self.command);
+        self.done.clear();
+        self.save()
     }
 
     pub(super) fn is_done(&self, name: &str) -> bool {

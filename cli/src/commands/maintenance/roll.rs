@@ -60,8 +60,16 @@ impl Roll {
         let bar = progress_bar(waves.len() as u64);
         if self.restart {
             self.abandon_wave(client, &mut progress, &bar)?;
-        } else {
-            self.resume_wave(client, &mut progress, &bar)?;
+        }
+        let mut skipped = progress.done();
+        self.resume_wave(client, &mut progress, &bar)?;
+        progress.set_command(&self.exec)?;
+        skipped.retain(|name| progress.is_done(name));
+        if !skipped.is_empty() {
+            let skipped = list(&skipped);
+            bar.suspend(|| {
+                eprintln!("skipping {skipped}, which an interrupted roll rebooted; see --restart")
+            });
         }
 
         for (number, wave) in (1..).zip(&waves) {
@@ -78,8 +86,16 @@ impl Roll {
         self.await_full_replication(client, &bar)?;
         drop(bar);
 
-        let text = format!("rebooted {} in {}", count(progress.remove(), "node"), count(waves.len(), "wave"));
-        context.show(&json!({ "waves": waves }), text);
+        let rebooted = count(progress.remove() - skipped.len(), "node");
+        let text = if skipped.is_empty() {
+            format!("rebooted {rebooted} in {}", count(waves.len(), "wave"))
+        } else {
+            format!(
+                "rebooted {rebooted}, and skipped {} that an interrupted roll had rebooted",
+                skipped.len()
+            )
+        };
+        context.show(&json!({ "waves": waves, "skipped": skipped }), text);
         Ok(())
     }
 

@@ -1,0 +1,23 @@
+# A roll skipped the nodes that a failed one had finished, and said that it had rebooted them
+
+## How it showed
+
+Found by a tester of the operator's tools, on real processes. An upgrade failed in its second wave. The guide said to install the old package and roll again. That roll reported six nodes, and three still ran the new program.
+A roll with another command, at any later time, skipped them too.
+
+## Cause
+
+The file of a roll's progress did not say which command it was about. A resumed roll counted the skipped nodes as its own, and the guide did not name `--restart`.
+
+## Fix
+
+The file holds the command. A roll with another one finishes the interrupted wave, and then reaches every node. With the same command it goes on, as promised, but names the nodes that it skips and does not count them.
+It cannot know that a package has changed in between, so the guide's way back now has `--restart`.
+
+## Cost
+
+Correcting a roll's command reboots its finished nodes again. The JSON output has a new field, `skipped`.
+
+## Test
+
+`a_roll_with_another_command_reaches_the_nodes_that_an_interrupted_one_had_finished` and `a_resumed_roll_does_not_claim_the_nodes_that_it_has_skipped`. `a_roll_that_is_restarted_reaches_every_node_again` follows the guide.
