@@ -270,6 +270,24 @@ fn a_diff_keeps_every_guest_out_from_its_first_check_to_its_snapshot() {
 }
 
 #[test]
+fn a_diff_whose_file_is_overwritten_by_another_after_its_check_takes_no_snapshot() {
+    let rig = small_cluster(1);
+    let (apply, next) = (prepare_diff(&rig, 1), rig.dir().join("next"));
+    rig.client("vm").write(0, &[3]).unwrap();
+    rig.run("disk snapshot vm wednesday");
+    rig.run(&format!("disk export vm@wednesday {} --since tuesday", next.display()));
+    throttle(&rig, "copy");
+    let mut apply = spawn(rig.command(&apply));
+    until("the disk is held", || info(&rig, "copy").in_use);
+
+    fs::copy(next, rig.dir().join("diff")).unwrap();
+    unthrottle(&rig, "copy");
+
+    assert!(!apply.wait().unwrap().success());
+    assert_refused(&rig, "g1", "copy", "paddock disk roll-back");
+}
+
+#[test]
 fn a_disk_with_half_a_diff_is_unfinished_until_it_is_rolled_back() {
     let rig = small_cluster(1);
     // The check has nothing to read, so it is the writing that is held up.
@@ -315,4 +333,28 @@ fn a_gateway_that_has_missed_a_rollback_gives_no_dirty_bitmap_of_the_history_bef
         let answer = backup.join().unwrap();
         assert!(matches!(answer, Err(Error::Refused { .. })), "a changed block was left out: {answer:?}");
     });
+}
+
+#[test]
+fn no_copy_goes_through_a_gateway_of_another_cluster() {
+    let (rig, other) = (small_cluster(1), small_cluster(1));
+    other.run("disk create vm 32M");
+    other.client("vm").write(0, &[2]).unwrap();
+    other.run("disk snapshot vm monday");
+    until("the guest has closed", || !info(&other, "vm").in_use);
+    let assert_refused = |line: &str| {
+        let output = rig.attempt(&format!("{line} --socket {}", other.process("g1").socket.display()));
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains("another cluster"), "{line}: {message}");
+    };
+
+    let import = format!("disk import {} vm", image(&rig, 1).display());
+    assert_refused(&import);
+    assert_eq!(other.client("vm").read(0, 1).unwrap(), [2]);
+
+    rig.run(&import);
+    rig.run("disk snapshot vm monday");
+    for source in ["vm", "vm@monday"] {
+        assert_refused(&format!("disk export {source} {}", rig.dir().join("backup").display()));
+    }
 }

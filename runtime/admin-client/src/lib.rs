@@ -23,6 +23,7 @@ pub use config::AdminConfig;
 use contacts::Contacts;
 use http::Method;
 use paddock_credentials::{Credential, RevokedNodes, Serial};
+use paddock_types::ClusterId;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
@@ -107,6 +108,10 @@ impl Client {
     /// The path at which this cluster's gateways serve NBD by default.
     pub fn socket(&self) -> &Path {
         &self.socket
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.credential.cluster()
     }
 
     /// Without a quorum this is the newest that any node knows, and [`Status::quorum`] is false. So it is if

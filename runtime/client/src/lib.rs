@@ -36,6 +36,6 @@ pub use environment::{Environment, Ordered};
 pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready, secondary_token};
 pub use paddock_gateway::{ClientKind, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
 pub use paddock_membership::{ClientIdentity, CopyId, View};
-pub use paddock_types::{Generation, MAX_REQUEST_BYTES, RequestCost, Time};
+pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;

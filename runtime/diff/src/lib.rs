@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use paddock_types::is_plain_name;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The most bytes that one record changes.
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
@@ -108,6 +108,7 @@ pub struct Reader<R> {
     header: Header,
     records: u64,
     body: Vec<u8>,
+    fingerprint: u64,
 }
 
 impl<R: Read> Reader<R> {
@@ -115,9 +116,10 @@ impl<R: Read> Reader<R> {
         if read_bytes(&mut file, MAGIC.len()).ok().as_deref() != Some(MAGIC) {
             return Err(DiffError::Foreign);
         }
-        match postcard::from_bytes(&read_record(&mut file)?) {
+        let (body, fingerprint) = read_record(&mut file)?;
+        match postcard::from_bytes(&body) {
             Ok(Record::Header(header)) if is_plain_name(&header.to) => {
-                Ok(Self { file, header, records: 1, body: Vec::new() })
+                Ok(Self { file, header, records: 1, body: Vec::new(), fingerprint })
             }
             _ => Err(DiffError::Damaged),
         }
@@ -127,9 +129,16 @@ impl<R: Read> Reader<R> {
         &self.header
     }
 
+    /// A hash of all the records so far. It tells whether two readings were of the same diff.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+
     /// The next [`Record::Data`] or [`Record::Zeroes`], or `None` at a valid end of the file.
     pub fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError> {
-        self.body = read_record(&mut self.file)?;
+        let (body, checksum) = read_record(&mut self.file)?;
+        self.body = body;
+        self.fingerprint = xxh3_64_with_seed(&checksum.to_le_bytes(), self.fingerprint);
         match postcard::from_bytes(&self.body) {
             Ok(change @ (Record::Data { .. } | Record::Zeroes { .. }))
                 if self.header.allows(change.range()) =>
@@ -143,11 +152,12 @@ impl<R: Read> Reader<R> {
     }
 }
 
-fn read_record(file: &mut impl Read) -> Result<Vec<u8>, DiffError> {
+/// Returns the body and its checksum.
+fn read_record(file: &mut impl Read) -> Result<(Vec<u8>, u64), DiffError> {
     let (length, checksum) = (read_u64(file)?, read_u64(file)?);
     let length = usize::try_from(length).ok().filter(|&length| length <= 2 * MAX_RECORD_BYTES as usize);
     let body = read_bytes(file, length.ok_or(DiffError::Damaged)?)?;
-    if xxh3_64(&body) == checksum { Ok(body) } else { Err(DiffError::Damaged) }
+    if xxh3_64(&body) == checksum { Ok((body, checksum)) } else { Err(DiffError::Damaged) }
 }
 
 fn read_u64(file: &mut impl Read) -> Result<u64, DiffError> {

@@ -60,7 +60,7 @@ impl Copier<'_> {
         while let Some(change) = diff.next_change().map_err(bad_diff)? {
             changes.push(change.range());
         }
-        let header = diff.header().clone();
+        let (header, fingerprint) = (diff.header().clone(), diff.fingerprint());
         file.rewind().map_err(file_error(path))?;
 
         self.await_unused(name, "stop its VM first")?;
@@ -77,7 +77,7 @@ impl Copier<'_> {
         let mut disk = self.open(name).map_err(advise)?;
         check_still_open(&mut held).map_err(advise)?;
         drop(held);
-        let bytes = write_changes(&file, changes.len(), &mut disk).map_err(advise)?;
+        let bytes = write_changes(&file, changes.len(), fingerprint, &mut disk).map_err(advise)?;
         let finishing = self.admin.finish_apply(name, self.id.0, &header.to).map_err(advise)?;
         let snapshot = SnapshotName { disk: name.to_owned(), snapshot: header.to.clone() };
         await_snapshot(self.admin, finishing, &snapshot).map(|()| bytes).map_err(advise)
@@ -140,8 +140,9 @@ impl Copier<'_> {
     }
 }
 
-/// Writes a diff's `count` changes to the disk, and returns the bytes of data among them.
-fn write_changes(file: &File, count: usize, disk: &mut Client) -> Outcome<u64> {
+/// Writes a diff's `count` changes to the disk, and returns the bytes of data among them. Fails in the end if the file
+/// is no longer the one with this `fingerprint`.
+fn write_changes(file: &File, count: usize, fingerprint: u64, disk: &mut Client) -> Outcome<u64> {
     let (bar, mut bytes) = (progress_bar(count as u64), 0);
     let mut diff = diff::Reader::new(BufReader::new(file)).map_err(bad_diff)?;
     while let Some(change) = diff.next_change().map_err(bad_diff)? {
@@ -154,6 +155,9 @@ fn write_changes(file: &File, count: usize, disk: &mut Client) -> Outcome<u64> {
             Record::Zeroes { offset, length } => disk.zero(offset, length).map_err(nbd_error)?,
             Record::Header(_) | Record::End { .. } => unreachable!("only changes are handed over"),
         }
+    }
+    if diff.fingerprint() != fingerprint {
+        return Err(Problem::new(Kind::Invalid, "bad_diff", "the diff's file was overwritten meanwhile"));
     }
     Ok(bytes)
 }

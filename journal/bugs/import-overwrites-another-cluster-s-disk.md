@@ -1,0 +1,23 @@
+# An import overwrote the disk of that name in another cluster
+
+## How it showed
+
+Found by a tester of the operator's tools, on real processes. A host ran a gateway of one cluster, and was an admin of a second. An import into the second wrote the image over the first one's idle disk of that name, and left its own empty.
+It reported success. An export to check it read the first cluster's disk too.
+
+## Cause
+
+The admin API and the gateway's socket were chosen apart, and nothing checked that they belonged to one cluster.
+
+## Fix
+
+`import`, `export` and `apply` ask for `CLUSTER-ID:DISK`, and so does the `qemu-img` command that `import` suggests for qcow2. A gateway of another cluster refuses that before it attaches anything.
+The URIs that are printed for VMs are unchanged: a VM opens the disk of whichever gateway it is pointed at.
+
+## Cost
+
+A new form of export name. These commands no longer work with a gateway from before this fix.
+
+## Test
+
+`no_copy_goes_through_a_gateway_of_another_cluster`
