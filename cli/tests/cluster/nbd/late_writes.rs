@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
 use paddock_known_issue::expect_failure;
+use paddock_load::nbd::{Map, Mapper};
 
 use super::{listen, raw, small_cluster, tool};
 use crate::rig::{WAIT_TIMEOUT, until};
@@ -22,6 +23,23 @@ fn a_write_that_a_proxy_delivers_late_never_lands_on_newer_data() {
         }
         let new = raw::open(&rig, "vm");
         assert_late_write_is_dropped(old, new);
+    }
+}
+
+#[test]
+fn a_late_write_does_not_fill_what_a_newer_connection_was_told_is_a_hole_or_unchanged() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    rig.run("disk snapshot vm monday");
+    for map in [Map::Data, Map::ChangedSince("monday")] {
+        let mut given_up = raw::open(&rig, "vm");
+        let mut mapper = Mapper::open(&rig.process("g1").socket, "vm", map).unwrap();
+        assert_eq!(mapper.ranges(1 << 20).unwrap(), []);
+
+        send_write(&mut given_up, 0xaa);
+        _ = given_up.read_exact(&mut [0; 16]);
+
+        assert_eq!(mapper.ranges(1 << 20).unwrap(), [], "the late write has landed");
     }
 }
 

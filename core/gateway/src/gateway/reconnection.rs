@@ -11,7 +11,8 @@
 //! *superseded*. Requests that it submitted before are safe, because overlapping requests take effect in the
 //! order of their submission.
 //!
-//! Reads count because a guest that has crashed repeats nothing, and the next one must not see a block change.
+//! Reads count because a guest that has crashed repeats nothing, and the next one must not see a block change. A block
+//! status counts as a read, because a client that is told of a hole does not read it.
 //!
 //! A snapshot reads the whole disk. So a connection that may have been given up before one writes nothing after it.
 //! The same goes for a read on the other side of a migration, of which this gateway does not know the bytes.
@@ -112,8 +113,7 @@ impl Gateway {
         guard.has_written |= io.writes();
         let (older, newer) = match io {
             Io::Write { .. } | Io::Zero { .. } => (guard.older.clone(), guard.newer.clone()),
-            Io::Read { .. } => (guard.older.clone(), Vec::new()),
-            Io::Status { .. } | Io::Changes { .. } => return true,
+            Io::Read { .. } | Io::Status { .. } | Io::Changes { .. } => (guard.older.clone(), Vec::new()),
         };
         if io.writes() && !mem::replace(&mut guard.has_reported_write, true) {
             let export = record.export.clone();

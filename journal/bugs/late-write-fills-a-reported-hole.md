@@ -1,0 +1,22 @@
+# A dead connection's write landed where a newer one had been told of a hole
+
+## How it showed
+
+Found by the tester who checked the promises, on real processes behind a proxy that delays. A client gave a connection up with a write unanswered. On its next one, block status showed a hole there, or no change since a snapshot.
+The write then arrived and landed. So a copy that skips holes differed from the disk.
+
+## Cause
+
+A connection may not write what a newer one has read. A block status tells as much as a read, and did not count.
+
+## Fix
+
+It counts as a read of its whole range.
+
+## Cost
+
+A client that asks for block status on one connection, and writes that range on an older one, is hung up on and must reconnect. Another program's questions cost a guest nothing, since that program may only read.
+
+## Test
+
+`a_late_write_does_not_fill_what_a_newer_connection_was_told_is_a_hole_or_unchanged`
