@@ -80,7 +80,7 @@ pub(crate) enum Command {
         // Off by default, because a revocation of a mistyped name would report success and revoke nobody. It revokes
         // a credential that the cluster has no record of. Use it once the name and the role are checked. The gain was
         // not measured. See journal/bugs/revocation-of-nobody-reports-success.md.
-        /// Even if the cluster does not know the subject
+        /// Even if the cluster does not know the subject or the serial
         #[arg(long)]
         force: bool,
         #[command(flatten)]

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Command, Entry, Event, State};
 
-const NODE_PREFIX: &str = "node/";
+pub(crate) const NODE_PREFIX: &str = "node/";
 
 /// Stands for all revocations of nodes up to some position. The default stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,11 +37,8 @@ struct NodeRevocation {
 }
 
 impl NodeRevocations {
-    /// Ignores a subject that is no node.
-    pub(crate) fn record(&mut self, position: Position, subject: &str, through: u64) {
-        if let Some(name) = subject.strip_prefix(NODE_PREFIX) {
-            self.push(NodeRevocation { position, node: NodeId::of(name), through });
-        }
+    pub(crate) fn record(&mut self, position: Position, name: &str, through: u64) {
+        self.push(NodeRevocation { position, node: NodeId::of(name), through });
     }
 
     fn push(&mut self, revocation: NodeRevocation) {

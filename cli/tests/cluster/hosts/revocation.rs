@@ -16,6 +16,7 @@ use paddock_credentials::{Authority, Credential, RevokedNode, Role, Serial};
 use paddock_daemon::Config;
 use paddock_known_issue::expect_failure;
 use paddock_net::Lane;
+use paddock_types::NodeId;
 use rustix::process::{Signal, kill_process};
 use rustls::{ServerConnection, StreamOwned};
 use serde_json::json;
@@ -248,6 +249,53 @@ fn a_revocation_that_matches_nobody_says_so_and_changes_nothing() {
     assert!(site.run("credential revoked").contains("nobody"));
 
     site.run("credential revoke admin unused --force --yes");
+}
+
+#[test]
+fn a_withdrawal_or_revocation_with_a_mistyped_serial_says_that_it_has_shut_nobody_out() {
+    let site = Site::with_nodes(1);
+    site.add_admin("alice");
+    let serial = Credential::load(&site.path("alice/admin.pem")).unwrap().identity().serial.0;
+
+    for line in ["token withdraw", "credential revoke admin alice --yes --through"] {
+        for mistyped in [serial / 10, serial - 1] {
+            assert!(site.refusal("", &format!("{line} {mistyped}")).contains("that serial"));
+        }
+        site.run(&format!("{line} {serial}"));
+    }
+}
+
+#[test]
+fn only_a_token_that_names_an_admin_admits_another_host_under_that_name() {
+    let site = Site::with_nodes(1);
+    site.add_admin("alice");
+    let join = "join admin --name alice --dir second";
+
+    site.refusal(&site.run("token create --role admin"), join);
+    site.run_with(&site.run("token create --role admin --name alice"), join);
+}
+
+#[test]
+fn a_name_that_has_a_member_s_id_does_not_shut_that_member_out() {
+    let (member, stranger) = ("host2056", "host104913");
+    assert_eq!(NodeId::of(member), NodeId::of(stranger));
+    let mut site = Site::with_nodes(2);
+    let join = |name| format!("join node {}", node_arguments(name, free_address()));
+    site.run_with(&site.run("token create"), &join(member));
+    site.start("node", member);
+    until("it is a member", || site.status().nodes.up == 3);
+    site.run("wait --timeout 120s");
+
+    site.refusal(&site.run(&format!("token create --name {stranger}")), &join(stranger));
+    site.run(&format!("credential issue node {stranger} stranger.pem --authority n1/authority.pem"));
+    site.run(&format!("{} --credential stranger.pem --contact {}", join(stranger), site.founder));
+    site.start("node", stranger);
+    assert!(!site.await_exit(stranger).success());
+    site.run(&format!("credential revoke node {stranger} --yes"));
+
+    site.stop("n2");
+    site.run("disk create needs-two-voters 1M");
+    assert!(!site.run("credential revoked").contains(member));
 }
 
 #[test]

@@ -3,21 +3,23 @@
 
 use super::{Change, Outcome, check_name};
 use crate::credentials::FullRevocation;
+use crate::node_revocations::NODE_PREFIX;
 use crate::{EnrolledAs, Enrolment, Refusal};
 
 impl Change<'_> {
     pub(super) fn make_token(&mut self, invited: Option<&str>, clock: u64) {
         let credentials = &mut self.state.credentials;
         credentials.highest_serial = clock.max(credentials.highest_serial.saturating_add(1));
+        credentials.tokens.insert(credentials.highest_serial);
         if let Some(subject) = invited {
-            credentials.record(subject, 0);
+            credentials.subjects.entry(subject.to_owned()).or_default();
         }
     }
 
     pub(super) fn withdraw_tokens(&mut self, serial: Option<u64>) -> Outcome {
         let credentials = &mut self.state.credentials;
         let (from, through) = serial.map_or((0, credentials.highest_serial), |serial| (serial, serial));
-        if through > credentials.highest_serial {
+        if serial.is_some_and(|serial| !credentials.tokens.contains(&serial)) {
             return Err(Refusal::NoSuchToken);
         }
         let last = credentials.withdrawn.entry(from).or_default();
@@ -43,8 +45,10 @@ impl Change<'_> {
     }
 
     pub(super) fn revoke(&mut self, subject: &str, through: u64) {
-        if !self.state.is_revoked(subject, through) {
-            self.state.credentials.node_revocations.record(self.state.position, subject, through);
+        // The record names a node by its id, which must not be another member's.
+        let node = subject.strip_prefix(NODE_PREFIX).filter(|name| !self.state.collides_with_member(name));
+        if let Some(name) = node.filter(|_| !self.state.is_revoked(subject, through)) {
+            self.state.credentials.node_revocations.record(self.state.position, name, through);
         }
         self.revoke_unused(subject, through);
     }

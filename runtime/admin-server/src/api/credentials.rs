@@ -20,7 +20,7 @@ const MAX_SERIAL: u64 = 1 << 52;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Unknown {
-    /// Even if the cluster does not know the subject.
+    /// Even if the cluster does not know the subject or the serial.
     #[serde(default)]
     force: bool,
 }
@@ -123,6 +123,12 @@ pub(super) async fn revoke(
             return Err(nobody(view, role, name).into());
         }
         let subject = role.subject(name);
+        if !force && request.through.is_some_and(|through| is_mistyped(view, role, &subject, through)) {
+            let message =
+                format!("{role} {name} is not known to have had that serial, so nobody was shut out");
+            let next = "check the serial; for a credential that was never used, add --force";
+            return Err(Problem::new(Kind::NotFound, "no_such_serial", message).next(next).into());
+        }
         Ok(match request.through {
             Some(through) => Command::Revoke { subject, through },
             None => Command::RevokeAll { subject, clock: Serial::now().0 },
@@ -150,6 +156,12 @@ fn is_known(view: &View, role: Role, name: &str) -> bool {
         Role::Admin => false,
     };
     is_host || view.serial_of(&role.subject(name)).is_some()
+}
+
+/// Whether revoking through this serial would spare the subject's latest credential, and is not meant for an earlier one.
+/// The log does not list all of a node's serials, but its next credential revokes the earlier ones by itself.
+fn is_mistyped(view: &View, role: Role, subject: &str, through: u64) -> bool {
+    role != Role::Node && view.serial_of(subject) > Some(through) && !view.has_had_serial(subject, through)
 }
 
 fn nobody(view: &View, role: Role, name: &str) -> Problem {

@@ -1,0 +1,22 @@
+# A name with a member's id shut that member out
+
+## How it showed
+
+Found by the tester who attacked [the fix for revoked nodes](revoked-node-lies-to-a-voter-that-is-behind.md), on real processes. A node's id is 32 bits of its name's hash, and `host2056` and `host104913` have the same.
+The second one's join was refused, but had first revoked the member's credential. And revoking the second name made the member a silent voter for good.
+
+## Cause
+
+A new node proposes to supersede the earlier hosts of its id before it joins, and only the join compared the names. The record of revoked nodes goes by id too.
+
+## Fix
+
+No token admits such a name, a node that has one speaks for no member, and its revocation is not recorded under the member's id.
+
+## Cost
+
+None. One order of events is left: a name is revoked, and only then a node with the same id first joins, with an older credential. A new credential cures that. Among 600 names, any collision has a chance of 1 in 24,000.
+
+## Test
+
+`a_name_that_has_a_member_s_id_does_not_shut_that_member_out`

@@ -1,0 +1,24 @@
+# A mistyped serial shut nobody out, and a token without a name admitted a second admin of one name
+
+## How it showed
+
+Found by a tester of the operator's tools, on real processes. `token withdraw` and `credential revoke --through` reported success for a serial that had lost a digit, and the token or admin went on working.
+And the bearer of a token without a name could join as an admin who existed.
+
+## Cause
+
+The log kept only the highest serial, so only one above that was refused. The check of a new name looked at nodes and gateways alone.
+
+## Fix
+
+The log keeps the serial of every token, and every serial that a subject has enrolled or been introduced with. A withdrawal must name a token. A revocation that spares the latest credential of an admin or gateway must name an earlier one, or be forced.
+An admin's name that has been used needs a token that names it.
+
+## Cost
+
+Eight bytes of state for each token and credential, and so a new encoding of the state. A token whose making a forced quorum has given up can be withdrawn only with `--all`.
+The serial is not checked for a node, whose next credential revokes the earlier ones anyway, nor for a gateway that has only had credentials from `credential issue`.
+
+## Test
+
+`a_withdrawal_or_revocation_with_a_mistyped_serial_says_that_it_has_shut_nobody_out` and `only_a_token_that_names_an_admin_admits_another_host_under_that_name`
