@@ -34,6 +34,10 @@ There the files also take about 50 GB and not 18, mostly for the space that each
 
 An earlier comparison, of cdf07e0 with 25426621 under a load that checks every answer, found 5% more CPU and no other difference.
 
+## Clients over TCP or behind a proxy
+
+- A name that has lost a disk [is refused at every gateway](bugs/replaced-name-writes-through-another-gateway.md) until `readmit --force`.
+
 ## Formats
 
 Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 4, and earlier ones are refused. Nodes need new credentials, which carry the key

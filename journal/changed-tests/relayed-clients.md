@@ -31,3 +31,7 @@ By someone who did not write these changes, from their diffs.
   A client that really is local has its tests again, which pass: the story `a_local_client_s_write_does_not_land_after_a_snapshot_without_its_gateway_once_it_has_given_up`,
   and with real processes `a_local_client_s_write_does_not_land_after_a_snapshot_that_was_taken_while_its_gateway_hung`.
 - Nothing was changed that the table does not list, apart from moved helpers.
+
+## Later
+
+`no_host_lists_a_name_that_read_a_removed_snapshot_at_another` failed in its set-up before it was first committed: a snapshot of an attached disk stays pending. Its disk now has no guest. No assertion changed.

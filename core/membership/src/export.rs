@@ -85,6 +85,22 @@ impl State {
         }
     }
 
+    /// Another host whose bar keeps this client from the export `name` at `host`. A client that has named itself is
+    /// the same at every gateway, and its proxy may lead it to any.
+    ///
+    /// A guest may keep its name when it migrates, which leaves the name barred at its source. So no such bar counts
+    /// against a client that the host has in its claim, or that is migrating to it.
+    pub fn barred_elsewhere(&self, name: &str, host: GatewayId, client: ClientIdentity) -> Option<GatewayId> {
+        let ClientIdentity::Named(_) = client else { return None };
+        let mut bars = self.bars.get(name)?.iter();
+        let (&other, _) = bars.find(|&(&other, bar)| other != host && bar.clients.contains(&client))?;
+        let ExportStatus { disk, snapshot, claim, .. } = self.export_status(name, host)?;
+        let source =
+            disk.ownership.owner().filter(|_| snapshot.is_none() && disk.ownership.is_destination(host));
+        let is_rightful = claim.into_iter().chain(source).any(|claim| claim.clients.contains(&client));
+        (!is_rightful).then_some(other)
+    }
+
     pub(crate) fn status_of<'a>(
         &'a self,
         disk: &'a Disk,

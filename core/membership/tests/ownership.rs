@@ -65,6 +65,34 @@ fn an_absent_gateway_keeps_its_disk_for_the_whole_hold_whoever_leads() {
     cluster.open(second).unwrap();
 }
 
+/// A gateway whose view is behind may not know of the bar.
+#[test]
+fn no_host_lists_a_name_that_read_a_removed_snapshot_at_another() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (disk, [first, second]) = (cluster.disk("d1").id, ["g1", "g2"].map(|name| cluster.hello(name, 1)));
+    cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
+    let read = |cluster: &mut Cluster, by: Attachment, name| {
+        let status = cluster.state.export_status("d1@monday", by.gateway).unwrap();
+        cluster.order(Event::Clients(Box::new(ClientList {
+            disk,
+            snapshot: status.snapshot,
+            by,
+            replaces: status.version,
+            serial: 1,
+            clients: [ClientIdentity::Named(name)].into(),
+            writer: None,
+            presence: Presence::Connected,
+            replaced: Box::default(),
+        })))
+    };
+    read(&mut cluster, first, 1).unwrap();
+    cluster.command(Command::RemoveSnapshot { disk, name: "monday".into() }).unwrap();
+    cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
+
+    assert_eq!(read(&mut cluster, second, 1), Err(Refusal::Stale));
+    read(&mut cluster, second, 2).unwrap();
+}
+
 #[test]
 fn time_alone_bars_nobody() {
     let (mut cluster, _, [first, second, _]) = running_guest();

@@ -124,6 +124,9 @@ impl Claimant {
             Some(Obstacle::NotAttached) => Some(OpenError::NotAttachedHere { name: disk.name.clone() }),
             Some(Obstacle::Barred) => Some(OpenError::HostBarred { name, host: host() }),
             _ if is_barred => Some(OpenError::ClientBarred { name, host: host() }),
+            _ if let Some(other) = cx.view.barred_elsewhere(&name, cx.me.gateway, identity) => {
+                Some(OpenError::ClientBarred { name, host: cx.view.host_name(other) })
+            }
             Some(Obstacle::Claimed(claim)) => return decide_on_claimed(cx, disk, claim, opening),
             Some(Obstacle::TooManySnapshots) => Some(OpenError::TooManyClients { name }),
             None if let Some(error) = self.exclusion(cx, connection.id, identity) => Some(error),

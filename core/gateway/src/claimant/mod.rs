@@ -347,6 +347,7 @@ impl Claimant {
         self.connections.iter().filter(|connection| match connection.state {
             ConnectionState::Opening(_) => {
                 !connection.is_of_any(barred)
+                    && cx.view.barred_elsewhere(&self.name, cx.me.gateway, connection.identity).is_none()
                     && self.conflicting_claim(cx, connection.identity).is_none()
                     && self.exclusion(cx, connection.id, connection.identity).is_none()
             }

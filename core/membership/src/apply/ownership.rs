@@ -43,6 +43,11 @@ impl Change<'_> {
                 && (!client.is_copy() || list.clients.len() == 1)
         };
         require(list.snapshot.is_some() || list.clients.iter().all(may_open))?;
+        let export = match list.snapshot.and_then(|snapshot| disk.history.snapshot(snapshot)) {
+            Some(snapshot) => format!("{}@{}", disk.name, snapshot.name),
+            None => disk.name.clone(),
+        };
+        require(list.clients.iter().all(|&it| self.state.barred_elsewhere(&export, host, it).is_none()))?;
         let is_claimed = |client| status.claim.is_some_and(|claim| claim.clients.contains(client));
         require(
             list.replaced.iter().all(is_claimed) && (list.replaced.is_empty() || list.snapshot.is_none()),
@@ -58,8 +63,6 @@ impl Change<'_> {
             was_shared: status.claim.is_some_and(|claim| claim.was_shared),
         });
         if let Some(snapshot) = list.snapshot {
-            let name = disk.history.snapshot(snapshot).map_or("", |snapshot| &snapshot.name);
-            let export = format!("{}@{name}", disk.name);
             let of_host = self.state.snapshot_claims.entry(host).or_default();
             if let Some(claim) = claim {
                 of_host
@@ -101,8 +104,7 @@ impl Change<'_> {
             self.become_owner(id, claim);
         }
         if !list.replaced.is_empty() {
-            let name = self.disk(id)?.name.clone();
-            self.add_to_bar(&name, list.by, &list.replaced, false);
+            self.add_to_bar(&export, list.by, &list.replaced, false);
         }
         // Even a list that changes nothing makes the gateway's earlier ones void, should they still arrive.
         self.disk_mut(id).ownership_changed = self.state.position;

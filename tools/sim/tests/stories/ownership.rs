@@ -488,6 +488,51 @@ fn a_replaced_guest_over_tcp_stays_out_when_its_host_is_readmitted() {
     cluster.write(next, block, "tuesday");
 }
 
+/// A guest that names itself 1 has written "monday" through the first of three gateways.
+fn named_guest() -> (Cluster, Guest, Block) {
+    let mut cluster = Sim::new().gateways(3).start();
+    let block = cluster.create_disk("web-1");
+    let guest = cluster.open_as(1, cluster.gateway(1), "web-1").unwrap();
+    cluster.write(guest, block, "monday");
+    (cluster, guest, block)
+}
+
+#[test]
+fn a_replaced_guest_that_has_named_itself_stays_out_at_every_gateway_until_it_is_readmitted_by_force() {
+    let (mut cluster, old, block) = named_guest();
+    let (host, other) = (cluster.gateway_id(old.gateway), cluster.gateway(2));
+    cluster.stop(old.gateway, Ending::Kill);
+    order(&mut cluster, Command::TakeOver { disk: block.disk });
+    let refusal =
+        Some(OpenError::ClientBarred { name: "web-1".into(), host: cluster.state().host_name(host) });
+    assert_eq!(cluster.open_as(1, other, "web-1").err(), refusal);
+
+    let next = cluster.open_as(2, cluster.gateway(3), "web-1").unwrap();
+    let to = Some(cluster.gateway_id(other));
+    order(&mut cluster, Command::Migrate { disk: block.disk, to });
+    assert_eq!(cluster.open_as(1, other, "web-1").err(), refusal, "it has passed for its successor");
+    cluster.close(next);
+
+    cluster.readmit(old.gateway, block);
+    assert_eq!(cluster.open_as(1, other, "web-1").err(), refusal);
+    order(&mut cluster, Command::Readmit { host, disk: None, force: true });
+    cluster.open_as(1, other, "web-1").unwrap();
+}
+
+#[test]
+fn a_guest_keeps_its_name_as_it_migrates_although_its_sources_are_barred() {
+    let (mut cluster, _, block) = named_guest();
+    for gateway in [2, 3].map(|number| cluster.gateway(number)) {
+        let to = Some(cluster.gateway_id(gateway));
+        order(&mut cluster, Command::Migrate { disk: block.disk, to });
+        let guest = cluster.open_as(1, gateway, "web-1").unwrap();
+        cluster.write(guest, block, "tuesday");
+
+        let guest = restart_and_reconnect(&mut cluster, guest).unwrap();
+        cluster.write(guest, block, "wednesday");
+    }
+}
+
 #[test]
 fn a_second_program_at_a_guest_s_address_does_not_write_its_disk() {
     expect_failure("the second program has written", || {
