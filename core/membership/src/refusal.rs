@@ -155,6 +155,13 @@ pub enum Refusal {
         "{name} was taken over, rolled back or replaced during the copy\n  next:  paddock disk info {name}"
     )]
     CopyLostDisk { name: String },
+    #[error(
+        "{name} is still migrating to {host}\n  \
+         cause: both hosts have it open, so its VM may run on either\n  \
+         next:  if the VM has moved, end its old QEMU and paddock disk migrate {name} --finish, \
+         or else paddock disk migrate {name} --cancel"
+    )]
+    StillMigrating { name: String, host: String },
 }
 
 /// Why nodes may not stop now.

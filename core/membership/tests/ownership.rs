@@ -255,6 +255,34 @@ fn a_guest_that_has_moved_and_not_written_yet_is_protected_and_can_move_on() {
 }
 
 #[test]
+fn naming_the_next_destination_takes_the_disk_from_no_guest_that_may_have_moved() {
+    for is_source_dead in [false, true] {
+        let (mut cluster, disk, [source, destination, third]) = running_guest();
+        cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
+        cluster.list_clients(destination, &[1]).unwrap();
+        if is_source_dead {
+            cluster.report_gone(source);
+            cluster.run_for(seconds(122));
+        }
+        let before = cluster.disk("d1").ownership.clone();
+        for next in [third].into_iter().chain((!is_source_dead).then_some(source)) {
+            let refused = cluster.command(Command::Migrate { disk, to: Some(next.gateway) });
+            assert!(matches!(refused, Err(Refusal::StillMigrating { .. })), "{refused:?}");
+            assert_eq!(cluster.disk("d1").ownership, before);
+        }
+
+        let (command, guest) = if is_source_dead {
+            (Command::FinishMigration { disk }, destination)
+        } else {
+            (Command::Migrate { disk, to: None }, source)
+        };
+        cluster.command(command).unwrap();
+        cluster.command(Command::Migrate { disk, to: Some(third.gateway) }).unwrap();
+        assert_eq!(owner(&cluster), Some(guest.gateway));
+    }
+}
+
+#[test]
 fn claims_holds_and_bars_survive_the_state_s_encoding() {
     let (mut cluster, disk, [_, second, _]) = running_guest();
     cluster.command(Command::TakeOver { disk }).unwrap();

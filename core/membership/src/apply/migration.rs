@@ -8,7 +8,8 @@ use super::{Change, Outcome, require};
 use crate::{Attachment, Migration, OwnerChange, Ownership, Refusal, SwitchOverRequest, WriteDrain};
 
 impl Change<'_> {
-    /// Lets `to` open the disk beside its owner. This replaces any migration to another host.
+    /// Lets `to` open the disk beside its owner. This replaces any migration to another host, unless the guest may
+    /// run on either side of that. Only the operator knows which side is to lose the disk.
     pub(super) fn begin_migration(&mut self, id: DiskId, to: GatewayId) -> Outcome {
         let disk = self.disk(id)?;
         if self.state.gateway(to).is_none_or(|gateway| !gateway.live) {
@@ -24,9 +25,14 @@ impl Change<'_> {
             self.change_migration(id, |migration| migration.is_abandoned = false);
             return Ok(());
         }
-        if disk.ownership.owner().is_none() && disk.ownership.destination().is_some() {
+        match (disk.ownership.owner(), disk.ownership.destination()) {
             // The guest has left the last source, and is to move on before it has written anything.
-            self.complete_migration(id);
+            (None, Some(_)) => self.complete_migration(id),
+            (Some(_), Some(destination)) if destination.protects() => {
+                let (name, host) = (disk.name.clone(), self.state.host_name(destination.host()));
+                return Err(Refusal::StillMigrating { name, host });
+            }
+            _ => {}
         }
         self.end_migration(id);
         let from = self.disk(id)?.attached_to();

@@ -59,6 +59,7 @@ impl From<Refusal> for ApiError {
             Refusal::DiskExists { .. } => (Kind::Conflict, "disk_exists"),
             Refusal::InUse { .. } => (Kind::Conflict, "in_use"),
             Refusal::Held { .. } => (Kind::Conflict, "in_use"),
+            Refusal::StillMigrating { .. } => (Kind::Conflict, "in_use"),
             Refusal::Barred { .. } => (Kind::Conflict, "barred"),
             Refusal::AlreadyMigrated { .. } => (Kind::Conflict, "already_migrated"),
             Refusal::NothingToMigrate { .. } => (Kind::Conflict, "nothing_to_migrate"),

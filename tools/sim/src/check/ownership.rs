@@ -139,7 +139,7 @@ impl Step<'_> {
                     claim.hold == Hold::Running(reading.since)
                         && reading.elapsed >= self.later.settings().hold
                 }),
-                Event::Command(Command::Migrate { disk: id, .. }, _) => id == disk.id && is_destination,
+                Event::Command(Command::Migrate { disk: id, to: None }, _) => id == disk.id && is_destination,
                 Event::Attach { disk: id, to, .. } => {
                     id == disk.id && disk.ownership.is_destination(to.gateway) && self.has_write_waiting(disk)
                 }

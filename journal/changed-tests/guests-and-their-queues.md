@@ -1,0 +1,5 @@
+# Changed tests: guests and their queues
+
+| Test | Why it changed | What is as strict now |
+| --- | --- | --- |
+| `naming_the_next_destination_takes_the_disk_*`, while it was written | It also named a dead source as the destination, which is refused for another reason. | It names the source only while that runs. |
