@@ -13,6 +13,7 @@ The file of a roll's progress did not say which command it was about. A resumed 
 
 The file holds the command. A roll with another one finishes the interrupted wave, and then reaches every node. With the same command it goes on, as promised, but names the nodes that it skips and does not count them.
 It cannot know that a package has changed in between, so the guide's way back now has `--restart`.
+The tester's script behaves with that flag, or with another command. Without either it still finds the new program running, on the nodes that the roll now names as skipped.
 
 ## Cost
 

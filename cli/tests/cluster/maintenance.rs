@@ -254,3 +254,16 @@ fn a_roll_that_is_restarted_reaches_every_node_again() {
     succeed(&mut roll(&rig, "--restart", &restart_unless_broken(&rig)));
     assert_eq!(asked(&rig), rig.nodes());
 }
+
+#[test]
+fn no_drive_is_replaced_on_the_word_of_another_cluster() {
+    let [rig, other] = [(); 2].map(|()| Rig::with(&Options { nodes: 3, ..rig::options() }));
+    rig.stop(&["n3"]).unwrap();
+    let file = rig.process("n3").command.last().unwrap().clone();
+    let config = fs::read(&file).unwrap();
+
+    let replace = format!("node replace-drive --file {file} --data {}/new --yes", rig.dir().display());
+
+    assert_eq!(other.attempt(&replace).status.code(), Some(3));
+    assert_eq!(fs::read(&file).unwrap(), config);
+}

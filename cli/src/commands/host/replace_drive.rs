@@ -61,12 +61,12 @@ impl ReplaceDrive {
         let config = Config::load(&file).map_err(failed("bad_config"))?;
         let old =
             config.node.as_ref().ok_or_else(|| failed("bad_config")("it is not a node's configuration"))?;
-        let name =
-            Credential::load(&config.credential).map_err(failed("credential"))?.identity().name.clone();
+        let credential = Credential::load(&config.credential).map_err(failed("credential"))?;
+        let name = credential.identity().name.clone();
         let data = self.new_folder(old)?;
         let storage = self.storage.check(&data)?;
 
-        let cluster = match Cluster::ask(context, &name) {
+        let cluster = match Cluster::ask(context, &credential) {
             Ok(cluster) => Some(cluster),
             Err(problem) if self.preview || self.wait => return Err(problem),
             Err(_) if self.force => None,
@@ -102,7 +102,7 @@ impl ReplaceDrive {
             service.create_data_folder(&data)?;
         }
         match checked {
-            Some(_) => Cluster::ask(context, &name)?.while_reserved(|| stop(service.as_ref(), old))?,
+            Some(_) => Cluster::ask(context, &credential)?.while_reserved(|| stop(service.as_ref(), old))?,
             None => stop(service.as_ref(), old)?,
         }
         let (device, capacity) = (storage.device.clone(), storage.capacity_bytes);
@@ -143,8 +143,12 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn ask(context: &Context, name: &str) -> Outcome<Self> {
-        let client = context.client()?;
+    fn ask(context: &Context, node: &Credential) -> Outcome<Self> {
+        let (client, name) = (context.client()?, node.identity().name.as_str());
+        if client.cluster() != node.cluster() {
+            let message = format!("{name} belongs to another cluster than this admin");
+            return Err(Problem::new(Kind::Conflict, "other_cluster", message));
+        }
         let nodes = client.nodes()?;
         let me =
             nodes.iter().find(|node| node.name == name).ok_or_else(|| Problem::no_such_node(name))?.clone();
