@@ -38,6 +38,10 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 
 - A name that has lost a disk [is refused at every gateway](bugs/replaced-name-writes-through-another-gateway.md) until `readmit --force`.
 
+## Known damage
+
+A slot with a block that is damaged on two replicas [waits for the third](bugs/last-good-copy-is-given-up.md), even once that is `Out`, until the operator removes it.
+
 ## Formats
 
 Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 4, and earlier ones are refused. Nodes need new credentials, which carry the key

@@ -1,6 +1,8 @@
 //! `paddock node`: running, listing, adding and changing storage nodes.
 
-use paddock_admin_types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, VoterState};
+use paddock_admin_types::{
+    Intent, Kind, NewNode, NewToken, Node, NodeChange, NodeState, Problem, Role, VoterState,
+};
 use paddock_daemon::NodeConfig;
 use serde_json::json;
 
@@ -8,6 +10,9 @@ use super::host;
 use super::recovery::{self, Goal};
 use crate::context::{Confirmation, Context, Outcome};
 use crate::format::{seconds, size, table};
+
+pub(super) const BACKS_DAMAGE: &str =
+    "it may have the last good copy of blocks that are damaged on other nodes";
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -34,6 +39,11 @@ pub(crate) enum Command {
     Remove {
         #[command(flatten)]
         change: Change,
+        // Off by default, because the slots of an absent node are copied from the others, damage and all. It lets a
+        // node go that will never return. See journal/bugs/last-good-copy-is-given-up.md.
+        /// Remove an absent node although it may have the last good copy of damaged blocks
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -91,7 +101,10 @@ impl Command {
             Self::ReplaceDrive(replace) => replace.run(context),
             Self::Drain(change) => change.make(context, &NodeChange::Intent(Intent::Drain), None),
             Self::Undrain(change) => change.make(context, &NodeChange::Intent(Intent::Serve), None),
-            Self::Remove { change, confirmation } => {
+            Self::Remove { change, force, confirmation } => {
+                if !force && !change.preview {
+                    check_removal(&context.client()?.nodes()?, &change.name)?;
+                }
                 change.make(context, &NodeChange::Intent(Intent::Remove), Some(confirmation))
             }
             Self::Weight { change, weight } => change.make(context, &NodeChange::Weight(weight), None),
@@ -167,6 +180,17 @@ impl Change {
         }
         Ok(())
     }
+}
+
+/// A node that is running hands its good copies over before it goes.
+fn check_removal(nodes: &[Node], name: &str) -> Outcome {
+    let is_absent = |node: &Node| matches!(node.state, NodeState::Away | NodeState::Out);
+    if nodes.iter().any(|node| node.name == name && is_absent(node) && node.backs_damaged_copies) {
+        return Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", format!("cannot remove {name}"))
+            .because(BACKS_DAMAGE)
+            .next("start it first; if it is gone for good, add --force"));
+    }
+    Ok(())
 }
 
 fn row(node: &Node) -> [String; 8] {

@@ -1,9 +1,9 @@
-//! The blocks that nodes report as damaged. They are shown to the operator and can start a consistency check,
-//! but no read depends on them.
+//! The blocks that nodes report as damaged. They are shown to the operator, can start a consistency check, and
+//! keep other copies from being given up. But no read depends on them.
 
 use std::collections::BTreeMap;
 
-use paddock_types::{BLOCK_BYTES, LayerId, NodeId, ObjectId, Stamp};
+use paddock_types::{BLOCK_BYTES, LayerId, NodeId, ObjectId, SlotId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Disk, State};
@@ -28,6 +28,31 @@ impl State {
     /// The blocks that the node last said were damaged, in order.
     pub fn damage_on(&self, node: NodeId) -> &[BlockId] {
         self.damage.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether another replica lists damage in a block of which this node may have a good copy. A full list may
+    /// leave out any block.
+    pub fn backs_damaged_copies(&self, node: NodeId) -> bool {
+        let is_backed = |block: &BlockId| {
+            self.slots.nodes(block.object.slot).is_some_and(|replicas| replicas.contains(&node))
+                && !self.damage_on(node).contains(block)
+        };
+        let may_share_slots = |other| {
+            self.slot_count(node) > 0 && self.expect_member(other).zone != self.expect_member(node).zone
+        };
+        self.damage.iter().any(|(&other, blocks)| {
+            (blocks.len() == BlockId::MAX_LISTED && may_share_slots(other)) || blocks.iter().any(is_backed)
+        })
+    }
+
+    /// Whether another replica has damage in the slot, and no running one is known to be without.
+    pub(crate) fn may_have_last_good_copy(&self, node: NodeId, slot: SlotId) -> bool {
+        let others = || self.slots.nodes(slot).into_iter().flatten().filter(|&other| other != node);
+        let has_damage = |other| {
+            let listed = self.damage_on(other);
+            listed.len() == BlockId::MAX_LISTED || listed.iter().any(|block| block.object.slot == slot)
+        };
+        others().any(has_damage) && others().all(|other| has_damage(other) || !self.is_present(other))
     }
 
     /// The disk of each block that a node lists. A disk comes once for each such block.

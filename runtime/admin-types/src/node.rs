@@ -20,6 +20,9 @@ super::json! {
         pub slots: u32,
         /// Whether some of its copies have yet to be rebuilt, or verified against the other replicas.
         pub rebuilding: bool,
+        /// Whether another replica has a damaged block of which this node may have a good copy.
+        #[serde(default)]
+        pub backs_damaged_copies: bool,
         /// From the node's last heartbeat, as is the capacity.
         pub used_bytes: Option<u64>,
         pub capacity_bytes: Option<u64>,

@@ -211,6 +211,33 @@ fn a_block_with_no_good_copy_is_named_by_status_and_outlasts_a_coalesce_until_it
 }
 
 #[test]
+fn a_stopped_node_that_may_have_the_last_good_copy_is_given_up_only_by_force() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let data = rig.write_noise("probe");
+    rig.settle();
+    rig.stop(&rig.nodes()).unwrap();
+    rig.flip("n1", &[&data[..4096]]);
+    rig.flip("n2", &[&data[..4096]]);
+    rig.start(&rig.nodes()).unwrap();
+    rig.settle();
+    rig.stop(&["n3"]).unwrap();
+    rig.attempt("scrub n1 n2 --timeout 1s");
+    until("status names the block", || rig.run("status").contains("BLOCKS_LOST"));
+
+    let file = rig.process("n3").command.last().unwrap().clone();
+    let replace = format!("node replace-drive --file {file} --data {}/new --yes", rig.dir().display());
+    for command in [replace.as_str(), "node remove n3 --yes"] {
+        let refusal = rig.attempt(command);
+        assert_eq!(refusal.status.code(), Some(3), "{refusal:?}");
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("last good copy"), "{refusal:?}");
+    }
+
+    rig.start(&["n3"]).unwrap();
+    rig.settle();
+    assert!(rig.client("probe").read(0, 4096).unwrap() == data[..4096]);
+}
+
+#[test]
 fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_removed() {
     const CAPACITY: u64 = 128 << 20;
 
@@ -307,6 +334,13 @@ impl Rig {
     /// Flips a byte wherever the node keeps one of these blocks. It is stopped meanwhile, so no cache hides it.
     fn damage(&self, node: &str, blocks: &[&[u8]]) {
         self.stop(&[node]).unwrap();
+        self.flip(node, blocks);
+        self.start(&[node]).unwrap();
+        self.settle();
+    }
+
+    /// The same on a node that is stopped.
+    fn flip(&self, node: &str, blocks: &[&[u8]]) {
         let store = self.store(node);
         for block in blocks {
             let places = find(&store, block);
@@ -315,8 +349,6 @@ impl Rig {
                 store.write_all_at(&[!block[1000]], place + 1000).unwrap();
             }
         }
-        self.start(&[node]).unwrap();
-        self.settle();
     }
 }
 

@@ -134,6 +134,63 @@ fn a_coalesce_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
 }
 
 #[test]
+fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_and_repairs_the_others() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(3));
+    let sound = leave_last_good_copy_on_a_stopped_node(&mut cluster, block);
+    let old_drive = cluster.back_up(sound);
+    cluster.wipe(sound);
+    cluster.start(sound);
+    cluster.settle();
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+
+    cluster.stop(sound, Ending::Goodbye);
+    cluster.restore(sound, old_drive);
+    cluster.start(sound);
+    cluster.settle();
+
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+    for node in cluster.replicas(block) {
+        cluster.wait_for_copy(node, block, "monday");
+    }
+}
+
+#[test]
+fn the_last_good_copy_outlasts_its_node_s_grace() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    let sound = leave_last_good_copy_on_a_stopped_node(&mut cluster, block);
+    cluster.wait_until(|cluster| cluster.member(sound).state == MemberState::Out);
+    cluster.run_for(minutes(2));
+
+    cluster.start(sound);
+    cluster.settle();
+
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+}
+
+#[test]
+fn a_move_that_waits_for_the_last_good_copy_ends_once_its_node_is_removed() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    let sound = leave_last_good_copy_on_a_stopped_node(&mut cluster, block);
+    cluster.run_for(minutes(2));
+
+    set_intent(&mut cluster, sound, Intent::Remove);
+
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&sound));
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+}
+
+/// Returns that node, once both others list the block.
+fn leave_last_good_copy_on_a_stopped_node(cluster: &mut Cluster, block: Block) -> HostId {
+    cluster.settle();
+    let [sound, first, second] = cluster.replicas(block);
+    corrupt(cluster, &[first, second], block, |cluster| cluster.stop(sound, Ending::Goodbye));
+    cluster.scrub(first);
+    cluster.scrub(second);
+    cluster.wait_until(|cluster| lost_blocks(cluster) == [("web-1", 0)]);
+    sound
+}
+
+#[test]
 fn a_coalesce_gives_up_no_block_while_an_incoming_replica_may_have_it() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     take_snapshot(&mut cluster, block);

@@ -1,0 +1,33 @@
+# The last good copy of a block is given up
+
+## How it showed
+
+Two replicas listed a block as damaged, and the third, which was stopped, had it intact. `replace-drive` for the third went on without `--force`, and the block read as `EIO`.
+When the old drive was put back, the node emptied the slot and fetched the damage. Found by the tester of the operator's tools.
+
+The developer of the fix found two more ways: `node remove` of the stopped node, and the end of its grace. The slot then moved to another node, and the good copy was deleted when its node returned.
+
+## Cause
+
+None of these looked at damage. A copy counted as whole if its node was trusted.
+
+## Fix
+
+- `replace-drive`, and `node remove` of an absent node, are refused if another replica lists a damaged block that the node does not, or has a full list. `--force` goes on.
+- A drive that is put back keeps a slot if another replica has damage in it, and no running one is without. It is rebuilt as usual, and then repairs the others.
+- A slot does not move away from a node that is `Out` while a block is damaged on both other replicas, unless the operator has removed the node.
+
+## Cost
+
+- Such a slot counts two copies until the node returns or is removed, or the block is overwritten. A hostile host can cause that for the slots of its disks, and can make both commands need `--force`.
+- A slot that is kept may have an orphan write, which then spreads, as it does where the drive is kept for the last copy of a write. That takes a drive that is put back, and damage on the others.
+- A node in the admin API has the new field `backs_damaged_copies`.
+
+## Test
+
+`a_stopped_node_that_may_have_the_last_good_copy_is_given_up_only_by_force`, `a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_and_repairs_the_others`,
+`the_last_good_copy_outlasts_its_node_s_grace`. `a_move_that_waits_for_the_last_good_copy_ends_once_its_node_is_removed` shows the way out.
+
+## Attack
+
+Not yet.
