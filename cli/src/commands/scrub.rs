@@ -38,7 +38,7 @@ impl Args {
         while scrubs.iter().any(|scrub| scrub.running) {
             thread::sleep(POLL_INTERVAL);
             for (node, scrub) in nodes.iter().zip(&mut scrubs).filter(|(_, scrub)| scrub.running) {
-                *scrub = client.scrub(node)?;
+                *scrub = progress(&client, node)?;
             }
             waiting.set_message(format!("checked {}", size(bytes(&scrubs))));
         }
@@ -69,13 +69,13 @@ impl Args {
         settled.map_err(|problem| Problem { message: unfinished.into(), ..problem })?;
         for (node, scrub) in nodes.iter().zip(scrubs.iter_mut()).filter(|(_, scrub)| scrub.damaged_blocks > 0)
         {
-            *scrub = client.scrub(node)?;
+            *scrub = progress(client, node)?;
             while scrub.repairing {
                 if began.elapsed() > self.timeout {
                     return Err(Problem::new(Kind::TimedOut, "timed_out", unfinished).next("paddock status"));
                 }
                 thread::sleep(POLL_INTERVAL);
-                *scrub = client.scrub(node)?;
+                *scrub = progress(client, node)?;
             }
         }
         match scrubs.iter().map(|scrub| scrub.unrepaired_blocks).sum::<u64>() {
@@ -96,4 +96,19 @@ impl Args {
         };
         self.nodes.iter().map(|name| named(name).cloned()).collect()
     }
+}
+
+/// A process that was not asked for the scrub knows nothing of what its predecessor has read or found.
+fn progress(client: &Client, node: &Node) -> Outcome<Scrub> {
+    let scrub = client.scrub(node)?;
+    if !scrub.requested {
+        return Err(Problem::new(
+            Kind::Failed,
+            "scrub_interrupted",
+            format!("{} was not scrubbed", node.name),
+        )
+        .because("it has restarted meanwhile")
+        .next("look at its log, since a failing drive ends the process; then scrub it again"));
+    }
+    Ok(scrub)
 }

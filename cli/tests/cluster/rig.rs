@@ -12,7 +12,7 @@ use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Location, Status};
 use paddock_dev::{Cluster, Lifetime, Node, Options, Process};
 use paddock_load::{Area, Client, Disks, Load, Pace, Uri, Workload};
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use serde::de::DeserializeOwned;
 
 use crate::cleanup;
@@ -250,6 +250,15 @@ impl Background {
 
     pub(crate) fn is_running(&mut self) -> bool {
         self.0.try_wait().unwrap().is_none()
+    }
+
+    /// Returns whether it was still running.
+    pub(crate) fn pause(&mut self) -> bool {
+        self.is_running() && kill_process(Pid::from_child(&self.0), Signal::STOP).is_ok()
+    }
+
+    pub(crate) fn resume(&self) {
+        kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
     }
 
     #[track_caller]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use paddock_placement::SLOT_COUNT;
 use paddock_store_api::{BlockStore, Done};
-use paddock_types::{BLOCK_BYTES, BlockRange, ObjectId, SlotId, Time, whole_slot};
+use paddock_types::{BLOCK_BYTES, BlockRange, Content, ObjectId, SlotId, Time, whole_slot};
 
 use crate::context::{Context, StoreResult, after, read_one_layer};
 use crate::job::Job;
@@ -29,16 +29,25 @@ pub(crate) struct Scrub {
     pub progress: ScrubProgress,
 }
 
-/// The progress of the current pass, or else the result of the last.
+/// The progress or the result of the last pass that an operator asked for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScrubProgress {
-    /// Whether a pass that an operator asked for is still reading.
+    /// Whether this process has been asked for a pass. If not, the counts say nothing about the store.
+    pub requested: bool,
+    /// Whether the pass is still reading.
     pub running: bool,
     /// The data that the pass has read.
     pub scrubbed_bytes: u64,
+    /// An object whose stamps are lost counts as one.
     pub damaged_blocks: u64,
     /// Damaged blocks for which no good copy was found. `None` until their repairs have been tried.
     pub blocks_left: Option<u64>,
+}
+
+impl ScrubProgress {
+    fn begun() -> Self {
+        Self { requested: true, running: true, ..Self::default() }
+    }
 }
 
 impl Scrub {
@@ -58,7 +67,7 @@ impl Scrub {
     /// waiting.
     pub(crate) fn start(&mut self, now: Time) {
         self.remaining.clear();
-        self.progress = ScrubProgress { running: true, ..ScrubProgress::default() };
+        self.progress = ScrubProgress::begun();
         if self.due.is_some() {
             self.due = Some(now);
         }
@@ -100,7 +109,9 @@ impl Scrub {
     }
 
     fn begin_pass(&mut self, cx: &mut Context<impl BlockStore>) {
-        self.progress = ScrubProgress { running: self.progress.running, ..ScrubProgress::default() };
+        if self.progress.running {
+            self.progress = ScrubProgress::begun();
+        }
         cx.store.prepare_scrub();
         let last = *whole_slot(SlotId(u32::MAX)).end();
         self.remaining = vec![ObjectId::default()..=self.object];
@@ -116,17 +127,29 @@ impl Scrub {
         object: ObjectId,
         result: StoreResult,
     ) {
-        let mut bytes = 0;
-        if let (Ok(Done::Blocks(blocks)), Some(resync)) = (result, resync) {
-            bytes = blocks.data.len() as u64;
-            self.progress.damaged_blocks += resync.repair_damage(cx, object.slot, &blocks);
+        let (mut bytes, mut damaged) = (0, 0);
+        if let Ok(Done::Blocks(blocks)) = result {
+            (bytes, damaged) = (
+                blocks.data.len() as u64,
+                blocks.versions().filter(|it| it.content == Content::Damaged).count() as u64,
+            );
+            // Between two rejoins there is no resync. The next one compares every slot.
+            if let Some(resync) = resync {
+                resync.repair_damage(cx, object.slot, &blocks);
+            }
             if !blocks.is_complete() {
                 let with_data = blocks.iter().filter(|(_, version, _)| version.has_data());
                 self.pages =
                     BlockRange::covering(with_data.map(|(block, ..)| block), cx.tuning.page_blocks).collect();
             }
+        } else {
+            // A read fails only if the store has lost stamps. The node then rejoins, and rebuilds the slot.
+            damaged += 1;
         }
-        self.progress.scrubbed_bytes += bytes;
+        if self.progress.running {
+            self.progress.scrubbed_bytes += bytes;
+            self.progress.damaged_blocks += damaged;
+        }
         cx.counters.scrubbed_bytes += bytes;
         let (rate, min_bytes) = if self.progress.running {
             (cx.background_bytes_per_second(), 0)

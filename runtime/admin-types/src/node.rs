@@ -108,10 +108,12 @@ super::json! {
         pub digest: String,
     }
 
-    /// The progress of one node's current scrub, or else the result of its last.
+    /// The progress or the result of the last scrub that an operator has started on one node.
     pub struct Scrub {
         pub node: String,
-        /// Whether a scrub that an operator started is still reading.
+        /// Whether one was started since the node's process did. A restart ends a scrub, and forgets its result.
+        pub requested: bool,
+        /// Whether it is still reading.
         pub running: bool,
         pub scrubbed_bytes: u64,
         pub damaged_blocks: u64,

@@ -13,7 +13,7 @@ use rand::{RngCore, SeedableRng};
 use rustix::fs::{SeekFrom, seek};
 
 use super::{DISKS, NEW, OLD, crowded};
-use crate::rig::{self, MOVED_BYTES, Rig, WAIT_TIMEOUT, keeps_writing, succeed, until};
+use crate::rig::{self, Background, MOVED_BYTES, Rig, WAIT_TIMEOUT, keeps_writing, succeed, until};
 
 const REPAIR_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="repair"}"#;
 
@@ -147,6 +147,38 @@ fn scrub_finds_flipped_bytes_and_repairs_them() {
     rig.kill(&replicas[2..]).unwrap();
     assert!(rig.client("probe").read(0, 1 << 20).unwrap() == data);
     disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn scrub_gives_no_all_clear_for_a_node_that_restarts_before_it_has_ended() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    rig.run("disk create probe 64M");
+    let mut probe = rig.client("probe");
+    for number in 0..64 {
+        probe.write(number << 20, &[1; 1 << 20]).unwrap();
+    }
+    rig.settle();
+    let (admin, node, said) = (rig.admin(), rig.member("n1"), rig.dir().join("said"));
+    let is_running = || admin.scrub(&node).unwrap().running;
+    let mut caught = None;
+    until("the command is paused before the scrub has ended", || {
+        // A node with guests scrubs slowly.
+        probe.write(0, &NEW).unwrap();
+        let mut command = Background::spawn(rig.command("scrub n1").stdout(File::create(&said).unwrap()));
+        until("the scrub has begun", || is_running() || !command.is_running());
+        caught = command.pause().then_some(command).filter(|_| is_running());
+        caught.is_some()
+    });
+
+    rig.kill(&["n1"]).unwrap();
+    rig.start(&["n1"]).unwrap();
+    rig.settle();
+    let command = caught.unwrap();
+    command.resume();
+
+    // It may have had to ask for the scrub again, and then has a true result.
+    let (status, said) = (command.finish(), fs::read_to_string(said).unwrap());
+    assert!(!status.success() || said.contains("checked 64 MiB"), "{said}");
 }
 
 #[test]

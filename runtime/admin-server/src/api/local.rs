@@ -63,6 +63,7 @@ async fn scrub_progress(Cluster { handle, .. }: &Cluster, start: bool) -> JsonRe
     let progress = handle.scrub(start).await?;
     Ok(Json(Scrub {
         node: handle.name().to_owned(),
+        requested: progress.requested,
         running: progress.running,
         scrubbed_bytes: progress.scrubbed_bytes,
         damaged_blocks: progress.damaged_blocks,

@@ -27,7 +27,7 @@ use clap::ValueEnum;
 use paddock_consensus::QuorumStatus;
 use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_membership::{Command, Disk, Health, Member, ReceivedReport, Reports, Slot, State};
-use paddock_replica::Counters;
+use paddock_replica::{Counters, ScrubProgress};
 use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
 
@@ -214,6 +214,12 @@ impl Cluster {
     pub fn counters(&self, node: HostId) -> Counters {
         let process = self.world.host(node).process.as_ref();
         process.and_then(|process| process.replica()).expect("the node runs").counters()
+    }
+
+    /// What a running node would tell `paddock scrub`.
+    pub fn scrub_progress(&self, node: HostId) -> ScrubProgress {
+        let process = self.world.host(node).process.as_ref();
+        process.and_then(|process| process.replica()).expect("the node runs").scrub_progress()
     }
 
     /// How many objects a running node stores, counting each layer's apart.

@@ -98,6 +98,37 @@ fn a_scrub_finds_corruption_in_a_table_that_is_in_memory() {
 }
 
 #[test]
+fn a_scrub_that_finds_corrupt_stamps_reports_damage() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [corrupted, ..] = cluster.replicas(block);
+    cluster.write(guest, block.plus(2), "tuesday");
+    cluster.settle();
+    cluster.scrub(corrupted);
+    cluster.run_for(MOMENT);
+    cluster.corrupt_stamps(corrupted, block);
+
+    cluster.scrub(corrupted);
+    cluster.run_for(cluster.lease());
+
+    let progress = cluster.scrub_progress(corrupted);
+    assert!(!progress.running && progress.damaged_blocks > 0, "{progress:?}");
+}
+
+#[test]
+fn the_result_of_an_operator_s_scrub_outlasts_the_passes_in_the_background() {
+    let (mut cluster, node, _) = slow_to_scrub();
+    cluster.scrub(node);
+    cluster.wait_until(|cluster| cluster.scrub_progress(node).running);
+    cluster.wait_until(|cluster| !cluster.scrub_progress(node).running);
+    let result = cluster.scrub_progress(node);
+
+    cluster.run_for(Duration::from_secs(10));
+
+    let later = cluster.scrub_progress(node);
+    assert_eq!((later.scrubbed_bytes, later.damaged_blocks), (result.scrubbed_bytes, 1));
+}
+
+#[test]
 fn a_scrub_that_is_asked_for_again_and_again_still_reaches_the_last_block() {
     let (mut cluster, node, last) = slow_to_scrub();
     for _ in 0..20 {
