@@ -37,6 +37,7 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 ## Clients over TCP or behind a proxy
 
 - A name that has lost a disk [is refused at every gateway](bugs/replaced-name-writes-through-another-gateway.md) until `readmit --force`.
+- A reader that has named itself and is killed [is waited for](bugs/named-reader-gets-another-snapshot.md#cost), as a writer is.
 
 ## Known damage
 

@@ -18,11 +18,12 @@ A proxy that the gateway recognises [may now be restarted](restarted-proxy-lets-
 
 Each case that is left has two runs in which the gateway gets the same bytes at the same times, and in which its kernel shows it the same. No other process has any contact with a client. The runs need opposite answers:
 
-| The gateway sees | In one run it must admit a writer | In the other it must not |
+| The gateway sees | In one run it must admit the client | In the other it must not |
 | --- | --- | --- |
 | A second connection from an address or proxy opens and writes. The first is silent, or has ended without `NBD_CMD_DISC`. | The VM has reconnected. If the first is still open, a tunnel has swallowed its close. | Another program has opened the disk, while the VM is idle. |
 | A process that holds no accepted connection comes back after `readmit`. | A storage agent has ended its old guest while the gateway was down, and opens the disk for the next. | A tunnel that dials both ways, as `ssh -R` does, carries the old VM's reconnection. |
 | A process ends that holds no accepted connection, or that the gateway may not look into. Later another opens the disk. | One VM or copy was killed, and the next starts. | A proxy was restarted, or starts a process for each connection, and carries one VM's reconnection. |
+| A reader hangs up without `NBD_CMD_DISC`. Its snapshot is replaced, and a reader comes from the same address or proxy. | One backup has ended, and the next starts. | A proxy was restarted, and carries one reader's reconnection. |
 
 Refusing in both runs keeps the data safe, and breaks another promise each time: that a guest which reconnects goes on, that `readmit` lets a host's programs back in, and that a disk is free once its client has ended.
 In the first row that is an I/O error for a running VM after any restart of its gateway. In the others `--force` would be part of every start, and the old VM would then come in by that. Refusing all writers that give no name would shut out every existing client over TCP.
@@ -43,7 +44,7 @@ None.
 ## Test
 
 One for each row is expected to fail: *sim* `a_second_program_at_a_guest_s_address_does_not_write_its_disk`, *cluster* `a_replaced_guest_behind_a_tunnel_that_accepts_no_connection_stays_out_when_its_host_is_readmitted`, and
-*sim* `a_replaced_guest_stays_out_although_a_proxy_that_its_gateway_cannot_recognise_was_restarted`.
+*sim* `a_replaced_guest_stays_out_although_a_proxy_that_its_gateway_cannot_recognise_was_restarted`, and *cluster* `a_reader_without_a_name_gets_no_later_snapshot_after_its_proxy_has_hung_up`.
 
 ## Attack
 

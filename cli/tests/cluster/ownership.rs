@@ -1,15 +1,17 @@
 //! A disk belongs to a host. The guests here are QEMU's own client, which reconnects and repeats its writes.
 
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
+use std::thread;
 use std::time::Duration;
 
 use paddock_admin_types::{Disk, Gateway};
 use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
+use paddock_membership::Claim;
 use rustix::process::Signal;
 
 use crate::isolation::in_own_process;
@@ -393,6 +395,93 @@ fn clients_at_one_address_are_told_apart_by_the_names_that_they_give_themselves(
         assert!(open("vm/first-boot").is_err(), "the replaced guest was let in");
         open("vm/second-boot").unwrap().write(0, &[3]).unwrap();
     }
+}
+
+/// Opens an export at g1 and hangs up without `NBD_CMD_DISC`, as a proxy does when it ends. Returns whether it was let in.
+fn open_and_hang_up(rig: &Rig, export: &str) -> bool {
+    let mut client = UnixStream::connect(rig.process("g1").socket).unwrap();
+    client.write_all(&raw::export_name(export)).unwrap();
+    let is_let_in = raw::try_await_export(&mut client).is_ok();
+    if is_let_in {
+        client.shutdown(Shutdown::Write).unwrap();
+        raw::await_hang_up(&mut client);
+    }
+    is_let_in
+}
+
+/// The gateway lists its clients before it admits one, so the cluster then knows of each that has gone.
+fn open_and_close(rig: &Rig, export: &str) {
+    let mut client = UnixStream::connect(rig.process("g1").socket).unwrap();
+    client.write_all(&raw::export_name(export)).unwrap();
+    raw::await_export(&mut client);
+    client.write_all(&raw::request(raw::DISCONNECT, 0, 0)).unwrap();
+    raw::await_hang_up(&mut client);
+}
+
+fn rotate_snapshot(rig: &Rig) {
+    rig.run("disk remove vm@nightly --yes");
+    rig.run("disk snapshot vm nightly");
+}
+
+#[test]
+fn a_reader_that_has_named_itself_gets_no_later_snapshot_after_its_proxy_has_hung_up() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm nightly");
+    assert!(open_and_hang_up(&rig, "vm@nightly/running"));
+    open_and_close(&rig, "vm@nightly/closed");
+    open_and_close(&rig, "vm@nightly/last");
+
+    rotate_snapshot(&rig);
+
+    assert!(!open_and_hang_up(&rig, "vm@nightly/running"), "the reader got another snapshot");
+    assert!(open_and_hang_up(&rig, "vm@nightly/closed"));
+}
+
+/// The gateway sees just what it sees of a backup that is killed, and of the next night's.
+#[test]
+fn a_reader_without_a_name_gets_no_later_snapshot_after_its_proxy_has_hung_up() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm nightly");
+    assert!(open_and_hang_up(&rig, "vm@nightly"));
+    open_and_close(&rig, "vm@nightly/last");
+
+    rotate_snapshot(&rig);
+
+    let is_let_in = open_and_hang_up(&rig, "vm@nightly");
+    expect_failure("another snapshot", || assert!(!is_let_in, "the reader got another snapshot"));
+}
+
+#[test]
+fn a_disk_is_held_for_a_reader_that_has_named_itself_after_its_proxy_has_hung_up() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm before");
+    let mut writer = rig.open_at("g1").unwrap();
+    writer.write(0, &[1]).unwrap();
+    assert!(open_and_hang_up(&rig, "vm/reader"));
+    drop(writer);
+
+    until("the gateway has seen the close", || rig.vm().held || !rig.vm().in_use);
+    rig.assert_protected();
+}
+
+#[test]
+fn readers_that_were_killed_make_room_for_new_ones_and_get_no_later_snapshot() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm nightly");
+    let exports = Vec::from_iter((0..Claim::MAX_CLIENTS + 2).map(|it| format!("vm@nightly/reader-{it}")));
+    for export in &exports {
+        assert!(open_and_hang_up(&rig, export), "{export}");
+    }
+
+    rotate_snapshot(&rig);
+    rig.run("gateway readmit g1");
+
+    thread::scope(|scope| {
+        for export in &exports {
+            scope.spawn(|| assert!(!open_and_hang_up(&rig, export), "the reader got another snapshot"));
+        }
+    });
+    assert!(open_and_hang_up(&rig, "vm@nightly/new"));
 }
 
 #[test]

@@ -91,8 +91,7 @@ impl State {
     /// A guest may keep its name when it migrates, which leaves the name barred at its source. So no such bar counts
     /// against a client that the host has in its claim, or that is migrating to it.
     pub fn barred_elsewhere(&self, name: &str, host: GatewayId, client: ClientIdentity) -> Option<GatewayId> {
-        let ClientIdentity::Named(_) = client else { return None };
-        let mut bars = self.bars.get(name)?.iter();
+        let mut bars = self.bars.get(name).filter(|_| client.is_named())?.iter();
         let (&other, _) = bars.find(|&(&other, bar)| other != host && bar.clients.contains(&client))?;
         let ExportStatus { disk, snapshot, claim, .. } = self.export_status(name, host)?;
         let source =

@@ -205,7 +205,7 @@ pub struct ClientList {
     pub writer: Option<ClientIdentity>,
     pub presence: Presence,
     /// Unreachable clients that a new client of the same host takes the disk from, after the hold has
-    /// expired. They are barred.
+    /// expired, or absent readers of a snapshot that make room for new ones. They are barred.
     pub replaced: Box<[ClientIdentity]>,
 }
 
@@ -231,6 +231,11 @@ impl ClientIdentity {
     /// Whether this may stand for several clients, so that a new one can pass for an old one.
     pub fn is_address(self) -> bool {
         matches!(self, Self::Address(_))
+    }
+
+    /// Whether this stands for one client alone, at whichever gateway.
+    pub fn is_named(self) -> bool {
+        matches!(self, Self::Named(_))
     }
 }
 

@@ -270,7 +270,8 @@ impl Claimant {
         let mut clients = BTreeSet::from_iter(self.listed_connections(cx).flat_map(Connection::clients));
         clients.retain(|&client| client != ClientIdentity::Proxied || snapshot.is_none());
         let has_connections = !clients.is_empty();
-        let replaced = self.to_replace(cx);
+        let replaced =
+            if snapshot.is_some() { self.readers_to_replace(&clients, claimed) } else { self.to_replace(cx) };
         clients.extend(
             claimed.iter().filter(|client| self.awaited.contains(client) && !replaced.contains(client)),
         );
@@ -323,6 +324,18 @@ impl Claimant {
             .copied()
             .filter(|client| claim.clients.contains(client))
             .collect()
+    }
+
+    /// The awaited readers of a snapshot for which its claim has no more room. A reader that has named itself and is
+    /// then killed is awaited for good, and no command takes a snapshot from it.
+    fn readers_to_replace(
+        &self,
+        present: &BTreeSet<ClientIdentity>,
+        claimed: &[ClientIdentity],
+    ) -> Vec<ClientIdentity> {
+        let absent = || self.awaited.difference(present).copied().filter(|client| claimed.contains(client));
+        let excess = (present.len() + absent().count()).saturating_sub(Claim::MAX_CLIENTS);
+        absent().filter(|client| client.is_named()).take(excess).collect()
     }
 
     fn status<'a>(&self, cx: &'a Context) -> Option<ExportStatus<'a>> {

@@ -49,9 +49,7 @@ impl Change<'_> {
         };
         require(list.clients.iter().all(|&it| self.state.barred_elsewhere(&export, host, it).is_none()))?;
         let is_claimed = |client| status.claim.is_some_and(|claim| claim.clients.contains(client));
-        require(
-            list.replaced.iter().all(is_claimed) && (list.replaced.is_empty() || list.snapshot.is_none()),
-        )?;
+        require(list.replaced.iter().all(is_claimed))?;
         let claim = (!list.clients.is_empty()).then(|| Claim {
             by: list.by,
             since: status.claim.map_or(self.state.position, |claim| claim.since),
@@ -63,6 +61,9 @@ impl Change<'_> {
             was_shared: status.claim.is_some_and(|claim| claim.was_shared),
         });
         if let Some(snapshot) = list.snapshot {
+            if !list.replaced.is_empty() {
+                self.add_to_bar(&export, list.by, &list.replaced, false);
+            }
             let of_host = self.state.snapshot_claims.entry(host).or_default();
             if let Some(claim) = claim {
                 of_host
