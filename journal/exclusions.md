@@ -27,6 +27,7 @@ These corners needed rules of their own:
 
 - **C's orphan hides what C has in a sealed layer,** and only top layers were compared. If the other answer is from beneath the top layer too, the read needs both A and B, which is [a known issue](bugs/read-beneath-an-orphan-needs-both-others.md) if one is silent.
   If their copies are damaged, it [reads the sealed layers alone](bugs/excluded-orphan-hides-a-good-copy.md).
+- **Another replica's orphan may lie above C's.** When that one is undone, [C's is still ruled out](bugs/undone-orphan-restores-an-excluded-one.md).
 - **A transfer copies old stamps into the top layer.** C would acknowledge one and keep its orphan, which would leave the block with one copy. So C refuses such writes, and prunes nothing on their account.
   It may have acknowledged some before it left, so [a coalesce begins anew](bugs/coalesce-under-an-exclusion-loses-a-write.md).
 - **After an accepted loss C may have the last copy.** The exclusion then ends for that slot, unless [only a verifier was given up](bugs/giving-up-a-verifier-ends-an-exclusion.md) and the third replica is verified.

@@ -462,6 +462,53 @@ fn a_damaged_sealed_block_is_not_undone_because_an_excluded_orphan_write_hides_i
     assert_eq!(cluster.read(new, block), "sunday");
 }
 
+/// Leaves "tuesday" on the replica `lucky`, which is then excluded, and a corrupt "wednesday" on `first`. Returns what
+/// the next gateway reads once it can hear all three.
+fn read_beneath_two_orphans(cluster: &mut Cluster, old: Guest, block: Block) -> &'static str {
+    let [first, second, lucky] = cluster.replicas(block);
+    let new = take_over_without(lucky, cluster, old, block);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept(Traffic::ResyncData, &[first], &[second]);
+    let orphans = cluster.intercept(Traffic::Writes, &[new.gateway], &[second]);
+    // Corruption in the very last commit may pass for a torn write.
+    for block in [block, block.plus(3)] {
+        cluster.begin_write(new, block, "wednesday");
+        cluster.wait_for_copy(first, block, "wednesday");
+    }
+    cluster.stop(new.gateway, Ending::Kill);
+    cluster.lose(orphans);
+    cluster.stop(first, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(first, block);
+    cluster.start(first);
+    cluster.start(lucky);
+    cluster.run_for(minutes(1));
+
+    let guest = cluster.take_over(cluster.gateway(3), block);
+    cluster.read(guest, block)
+}
+
+#[test]
+fn undoing_an_orphan_write_does_not_restore_one_that_is_ruled_out() {
+    let (mut cluster, old, block) = monday(Sim::new().gateways(3));
+    cluster.settle();
+
+    assert_eq!(read_beneath_two_orphans(&mut cluster, old, block), "monday");
+}
+
+#[test]
+fn undoing_an_orphan_write_restores_a_sealed_block_that_an_excluded_one_hides_too() {
+    let (mut cluster, old, block) = monday(Sim::new().gateways(3));
+    let [first, behind, lucky] = cluster.replicas(block);
+    cluster.intercept(Traffic::Resyncs, &[behind], &[first, lucky]);
+    cluster.intercept(Traffic::Writes, &cluster.nodes(), &[behind]);
+    cluster.write_to(&[first, lucky], old, block, "sunday");
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+
+    assert_eq!(read_beneath_two_orphans(&mut cluster, old, block), "sunday");
+}
+
 #[test]
 fn an_exclusion_outlasts_the_operator_s_giving_up_a_verifier() {
     let (mut cluster, old, block) = monday(seven_nodes());

@@ -1,0 +1,24 @@
+# Undoing an orphan write restored another, which an exclusion had ruled out
+
+## How it showed
+
+Found by a tester of the core, on real processes. A gateway died with a write on C alone, C was [excluded](../exclusions.md), and a read returned the version before. The next gateway died with a write on A alone, and that copy rotted.
+Once C was back, the block read as C's orphan, for good. An acknowledged discard in between was lost in the same way.
+
+## Cause
+
+The excluded replica's version was compared only with the highest of the others, which was A's orphan. When that was undone, C's was the next highest.
+
+## Fix
+
+The exclusion is applied again among the versions beneath the orphan.
+
+That alone could lose a write: A's and C's orphans may both hide a sealed version that B has missed. So if what is left is of a sealed generation, the gateway also reads the layers under the top one, and restores the higher of the two.
+
+## Cost
+
+One more read, when an orphan write is undone beside an excluded one.
+
+## Test
+
+`undoing_an_orphan_write_does_not_restore_one_that_is_ruled_out` and `undoing_an_orphan_write_restores_a_sealed_block_that_an_excluded_one_hides_too`, each with a mutant.
