@@ -90,3 +90,13 @@ No limit, timing, workload or seed changed. Each of these seeds makes the same r
 | The record of writes that both drives lost (300010799 of `second-losses`) | It looked for a last copy only at each rollback. Here an outgoing replica had one, and handed the slot over before either old drive had rejoined. | The drives are also read at a handover. A write counts as gone only if both replicas that stay have lost it, neither has rejoined since, and none of the three new ones has it or a later one. Both must then still rejoin unnoticed. One bad drive excuses nothing, nor does a handover after a rejoin. |
 | The right to `force-quorum`, and the trial beside a hung replica (300003898) | A wiped voter's loss was closed once its store was rebuilt, although it had not voted since. Another of the three voters then lost power, and the rule makes them wait. | The trial still runs. Its failure is excused, and the command allowed, only while no majority may vote and one of the waiting voters has never recovered since a fault took its log. A wiped voter that fails to recover beside a majority still fails the run. |
 | The record of lost verifiers (300026442) | One entry handed a slot to a verifier's successor and logged that successor's rejoin with an empty drive. The record noted the loss before the wait, and so never joined the two. | The pair is recorded if the successor rejoins in the step in which it inherits the role, and a fault has taken its data. The same two events in separate entries were always allowed. |
+
+## After the review of those
+
+[A review](review-after-81323db2.md) found three checks weaker than those they had replaced. No limit, timing, workload or seed changed.
+
+| Check | What is as strict now | How that was shown |
+| --- | --- | --- |
+| The trial beside a hung replica | If it stalls while the voters lack a majority after a lost log, the operator forces the quorum, and the whole trial is made again. A second stall fails the run. So does the first, if the voters get on without the command. Such runs are counted (`hung trials repeated`). | Seed 300003898, at 81323db2 with this check, forces the quorum, repeats the trial and passes. |
+| The right to `force-quorum` | A voter whose store has been rebuilt gives that right only until it votes, or has run undisturbed beside a majority for four leases. Lost and delayed messages do not stop that clock. The usual timeout would have been longer than most fault phases. | The slowest of 1,079 recoveries took three leases. |
+| The check of claims | It works out from the lists of damage, the assignments and the rejoins whether a left-out replica may have a last copy. | The mutant `any_new_replica_may_be_damaged` names too many disks, and this check catches it. |

@@ -134,7 +134,7 @@ impl Network {
 }
 
 impl LinkFault {
-    fn affects(&self, from: HostId, to: HostId, lane: Lane) -> bool {
+    pub(crate) fn affects(&self, from: HostId, to: HostId, lane: Lane) -> bool {
         from != to && self.lanes.contains(&lane) && self.from.contains(&from) && self.to.contains(&to)
     }
 }

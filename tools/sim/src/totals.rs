@@ -60,6 +60,8 @@ pub enum Work {
     EpochsBesideSlowLinks,
     /// Runs in which the trial beside a paused node was made again: a second node left.
     TrialsRepeated,
+    /// Runs in which the trial beside a hung replica was made again: the voters needed `force-quorum`.
+    HungTrialsRepeated,
     /// Waits of the healing phase that went on for longer than usual, because the seed's bounds made the work slow.
     DeadlinesExtended,
     /// Runs in which every disk was read through before the stores were made larger.
