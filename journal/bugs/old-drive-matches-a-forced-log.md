@@ -24,7 +24,7 @@ A later note of the same store also counts against a closed drive, which is then
 After every `force-quorum` all nodes compare their slots, as after a blackout. Reads wait for each replica that is absent, and need `accept-loss` if it never returns or has lost data.
 That cuts no guest off and loses nothing, unless a second copy is gone too. It was already so for nodes that had lost power, and is new for those that were stopped cleanly, were killed, or ran throughout.
 
-If a node has run on an older copy of its own store, putting the newer one back no longer ends `DATA_LOST` while the host keeps that run's note.
+If a node has run on an older copy of its own store, putting the newer one back did not end `DATA_LOST` while the host kept that run's note. [That is mended](older-copy-spoils-the-return-of-a-drive.md).
 
 ## Test
 

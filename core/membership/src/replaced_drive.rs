@@ -5,6 +5,8 @@
 //! So each write was stored by a copy that was trusted at the time, and the slot is whole if all such copies are
 //! here. The drive is then rebuilt from those, and no operator is needed.
 
+use std::cmp::Ordering;
+
 use paddock_types::{Epoch, Losses, NodeId, SlotId, Watermark};
 use serde::{Deserialize, Serialize};
 
@@ -27,10 +29,17 @@ impl ReplacedDrive {
     /// Whether the node comes with this drive, and proves that it is as its last process left it.
     pub(crate) fn is_proven_by(&self, arrival: &Arrival) -> bool {
         let found = arrival.drive_watermark;
+        // The note of a later rejoin is a replacement's, even if that was a copy of this store. It proves nothing, and
+        // refutes nothing. A note of the drive's own rejoin can do both.
+        let is_proof = |last: Watermark| match last.boot.cmp(&self.rejoin_epoch) {
+            Ordering::Less => false,
+            Ordering::Equal => found.covers(last),
+            Ordering::Greater => arrival.proof.is_closed,
+        };
         arrival.losses == Losses::None
             && found.covers(self.watermark)
             && found.boot == self.rejoin_epoch
-            && arrival.proof.last.is_some_and(|last| last.boot == self.rejoin_epoch && found.covers(last))
+            && arrival.proof.last.is_some_and(is_proof)
     }
 }
 

@@ -66,10 +66,18 @@ pub(crate) fn what_a_store_can_prove_outlasts_restarts_and_checkpoints_until_its
         bench.apply(write(object(0, 0, 0), 0..10, version(sequence, Data)));
     }
     bench.lose_power();
-    assert_eq!(bench.store.proof(), DriveProof { complete_before: Epoch(7), last: None, relies_on });
+    assert_eq!(
+        bench.store.proof(),
+        DriveProof { complete_before: Epoch(7), last: None, is_closed: false, relies_on }
+    );
 
     bench.apply(Op::Close);
-    let closed = DriveProof { complete_before: Epoch(7), last: Some(bench.store.watermark()), relies_on };
+    let closed = DriveProof {
+        complete_before: Epoch(7),
+        last: Some(bench.store.watermark()),
+        is_closed: true,
+        relies_on,
+    };
     for _ in 0..3 {
         bench.lose_power();
         bench.run_until_idle();

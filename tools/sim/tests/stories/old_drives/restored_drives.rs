@@ -1,8 +1,7 @@
 //! Drives that are put back after they were replaced.
 
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState};
-use paddock_sim::story::{Backup, Block, Cluster, Ending, HostId, Sim, Traffic};
+use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::{minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
@@ -200,17 +199,24 @@ fn drives_that_are_put_back_after_a_loss_of_power_wait_for_an_operator_and_lose_
 
 #[test]
 fn a_copy_from_an_earlier_clean_stop_does_not_pass_for_the_drive_that_was_replaced() {
-    put_back_an_older_copy_and_then_the_drive(Ending::PowerLoss);
+    let (mut cluster, guest, block, node, latest) = put_back_an_older_copy();
+    put_back(&mut cluster, node, latest);
+    assert_eq!(cluster.read(guest, block), "tuesday");
 }
 
-/// The host's note of the older copy names the same store, and so passes for proof that the drive is old too.
+/// A clean stop may be a reboot. After a kill the host surely has its note of the older copy, which names the same store.
 #[test]
 fn a_drive_that_is_put_back_counts_although_its_host_has_just_run_an_older_copy_of_it() {
-    expect_failure("waited in vain", || put_back_an_older_copy_and_then_the_drive(Ending::Kill));
+    for ending in [Ending::Kill, Ending::PowerLoss] {
+        let (mut cluster, guest, block, node, latest) = put_back_an_older_copy();
+        cluster.stop(node, ending);
+        put_back(&mut cluster, node, latest);
+        assert_eq!(cluster.read(guest, block), "tuesday");
+    }
 }
 
-/// `ending` is how the process on the older copy ends, and so decides whether the host keeps its note.
-fn put_back_an_older_copy_and_then_the_drive(ending: Ending) {
+/// Also returns the node that runs on that copy, and the drive that it had before.
+fn put_back_an_older_copy() -> (Cluster, Guest, Block, HostId, Backup) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [_, replaced @ ..] = cluster.replicas(block);
     cluster.stop(replaced[0], Ending::Goodbye);
@@ -229,10 +235,7 @@ fn put_back_an_older_copy_and_then_the_drive(ending: Ending) {
     put_back(&mut cluster, replaced[0], older);
     cluster.lose(resyncs);
     assert_stays_lost(&mut cluster, block);
-
-    cluster.stop(replaced[0], ending);
-    put_back(&mut cluster, replaced[0], latest);
-    assert_eq!(cluster.read(guest, block), "tuesday");
+    (cluster, guest, block, replaced[0], latest)
 }
 
 /// The first drive still has a layer that was coalesced away, and lacks the one that took its place.
