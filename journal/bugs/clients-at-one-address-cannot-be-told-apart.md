@@ -35,6 +35,8 @@ More evidence does not separate the runs:
 - **The process behind a TCP connection on loopback.** That exists only on the gateway's own host, where the Unix socket gives it already. The packaged gateway may not look it up.
 - **A program's name.** Any program can relay. A list of known proxies would be a guess, which `DISK/NAME` makes needless.
 
+A connection whose listener is closed, and had a port that the kernel also dials from, is listed just like one that was dialed, and so counts as not accepted.
+
 The second row arises only where the gateway may look into the process, so not for another user's under the packaged gateway.
 
 ## Cost

@@ -35,4 +35,4 @@ The same goes for any program that serves a socket of its own, is not named in `
 ## Attack
 
 On real processes, a tester ran 169 random histories of a guest behind a recognised proxy, with restarts of the proxy and the gateway, expired holds, take-overs, rollbacks and readmissions. The guest never found its disk changed, and never wrote after another client.
-But two proxies that hold an accepted TCP connection were not recognised, and showed the old bug in three runs of three: `socat` without `fork`, which closes its listener, and `systemd-socket-proxyd` in a network namespace of its own.
+But two proxies that hold an accepted TCP connection were not recognised, and showed the old bug in three runs of three: `socat` without `fork`, which closes its listener, and `systemd-socket-proxyd` in a network namespace of its own. [Both are recognised now](proxies-that-were-not-recognised.md).

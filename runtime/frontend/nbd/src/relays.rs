@@ -5,6 +5,7 @@
 //! caution, and never lifts the rule that keeps late writes out.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -33,17 +34,21 @@ impl RelayDetector {
             return answer;
         }
         let process = PathBuf::from(format!("/proc/{pid}"));
-        let sockets = socket_inodes(&process).ok()?;
-        let answer = has_accepted_any(&process, &sockets).ok();
-        if sockets.len() >= MANY_SOCKETS {
+        let sockets = sockets_of(&process).ok()?;
+        let has_many = sockets.len() >= MANY_SOCKETS;
+        let answer = has_accepted_any(&process, sockets).ok();
+        if has_many {
             self.recent.insert(pid, (answer, Instant::now()));
         }
         answer
     }
 }
 
-fn socket_inodes(process: &Path) -> io::Result<BTreeSet<u64>> {
-    let mut inodes = BTreeSet::new();
+/// By inode, the links to a process's sockets.
+type Sockets = BTreeMap<u64, PathBuf>;
+
+fn sockets_of(process: &Path) -> io::Result<Sockets> {
+    let mut sockets = Sockets::new();
     for entry in fs::read_dir(process.join("fd"))? {
         let entry = entry?;
         if STANDARD_STREAMS.iter().any(|&stream| entry.file_name() == stream) {
@@ -55,29 +60,55 @@ fn socket_inodes(process: &Path) -> io::Result<BTreeSet<u64>> {
             target => target?,
         };
         let inode = target.to_str().and_then(|it| it.strip_prefix("socket:[")?.strip_suffix(']'));
-        inodes.extend(inode.and_then(|inode| inode.parse::<u64>().ok()));
+        sockets.extend(inode.and_then(|inode| Some((inode.parse::<u64>().ok()?, entry.path()))));
     }
-    Ok(inodes)
+    Ok(sockets)
 }
 
-fn has_accepted_any(process: &Path, sockets: &BTreeSet<u64>) -> io::Result<bool> {
-    let table = fs::read(process.join("net/unix"))?;
-    let mut unix = BTreeMap::from_iter(String::from_utf8_lossy(&table).lines().filter_map(unix_socket));
-    unix.retain(|inode, _| sockets.contains(inode));
-    let has_accepted = unix.values().any(|&is_accepted| is_accepted);
-    if has_accepted || unix.len() == sockets.len() {
-        return Ok(has_accepted);
+/// A socket is listed only in the network namespace in which it was made, and that need not be its holder's.
+fn has_accepted_any(process: &Path, mut sockets: Sockets) -> io::Result<bool> {
+    let gateway = Path::new("/proc/self");
+    // If the two share a namespace, the second reading finds what the first has skipped because the table changed.
+    for viewer in [process, gateway] {
+        let table = fs::read(viewer.join("net/unix"))?;
+        for (inode, is_accepted) in String::from_utf8_lossy(&table).lines().filter_map(unix_socket) {
+            if sockets.remove(&inode).is_some() && is_accepted {
+                return Ok(true);
+            }
+        }
+        if sockets.is_empty() {
+            return Ok(false);
+        }
     }
-    if fs::read_link(process.join("ns/net"))? != fs::read_link("/proc/self/ns/net")? {
-        return Err(io::Error::other("its TCP sockets are in another network namespace"));
-    }
-    // An accepted socket has the address of a listener, or the port of one that listens on every address.
     let (listeners, connected): (Vec<_>, Vec<_>) =
         tcp_sockets::list()?.into_iter().partition(|it| it.is_listening);
     let listened_on = BTreeSet::from_iter(listeners.iter().map(|listener| listener.address));
-    let mut own =
-        connected.iter().filter(|socket| sockets.contains(&socket.inode)).map(|socket| socket.address);
-    Ok(own.any(|(ip, port)| listened_on.contains(&(ip, port)) || listened_on.contains(&(0, port))))
+    let dialing_ports = tcp_sockets::dialing_ports();
+    // An accepted socket has the address of a listener, or the port of one that listens on every address. If that
+    // has been closed, the port may still show that it was not dialed from.
+    let is_accepted = |(ip, port)| {
+        listened_on.contains(&(ip, port))
+            || listened_on.contains(&(0, port))
+            || !dialing_ports.contains(&port)
+    };
+    if connected.iter().any(|socket| sockets.contains_key(&socket.inode) && is_accepted(socket.address)) {
+        return Ok(true);
+    }
+    for socket in listeners.iter().chain(&connected) {
+        sockets.remove(&socket.inode);
+    }
+    // An accepted unix socket is in its client's namespace. TCP sockets in another one take long to list, so any counts.
+    let is_elsewhere = fs::read_link(process.join("ns/net"))? != fs::read_link(gateway.join("ns/net"))?;
+    let mut protocols = sockets.iter().filter_map(|(&inode, link)| protocol_of(inode, link));
+    Ok(protocols
+        .any(|protocol| protocol.starts_with("UNIX") || (is_elsewhere && protocol.starts_with("TCP"))))
+}
+
+/// Such as `UNIX-STREAM` or `TCPv6`. `None` if the socket has been closed.
+fn protocol_of(inode: u64, link: &Path) -> Option<String> {
+    let mut name = [0; 32];
+    let length = rustix::fs::getxattr(link, "system.sockprotoname", &mut name[..]).ok()?;
+    (fs::metadata(link).ok()?.ino() == inode).then(|| String::from_utf8_lossy(&name[..length]).into_owned())
 }
 
 /// Takes a line of `/proc/net/unix`, and returns the socket's inode and whether it was accepted. Then it is a
@@ -93,14 +124,21 @@ fn unix_socket(line: &str) -> Option<(u64, bool)> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
     use std::net::{TcpListener, TcpStream};
+    use std::os::fd::OwnedFd;
     use std::os::unix::net::{UnixListener, UnixStream};
-    use std::process;
+    use std::process::{self, Command, Stdio};
+    use std::sync::Mutex;
 
     use super::*;
 
+    /// One test looks at this process's own sockets, so no other may have any meanwhile.
+    static SOCKETS: Mutex<()> = Mutex::new(());
+
     #[test]
     fn a_process_may_be_a_relay_while_it_holds_a_connection_that_it_has_accepted_or_cannot_be_seen() {
+        let _alone = SOCKETS.lock();
         let mut detector = RelayDetector::default();
         let mut has_accepted = |pid| detector.has_accepted(pid);
         for address in ["127.0.0.1:0", "0.0.0.0:0"] {
@@ -118,5 +156,58 @@ mod tests {
         assert_eq!(has_accepted(process::id()), Some(true));
 
         assert_eq!(has_accepted(u32::MAX), None);
+    }
+
+    /// Looks at a process that holds only this socket, and that `launcher` starts.
+    fn is_accepted(launcher: &[&str], socket: impl Into<OwnedFd>) -> Option<bool> {
+        let mut command = Command::new("env");
+        command.args(launcher).args(["sh", "-c", "exec 3<&0 </dev/null; echo; exec sleep 600"]);
+        let mut holder = command.stdin(socket.into()).stdout(Stdio::piped()).spawn().unwrap();
+        holder.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        let answer = RelayDetector::default().has_accepted(holder.id());
+        holder.kill().unwrap();
+        holder.wait().unwrap();
+        answer
+    }
+
+    #[test]
+    fn a_relay_is_recognised_although_it_has_closed_its_listener() {
+        let _alone = SOCKETS.lock();
+        let listener = (1024..).find_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()).unwrap();
+        let dialed = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (accepted, _) = listener.accept().unwrap();
+        drop(listener);
+        assert_eq!(is_accepted(&[], dialed.try_clone().unwrap()), Some(false));
+        assert_eq!(is_accepted(&[], accepted), Some(true));
+    }
+
+    #[test]
+    fn a_relay_is_recognised_in_a_network_namespace_of_its_own() {
+        const UNSHARE: &[&str] = &["unshare", "--map-root-user", "--net"];
+        let _alone = SOCKETS.lock();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let dialed = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        assert_eq!(is_accepted(UNSHARE, dialed.try_clone().unwrap()), Some(false));
+        assert_eq!(is_accepted(UNSHARE, listener.accept().unwrap().0), Some(true));
+
+        let folder = tempfile::tempdir().unwrap();
+        let listener = UnixListener::bind(folder.path().join("proxy")).unwrap();
+        let dialed = UnixStream::connect(folder.path().join("proxy")).unwrap();
+        assert_eq!(is_accepted(UNSHARE, dialed.try_clone().unwrap()), Some(false));
+        assert_eq!(is_accepted(UNSHARE, listener.accept().unwrap().0), Some(true));
+    }
+
+    #[test]
+    fn a_relay_is_recognised_although_its_client_is_in_another_network_namespace() {
+        let _alone = SOCKETS.lock();
+        let folder = tempfile::tempdir().unwrap();
+        let listener = UnixListener::bind(folder.path().join("proxy")).unwrap();
+        let mut client = Command::new("unshare");
+        client.args(["--map-root-user", "--net", "qemu-img", "info"]).stderr(Stdio::null());
+        let mut client = client.arg(format!("nbd:unix:{}/proxy", folder.path().display())).spawn().unwrap();
+        let answer = is_accepted(&[], listener.accept().unwrap().0);
+        client.kill().unwrap();
+        client.wait().unwrap();
+        assert_eq!(answer, Some(true));
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! `/proc/net/tcp` has the same, but also every socket in `TIME_WAIT`, and can take half a second to read.
 
-use std::io;
+use std::ops::RangeInclusive;
+use std::{fs, io};
 
 use bytes::{Buf, BufMut};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
@@ -35,6 +36,13 @@ pub(crate) fn list() -> io::Result<Vec<TcpSocket>> {
     // A kernel may lack IPv6.
     sockets.extend(list_family(AF_INET6).unwrap_or_default());
     Ok(sockets)
+}
+
+/// The ports from which the kernel picks one for a socket that dials. Linux's default if they cannot be read.
+pub(crate) fn dialing_ports() -> RangeInclusive<u16> {
+    let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut ends = range.split_whitespace().filter_map(|port| port.parse().ok());
+    ends.next().unwrap_or(32768)..=ends.next().unwrap_or(60999)
 }
 
 fn list_family(family: u8) -> io::Result<Vec<TcpSocket>> {
