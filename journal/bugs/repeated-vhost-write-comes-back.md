@@ -34,6 +34,7 @@ The note's page is marked for a migration when the ring stops, since the hypervi
 A driver clears its rings when it sets them up, so a guest that is reset waits for no queue of its earlier life.
 
 With event indices the count is in the high byte of the ring's flags, which such a driver has no reason to read. Without them a driver may compare the flags with zero, but must ignore `avail_event`. That then holds both numbers, a byte each.
+A guest that declines several queues too [gets no notes](firmware-hangs-on-a-large-queue.md).
 
 The protocol's region for requests in flight was rejected. It does not survive a migration, which repeats writes too, and a hypervisor may lack it.
 

@@ -3,3 +3,4 @@
 | Test | Why it changed | What is as strict now |
 | --- | --- | --- |
 | `naming_the_next_destination_takes_the_disk_*`, while it was written | It also named a dead source as the destination, which is refused for another reason. | It names the source only while that runs. |
+| The test hypervisor in `vhost/hypervisor.rs` | No test had failed. It used two queues without accepting `VIRTIO_BLK_F_MQ`, and would now get no notes. | It accepts that feature, as a driver must. |

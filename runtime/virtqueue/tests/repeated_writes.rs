@@ -77,6 +77,8 @@ struct Scene {
     /// What the target sector has held, oldest first. The rest of the disk is zeroes.
     history: Vec<u8>,
     has_event_indices: bool,
+    /// The guest uses only its first queue.
+    has_one_queue: bool,
     gateway: Gateway,
 }
 
@@ -96,10 +98,15 @@ impl Scene {
     }
 
     fn with_event_indices(has_event_indices: bool) -> Self {
+        Self::with(has_event_indices, false)
+    }
+
+    fn with(has_event_indices: bool, has_one_queue: bool) -> Self {
         let ranges = [(GuestAddress(0), 2 * QUEUE_BYTES as usize)];
         let memory = Arc::new(GuestMemoryMmap::from_ranges(&ranges).unwrap());
         let queues = [0, QUEUE_BYTES].map(|base| GuestQueue { memory: memory.clone(), base, queued: 0 });
-        let mut scene = Self { queues, history: vec![0], has_event_indices, gateway: Gateway::default() };
+        let mut scene =
+            Self { queues, history: vec![0], has_event_indices, has_one_queue, gateway: Gateway::default() };
         scene.restart_gateway();
         scene
     }
@@ -107,7 +114,9 @@ impl Scene {
     fn restart_gateway(&mut self) {
         self.gateway = Gateway::default();
         self.start(0);
-        self.start(1);
+        if !self.has_one_queue {
+            self.start(1);
+        }
     }
 
     fn start(&mut self, queue: usize) {
@@ -117,7 +126,7 @@ impl Scene {
         ring.queue.set_avail_ring_address(Some(base + AVAILABLE), None);
         ring.queue.set_used_ring_address(Some(base + USED), None);
         ring.queue.set_event_idx(self.has_event_indices);
-        ring.enabled = true;
+        (ring.enabled, ring.is_alone) = (true, self.has_one_queue);
         start_ring(&mut self.gateway.rings, queue, memory, &DirtyLog::default()).unwrap();
     }
 
@@ -322,11 +331,20 @@ fn a_request_that_waits_for_a_write_is_not_overtaken_by_the_next() {
 
 #[test]
 fn every_request_is_answered_and_no_write_comes_back_in_whatever_order_things_happen() {
+    try_random_orders(2);
+}
+
+#[test]
+fn no_write_comes_back_in_a_single_queue_with_or_without_notes() {
+    try_random_orders(1);
+}
+
+fn try_random_orders(queues: usize) {
     for seed in 0..4000 {
         let (rng, mut running) = (&mut StdRng::seed_from_u64(seed), Vec::new());
-        let mut scene = Scene::with_event_indices(rng.random());
+        let mut scene = Scene::with(rng.random(), queues == 1);
         for step in 1..60 {
-            let queue = rng.random_range(0..2);
+            let queue = rng.random_range(0..queues);
             let has_space = usize::from(scene.queues[queue].queued) < BUFFERS.len();
             match rng.random_range(0..16) {
                 0..2 if has_space => scene.queues[queue].write(step),
@@ -352,7 +370,7 @@ fn every_request_is_answered_and_no_write_comes_back_in_whatever_order_things_ha
                 _ => {}
             }
         }
-        for queue in 0..2 {
+        for queue in 0..queues {
             if !scene.gateway.rings[queue].queue.ready() {
                 scene.start(queue);
             }

@@ -44,6 +44,25 @@ fn a_chain_that_is_too_long_or_loops_stops_its_own_queue_and_nothing_else() {
     });
 }
 
+/// SeaBIOS keeps the size of its largest ring there.
+#[test]
+fn firmware_is_served_and_keeps_the_bytes_behind_its_used_ring() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let (socket, behind) = (rig.vhost_socket("g1", "vm"), USED + 4 + 8 * u64::from(QUEUE_SIZE));
+    let mut guest = Hypervisor::connect(&socket);
+    guest.queues = 1;
+    guest.put(behind, &[0x100]);
+    guest.reconnect(&socket).unwrap();
+
+    guest.queue(false);
+    guest.serve(0, 1);
+    let mut found = [0; 8];
+    guest.memory.read_exact_at(&mut found, behind).unwrap();
+    assert_eq!(u64::from_le_bytes(found), 0x100);
+}
+
 #[test]
 fn requests_that_need_no_io_keep_to_the_disk_s_limit() {
     let rig = small_cluster(1);

@@ -25,6 +25,8 @@ const SET_VRING_KICK: u32 = 12;
 const SET_VRING_CALL: u32 = 13;
 const SET_PROTOCOL_FEATURES: u32 = 16;
 
+const MULTIPLE_QUEUES: u64 = 1 << 12;
+
 pub(super) const QUEUES: u16 = 2;
 pub(super) const QUEUE_SIZE: u16 = 64;
 /// Where things lie in the memory. Each queue has a page, with its descriptors at the start.
@@ -41,6 +43,8 @@ pub(super) struct Hypervisor {
     /// All queues share these two.
     pub(super) kick: File,
     pub(super) call: File,
+    /// How many the guest uses from the next connection on.
+    pub(super) queues: u16,
 }
 
 impl Hypervisor {
@@ -51,6 +55,7 @@ impl Hypervisor {
             memory: memfd_create("guest", MemfdFlags::CLOEXEC).unwrap().into(),
             kick: eventfd(0, EventfdFlags::CLOEXEC).unwrap().into(),
             call: eventfd(0, EventfdFlags::CLOEXEC).unwrap().into(),
+            queues: QUEUES,
         };
         it.memory.set_len(MEMORY_BYTES).unwrap();
         it.start_queues().unwrap();
@@ -65,8 +70,9 @@ impl Hypervisor {
 
     fn start_queues(&mut self) -> io::Result<()> {
         self.stream.set_read_timeout(Some(WAIT_TIMEOUT))?;
+        self.send(SET_FEATURES, &[if self.queues > 1 { MULTIPLE_QUEUES } else { 0 }], None)?;
         self.send(SET_MEM_TABLE, &[1, 0, MEMORY_BYTES, 0, 0], Some(&self.memory))?;
-        for (queue, page) in (0..QUEUES.into()).map(|queue: u64| (queue, queue * PAGE)) {
+        for (queue, page) in (0..self.queues.into()).map(|queue: u64| (queue, queue * PAGE)) {
             self.send(SET_VRING_NUM, &[queue | u64::from(QUEUE_SIZE) << 32], None)?;
             self.send(SET_VRING_ADDR, &[queue, page, page + USED, page + AVAILABLE, 0], None)?;
             self.send(SET_VRING_CALL, &[queue], Some(&self.call))?;

@@ -263,6 +263,7 @@ impl VhostUserBackendReqHandlerMut for Device {
         let features = self.features;
         let queue = self.queue(index.into())?;
         queue.ring.queue.set_event_idx(features & (1 << VIRTIO_RING_F_EVENT_IDX) != 0);
+        queue.ring.is_alone = features & (1 << VIRTIO_BLK_F_MQ) == 0;
         // Without this feature there is no message that enables a ring, so a ring is enabled from the start.
         queue.ring.enabled |= features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() == 0;
         Queue::start(&mut self.queues, index.into(), kick, &self.memory, &self.log).map_err(unusable)
