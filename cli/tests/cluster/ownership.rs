@@ -347,6 +347,39 @@ fn a_replaced_guest_stays_out_although_its_proxy_was_restarted() {
 }
 
 #[test]
+fn a_migration_s_source_behind_a_proxy_stays_out_although_the_guest_tries_to_come_back_behind_another() {
+    let rig = two_hosts(LONG_HOLD);
+    let (_, proxy, _source) = open_through_new_proxy(&rig, "first");
+    move_to_g2_and_name_g1(&rig);
+    let (is_let_in, _proxy, back) = open_through_new_proxy(&rig, "second");
+    if is_let_in {
+        write_and_close(back);
+    }
+
+    drop(proxy);
+    assert!(!open_through_new_proxy(&rig, "third").0, "the migration's source was let in");
+}
+
+#[test]
+fn a_guest_behind_a_proxy_can_migrate_back_once_its_source_has_closed() {
+    let rig = two_hosts(LONG_HOLD);
+    let (_, _proxy, mut source) = open_through_new_proxy(&rig, "first");
+    move_to_g2_and_name_g1(&rig);
+    source.write_all(&raw::request(raw::DISCONNECT, 0, 0)).unwrap();
+    raw::await_hang_up(&mut source);
+
+    let (is_let_in, _proxy, back) = open_through_new_proxy(&rig, "second");
+    assert!(is_let_in);
+    write_and_close(back);
+}
+
+fn move_to_g2_and_name_g1(rig: &Rig) {
+    rig.run("disk migrate vm --to g2");
+    rig.open_at("g2").unwrap().write(0, &[2]).unwrap();
+    rig.run("disk migrate vm --to g1");
+}
+
+#[test]
 fn a_guest_keeps_its_disk_while_its_proxy_is_restarted() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm before");

@@ -383,7 +383,7 @@ impl Claimant {
     /// after another:
     ///
     /// - If an admin is migrating the disk back here, a process that opens it beside its fenced connection is
-    ///   the intended target.
+    ///   the intended target. That does not go for whoever is behind a proxy, who may come back through another.
     /// - If an admin has said that the old guests have stopped, a process that is neither a hypervisor nor a
     ///   relay is not waited for once it opens the disk again. Its old guest may have ended while it had no
     ///   connection to close.
@@ -393,7 +393,7 @@ impl Claimant {
         let is_readmitted = cx.view.bar(&self.name, cx.me.gateway).is_some_and(|bar| bar.is_readmitted);
         let is_fenced = self.connections_of(client).any(|it| matches!(it.state, ConnectionState::Fenced));
         let opening = self.connections_of(client).find(|it| matches!(it.state, ConnectionState::Opening(_)));
-        let opens_anew = is_destination && opening.is_some_and(|it| it.identity.is_process());
+        let opens_anew = is_destination && client.is_process() && opening.is_some();
         let has_new_guest = is_readmitted
             && opening.is_some_and(|it| matches!(it.kind, ClientKind::Other | ClientKind::SharedWriter));
         (self.awaited.contains(&client) && !has_new_guest) || (is_fenced && !opens_anew)
