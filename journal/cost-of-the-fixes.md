@@ -44,6 +44,11 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 
 A slot with a block that is damaged on two replicas [waits for the third](bugs/last-good-copy-is-given-up.md), even once that is `Out`, until the operator removes it.
 
+## Migrations and stops
+
+A new migration is [refused](bugs/onward-migration-fences-the-guest.md) while both sides of the last have the disk open. An unnamed VM behind a proxy [migrates back](bugs/proxied-source-is-let-in-by-a-migration-back.md) only once its old QEMU has closed.
+A client that does not read its replies [delays its gateway's stop](bugs/stop-cuts-a-reply-short.md) by two seconds.
+
 ## Formats
 
 Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 4, and earlier ones are refused. Nodes need new credentials, which carry the key

@@ -1,7 +1,7 @@
 //! A worker's clients, from their arrival to their removal: whose turn is next, and what becomes of a client
 //! that has stalled or gone.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +32,9 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a superseded connection is kept for the answers to its earlier requests. It takes no new ones, so
 /// one that waits for a stalled slot would hold up those for every other.
 const SUPERSEDED_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a dismissed client has to read its last replies. A gateway that stops must also detach the disk within
+/// three seconds.
+const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Clients {
     /// A client's key is also its primary token.
@@ -42,8 +45,8 @@ pub(crate) struct Clients {
     resources: WorkerResources,
     to_receive: RunQueue,
     to_send: RunQueue,
-    /// When to hang up on each superseded client at the latest, the earliest first.
-    to_hang_up: VecDeque<(Time, ClientId)>,
+    /// When to hang up on a dismissed client at the latest.
+    to_hang_up: BTreeSet<(Time, ClientId)>,
     /// False if every client in `to_receive` was deferred and no capacity has come back since, so that the
     /// worker sleeps instead of spinning on them.
     may_receive: bool,
@@ -76,7 +79,7 @@ impl Clients {
             resources: WorkerResources::new(registry, stats),
             to_receive: RunQueue::default(),
             to_send: RunQueue::default(),
-            to_hang_up: VecDeque::new(),
+            to_hang_up: BTreeSet::new(),
             may_receive: false,
             stopping: false,
             reconnect_on_growth,
@@ -92,7 +95,7 @@ impl Clients {
         if !self.to_send.is_empty() || (self.may_receive && !self.to_receive.is_empty()) {
             return now;
         }
-        let hang_up_at = self.to_hang_up.front().map_or(Time::NEVER, |&(due, _)| due);
+        let hang_up_at = self.to_hang_up.first().map_or(Time::NEVER, |&(due, _)| due);
         if self.resources.budget.is_exhausted() {
             hang_up_at.min(now + STALL_CHECK_INTERVAL)
         } else {
@@ -183,9 +186,12 @@ impl Clients {
                     client.size = export.size;
                     self.schedule_receive(key);
                 }
-                Err(error) => {
-                    client.stage = Stage::Disconnected(Ending::Lost);
-                    self.disconnect(now, core, key, &error.into());
+                Err(reason) => {
+                    // If the fault is the gateway's, this may be a guest that has the disk and will try again.
+                    if !matches!(reason, Disconnect::Left | Disconnect::NotWriter) {
+                        client.stage = Stage::Disconnected(Ending::Lost);
+                    }
+                    self.disconnect(now, core, key, &reason);
                 }
             },
             Err(error) => {
@@ -272,7 +278,7 @@ impl Clients {
         self.context(now, core, key).1.withdraw(ticket);
         let client = &mut self.clients[key];
         if !mem::replace(&mut client.is_dismissed, true) {
-            self.to_hang_up.push_back((now + SUPERSEDED_TIMEOUT, client.usage.id));
+            self.to_hang_up.insert((now + SUPERSEDED_TIMEOUT, client.usage.id));
             tracing::info!(
                 disk = self.disks.by_key[client.usage.disk].name,
                 "hanging up on a connection that writes where another has been at work since it was opened, \
@@ -292,14 +298,20 @@ impl Clients {
             let (Stage::Open(frontend), mut context) = self.context(now, core, key) else { continue };
             match frontend.send(&mut context) {
                 Ok(false) if is_dismissed && context.usage.is_idle() => {
-                    self.disconnect(now, core, key, &Disconnect::Left)
+                    if frontend.is_congested() {
+                        // The earliest of a client's times counts.
+                        let id = context.usage.id;
+                        self.to_hang_up.insert((now + LAST_REPLIES_TIMEOUT, id));
+                    } else {
+                        self.disconnect(now, core, key, &Disconnect::Left);
+                    }
                 }
                 Ok(true) => self.to_send.push(key),
                 Ok(false) => {}
                 Err(reason) => self.disconnect(now, core, key, &reason),
             }
         }
-        self.disconnect_superseded_clients(now, core);
+        self.disconnect_overdue_clients(now, core);
         if self.resources.budget.is_exhausted() {
             self.disconnect_stalled_clients(now, core);
         }
@@ -351,9 +363,9 @@ impl Clients {
         }
     }
 
-    fn disconnect_superseded_clients(&mut self, now: Time, core: &mut Gateway) {
-        while let Some(&(_, id)) = self.to_hang_up.front().filter(|&&(due, _)| due <= now) {
-            self.to_hang_up.pop_front();
+    fn disconnect_overdue_clients(&mut self, now: Time, core: &mut Gateway) {
+        while let Some(&(_, id)) = self.to_hang_up.first().filter(|&&(due, _)| due <= now) {
+            self.to_hang_up.pop_first();
             let client = self.clients.get(key_of(id)).filter(|client| client.usage.id == id);
             if client.is_some_and(|client| matches!(client.stage, Stage::Open(_))) {
                 self.disconnect(now, core, key_of(id), &Disconnect::Left);

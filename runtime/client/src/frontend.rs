@@ -45,7 +45,10 @@ pub trait PendingClient: Send {
     }
 
     /// The disk is open. The worker next calls [`Frontend::receive`], without waiting for an event.
-    fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Frontend>>;
+    ///
+    /// After an error the host keeps the disk for the client, unless that has [left](Disconnect::Left) or is
+    /// [not the writer](Disconnect::NotWriter).
+    fn accept(self: Box<Self>, name: &str, export: Export) -> Result<Box<dyn Frontend>, Disconnect>;
 
     /// The disk cannot be opened. A client that lives on must deregister from `registry`.
     fn refuse(self: Box<Self>, registry: &Registry, error: &OpenError);
@@ -71,6 +74,11 @@ pub trait Frontend: Send {
     /// Sends some of the replies, and releases their memory. Called after every `receive` and `complete`.
     /// Returns whether more could be sent at once, without waiting for an event.
     fn send(&mut self, context: &mut ClientContext<'_>) -> Result<bool, Disconnect>;
+
+    /// Whether part of a reply waits for the client to read the rest. An event comes when it has.
+    fn is_congested(&self) -> bool {
+        false
+    }
 
     /// Tells the client that its disk has grown. Returns false if the protocol has no way to do so.
     fn announce_growth(&mut self, export: Export) -> bool;
@@ -112,6 +120,8 @@ pub enum Disconnect {
     Protocol(Box<dyn Error + Send + Sync>),
     #[error("it stalled while holding memory that others need")]
     Stalled,
+    #[error("another client of this host is the disk's writer")]
+    NotWriter,
 }
 
 impl Disconnect {

@@ -1,14 +1,20 @@
-//! The gateway restarts under QEMU's own NBD client.
+//! The gateway restarts under QEMU's own NBD client, or hangs up so that it reconnects.
 
+use std::io::{self, Write};
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use paddock_dev::{Cluster, Error};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::qemu_io::QemuIo;
-use super::small_cluster;
-use crate::rig::until;
+use super::{raw, reconfigure_gateway, small_cluster};
+use crate::rig::{Rig, until};
+
+/// Far more than a socket's buffer holds.
+const LARGE_BYTES: u32 = 16 << 20;
 
 #[test]
 fn a_gateway_that_is_stopped_and_started_costs_qemu_under_two_seconds_and_no_error() {
@@ -53,4 +59,36 @@ fn write_and_check(qemu: &mut QemuIo, round: u64) -> Duration {
     qemu.run(&format!("write -q {}", place(round)));
     qemu.run(&format!("read -q {}", place(round.saturating_sub(1))));
     started.elapsed()
+}
+
+#[test]
+fn a_gateway_that_stops_finishes_a_reply_that_its_socket_cannot_hold() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 16M");
+    let (mut reader, mut idle) = (begin_large_reply(&rig), raw::open(&rig, "vm"));
+    thread::scope(|scope| {
+        scope.spawn(|| rig.stop(&["g1"]).unwrap());
+        raw::await_hang_up(&mut idle);
+        assert_eq!(io::copy(&mut reader, &mut io::sink()).unwrap(), u64::from(LARGE_BYTES));
+    });
+}
+
+#[test]
+fn a_client_that_does_not_read_its_reply_is_still_hung_up_on_when_its_disk_grows() {
+    let rig = small_cluster(1);
+    reconfigure_gateway(&rig, "g1", "reconnect_on_growth = true");
+    rig.run("disk create vm 16M");
+    let reader = begin_large_reply(&rig);
+    rig.run("disk grow vm 32M");
+    until("the gateway hangs up", || {
+        poll(&mut [PollFd::new(&reader, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
+    });
+}
+
+/// Returns a connection on which a read's data comes next.
+fn begin_large_reply(rig: &Rig) -> UnixStream {
+    let mut stream = raw::open(rig, "vm");
+    stream.write_all(&raw::request(raw::READ, 0, LARGE_BYTES)).unwrap();
+    raw::await_replies(&mut stream, 1);
+    stream
 }

@@ -11,9 +11,11 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 pub(crate) use self::bridge::bridge;
+use paddock_admin_types::Disk;
 use rustix::process::Pid;
 
 use self::hypervisor::Hypervisor;
+use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::raw::await_hang_up;
 use crate::nbd::{reconfigure_gateway, small_cluster};
 use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, steady, until, without_descriptors};
@@ -49,6 +51,19 @@ fn a_migrating_hypervisor_is_told_of_the_page_of_a_queue_that_was_never_used() {
     let mut bits = [0; 8];
     log.read_exact_at(&mut bits, 0).unwrap();
     assert_eq!(u64::from_le_bytes(bits), 1 << 1);
+}
+
+#[test]
+fn a_hypervisor_that_is_refused_and_lives_on_does_not_keep_the_disk() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let mut guest = QemuIo::open(&rig, "g1", "vm", 3);
+    guest.run("write -q 0 4k");
+
+    await_hang_up(&mut UnixStream::connect(rig.vhost_socket("g1", "vm")).unwrap());
+    drop(guest);
+    until("the disk is free", || rig.json::<Disk>("disk info vm").attached_to.is_none());
 }
 
 #[test]

@@ -82,9 +82,9 @@ impl PendingClient for PendingConnection {
         ClientKind::Other
     }
 
-    fn accept(self: Box<Self>, _: &str, export: Export) -> io::Result<Box<dyn Frontend>> {
+    fn accept(self: Box<Self>, _: &str, export: Export) -> Result<Box<dyn Frontend>, Disconnect> {
         let size = Arc::new(AtomicU64::new(export.size));
-        self.opened.send(Ok(size.clone())).map_err(|_| ErrorKind::BrokenPipe)?;
+        self.opened.send(Ok(size.clone())).map_err(|_| Disconnect::Left)?;
         Ok(Box::new(Connection {
             wakes: self.wakes,
             requests: self.requests,

@@ -192,6 +192,10 @@ impl Frontend for Connection {
         Ok(unsent && !congested)
     }
 
+    fn is_congested(&self) -> bool {
+        self.socket.is_congested()
+    }
+
     /// NBD states a disk's size only once, in the handshake.
     fn announce_growth(&mut self, _: Export) -> bool {
         false
