@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use paddock_admin_client::Client;
 use paddock_admin_types::{Kind, Node, NodeState, Problem, Scrub};
+use paddock_membership::BlockId;
 use serde_json::json;
 
 use crate::context::{Context, Outcome, spinner};
@@ -78,9 +79,11 @@ impl Args {
                 *scrub = progress(client, node)?;
             }
         }
+        let is_full = scrubs.iter().any(|scrub| scrub.unrepaired_blocks == BlockId::MAX_LISTED as u64);
+        let more = if is_full { " or more" } else { "" };
         match scrubs.iter().map(|scrub| scrub.unrepaired_blocks).sum::<u64>() {
             0 => Ok(()),
-            left => Err(Problem::new(Kind::Failed, "blocks_lost", format!("not repaired: {left}"))
+            left => Err(Problem::new(Kind::Failed, "blocks_lost", format!("not repaired: {left}{more}"))
                 .because("no other replica has a good copy")
                 .next("paddock status, which says where they are")),
         }

@@ -9,7 +9,7 @@ use std::mem;
 
 use paddock_membership::{Access, BlockId, Disk, Event, State};
 use paddock_store_api::{BlockStore, Done};
-use paddock_types::{BlockRange, Content, ObjectId, Time};
+use paddock_types::{BlockRange, Content, ObjectId, SlotId, Time, whole_slot};
 
 use crate::context::{Context, StoreResult, read_one_layer};
 use crate::job::Job;
@@ -30,6 +30,8 @@ struct Recheck {
     objects: BTreeSet<ObjectId>,
     found: Vec<BlockId>,
     is_final: bool,
+    /// The last list was full, so objects that it does not name may have damage too.
+    may_miss_objects: bool,
 }
 
 impl DamageTracker {
@@ -51,8 +53,9 @@ impl DamageTracker {
             // The cluster's list survives a restart of this node and `found` does not, so both are checked.
             let mut objects = mem::take(&mut cx.suspects);
             objects.extend(self.found.iter().chain(listed).map(|block| block.object));
-            (self.recheck, self.due) =
-                (Some(Recheck { objects, found: Vec::new(), is_final: !is_repairing }), None);
+            let may_miss_objects = self.found.len().max(listed.len()) == BlockId::MAX_LISTED;
+            let recheck = Recheck { objects, found: Vec::new(), is_final: !is_repairing, may_miss_objects };
+            (self.recheck, self.due) = (Some(recheck), None);
             self.check_next_object(cx);
         }
     }
@@ -88,6 +91,13 @@ impl DamageTracker {
             if is_held && cx.view.layer(object.layer).is_some() {
                 return cx.submit(Job::Recheck(object), read_one_layer(object, BlockRange::OBJECT, false));
             }
+        }
+        if mem::take(&mut recheck.may_miss_objects) && recheck.found.len() < BlockId::MAX_LISTED {
+            // It begins anew, so that every replica fills its list in the same order.
+            let all = ObjectId::default()..=*whole_slot(SlotId(u32::MAX)).end();
+            recheck.objects = cx.store.objects(all).map(|(object, _)| object).collect();
+            recheck.found.clear();
+            return self.check_next_object(cx);
         }
         (self.found, self.is_final) = (mem::take(&mut recheck.found), recheck.is_final);
         self.recheck = None;

@@ -222,6 +222,11 @@ impl ExceptionList<'_> {
             });
             self.advise(Code::BlocksLost, "paddock accept-loss uses that copy");
         }
+        if let Some(exception) = self.list.iter_mut().find(|it| it.code == Code::BlocksLost) {
+            let lost = self.state.lost_blocks().map(|(disk, _)| disk);
+            let disks = lost.chain(self.state.unconfirmed_blocks().map(|(disk, ..)| disk));
+            exception.names = BTreeSet::from_iter(disks.map(|disk| disk.name.clone())).into_iter().collect();
+        }
     }
 
     /// Names the disks that wait although enough of their replicas are thought to be running. Only their

@@ -3,7 +3,7 @@
 use paddock_gateway::IoError;
 use paddock_membership::{Access, BlockId, Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
-use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BYTES};
+use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
@@ -55,6 +55,43 @@ fn damage_that_a_gateway_forges_on_its_own_disk_does_not_hide_another_disk_s_los
 
     cluster.wait_until(|cluster| lost_blocks(cluster).len() == BlockId::MAX_LISTED);
     assert!(lost_blocks(&cluster).contains(&("web-2", 0)), "the forged damage has hidden the real");
+}
+
+#[test]
+fn a_lost_block_that_did_not_fit_the_list_is_named_once_the_listed_ones_are_overwritten() {
+    let mut cluster = Sim::new().nodes(3).start();
+    let first = cluster.create_disk_of("web-1", 2 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), first);
+    let in_object =
+        |object| (0..BlockId::MAX_LISTED as u64).map(move |it| object * u64::from(OBJECT_BLOCKS) + it);
+    let blocks = Vec::from_iter(in_object(0).chain(in_object(1)).map(|number| first.plus(number)));
+    for &block in &blocks {
+        cluster.write(guest, block, "monday");
+    }
+    cluster.settle();
+    let repairs = cluster.intercept_all(Traffic::ResyncData);
+    for node in cluster.nodes() {
+        cluster.stop(node, Ending::Kill);
+        cluster.start(node);
+        for &block in &blocks {
+            cluster.corrupt_block(node, block);
+        }
+    }
+    cluster.lose(repairs);
+    for node in cluster.nodes() {
+        cluster.scrub(node);
+    }
+    cluster.wait_until(|cluster| lost_blocks(cluster).len() == BlockId::MAX_LISTED);
+    cluster.run_for(minutes(1));
+
+    let named = Vec::from_iter(lost_blocks(&cluster).into_iter().map(|(_, offset)| offset));
+    for &offset in &named {
+        cluster.write(guest, first.plus(offset / BLOCK_BYTES as u64), "tuesday");
+    }
+    cluster.run_for(minutes(1));
+
+    let lost = lost_blocks(&cluster);
+    assert_eq!(lost.iter().filter(|(_, offset)| !named.contains(offset)).count(), BlockId::MAX_LISTED);
 }
 
 #[test]

@@ -625,7 +625,7 @@ fn a_left_out_replica_s_good_copy_that_nobody_can_confirm_is_kept_for_the_operat
     assert_eq!(cluster.copy_on(away, block), Some("monday"), "the only good copy is gone");
 
     let health = cluster.health(cluster.leader().unwrap());
-    assert!(health.exceptions.iter().any(|it| it.code == Code::BlocksLost));
+    assert!(health.exceptions.iter().any(|it| it.code == Code::BlocksLost && it.names == ["web-1"]));
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
     let plan = cluster.state().plan_loss(&[]).unwrap();
