@@ -267,3 +267,23 @@ fn no_drive_is_replaced_on_the_word_of_another_cluster() {
     assert_eq!(other.attempt(&replace).status.code(), Some(3));
     assert_eq!(fs::read(&file).unwrap(), config);
 }
+
+#[test]
+fn a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_has_made_since() {
+    for has_rebooted in [false, true] {
+        let rig = after_a_failed_roll();
+        rig.run("maintenance end n2");
+        if has_rebooted {
+            rig.stop(&["n2"]).unwrap();
+            rig.start(&["n2"]).unwrap();
+        }
+        rig.settle();
+        rig.run("maintenance begin n2");
+
+        for options in ["", "--restart"] {
+            assert_eq!(roll(&rig, options, &restart_unless_broken(&rig)).status().unwrap().code(), Some(3));
+        }
+        assert_eq!(asked(&rig), [""; 0]);
+        assert!(rig.member("n2").maintenance_reservation_left_seconds.is_some());
+    }
+}

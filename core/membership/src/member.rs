@@ -118,6 +118,8 @@ pub struct Absence {
 /// Permission to stop a node for maintenance. While it lasts, no node of another zone gets one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MaintenanceReservation {
+    /// Where it was first made. A renewal changes only `since`.
+    pub id: Position,
     pub since: Position,
     pub lasts: Duration,
     /// How much of `lasts` has passed, as far as the log has recorded. Time stands still while the node is

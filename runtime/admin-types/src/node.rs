@@ -30,6 +30,8 @@ super::json! {
         pub grace_left_seconds: Option<u64>,
         /// Absent unless the node has a maintenance reservation.
         pub maintenance_reservation_left_seconds: Option<u64>,
+        /// Tells that reservation from the node's earlier and later ones. A renewal keeps it.
+        pub maintenance_reservation_id: Option<u64>,
     }
 
     #[derive(Copy)]

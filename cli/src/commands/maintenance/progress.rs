@@ -20,6 +20,9 @@ pub(super) struct Progress {
     done: BTreeSet<String>,
     /// The nodes of the wave under way that are not back yet.
     wave: BTreeMap<String, Reboot>,
+    /// The id of the reservation that this roll has made for each node of its last wave.
+    #[serde(default)]
+    reservations: BTreeMap<String, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -97,7 +100,22 @@ impl Progress {
     /// `boot_ids` has those of the nodes' hosts that must reboot.
     pub(super) fn begin_wave(&mut self, nodes: &[Node], boot_ids: &BootIds) -> Outcome {
         self.wave = nodes.iter().map(|node| (node.name.clone(), Reboot::of(node, boot_ids, false))).collect();
+        self.reservations.clear();
         self.save()
+    }
+
+    /// Call this just after the wave has been reserved.
+    pub(super) fn note_reservations(&mut self, nodes: &[Node]) -> Outcome {
+        let wave = nodes.iter().filter(|node| self.wave.contains_key(&node.name));
+        self.reservations =
+            wave.filter_map(|it| Some((it.name.clone(), it.maintenance_reservation_id?))).collect();
+        self.save()
+    }
+
+    /// Whether this roll's reservation of the node has ended, and somebody else has made one since.
+    pub(super) fn is_reserved_by_another(&self, node: &Node) -> bool {
+        let own = self.reservations.get(&node.name).filter(|_| self.wave.contains_key(&node.name));
+        own.zip(node.maintenance_reservation_id).is_some_and(|(&own, present)| own != present)
     }
 
     /// A node that is not in `boot_ids`, because it is away, must still leave the boot that it last named.

@@ -118,6 +118,7 @@ impl Roll {
             }
             return Err(problem);
         }
+        progress.note_reservations(&client.nodes()?)?;
         self.reboot(client, &nodes, progress)?;
         self.await_wave(client, progress, bar)
     }
@@ -128,14 +129,15 @@ impl Roll {
         let nodes = client.nodes()?;
         progress
             .leave_out(|name| nodes.iter().all(|node| node.name != name || node.state == NodeState::Out))?;
+        let renew = !nodes.iter().any(|node| progress.is_reserved_by_another(node));
         let left = Vec::from_iter(
             nodes.into_iter().filter(|node| progress.needs_command(node, || boot_id_of(client, node))),
         );
         if !left.is_empty() {
             bar.suspend(|| eprintln!("going on with the interrupted wave"));
-            let renewal =
-                MaintenanceReservation { renew: true, ..self.reservation.for_nodes(&progress.wave()) };
+            let renewal = MaintenanceReservation { renew, ..self.reservation.for_nodes(&progress.wave()) };
             self.reserve(client, &renewal, Instant::now())?;
+            progress.note_reservations(&client.nodes()?)?;
             self.reboot(client, &left, progress)?;
         }
         self.await_wave(client, progress, bar)
@@ -144,7 +146,7 @@ impl Roll {
     /// Forgets an interrupted roll, but ends its reservation only once no node depends on that.
     fn abandon_wave(&self, client: &Client, progress: &mut Progress, bar: &ProgressBar) -> Outcome {
         self.await_full_replication(client, bar)?;
-        client.end_maintenance(&progress.wave())?;
+        release(client, progress, &client.nodes()?)?;
         progress.clear()
     }
 
@@ -223,14 +225,11 @@ impl Roll {
     fn await_wave(&self, client: &Client, progress: &mut Progress, bar: &ProgressBar) -> Outcome {
         let began = Instant::now();
         loop {
-            let back = client
-                .nodes()?
-                .into_iter()
-                .filter(|node| progress.is_back(node, || boot_id_of(client, node)));
-            let back = Vec::from_iter(back.map(|node| node.name));
+            let mut back = client.nodes()?;
+            back.retain(|node| progress.is_back(node, || boot_id_of(client, node)));
             if !back.is_empty() {
-                client.end_maintenance(&back)?;
-                progress.finish(back)?;
+                release(client, progress, &back)?;
+                progress.finish(back.into_iter().map(|node| node.name).collect())?;
             }
             let left = progress.wave();
             if left.is_empty() {
@@ -258,6 +257,13 @@ impl Roll {
         );
         waited.map(drop).map_err(|problem| problem.next(RESUME))
     }
+}
+
+/// Ends the roll's own reservations of these nodes. Somebody may be about to stop a node under any other.
+fn release(client: &Client, progress: &Progress, nodes: &[Node]) -> Outcome {
+    let mut own = progress.wave();
+    own.retain(|name| nodes.iter().any(|node| node.name == *name && !progress.is_reserved_by_another(node)));
+    client.end_maintenance(&own)
 }
 
 fn is_running(node: &Node) -> bool {

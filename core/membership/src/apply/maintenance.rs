@@ -21,9 +21,9 @@ impl Change<'_> {
         self.state.check_wave(&wave, renews)?;
         for node in wave {
             // The node may be away already, and count on the grace that it was given.
-            let grace = grace.max(self.member(node)?.maintenance.and_then(|renewed| renewed.grace));
-            let reservation =
-                MaintenanceReservation { since: self.state.position, lasts, elapsed: Duration::ZERO, grace };
+            let (renewed, since) = (self.member(node)?.maintenance, self.state.position);
+            let (id, grace) = renewed.map_or((since, grace), |it| (it.id, it.grace.max(grace)));
+            let reservation = MaintenanceReservation { id, since, lasts, elapsed: Duration::ZERO, grace };
             self.state.members.update(node, |member| member.maintenance = Some(reservation));
             // A handover would give the wave a copy that the check did not count.
             self.call_off_moves_into(node);

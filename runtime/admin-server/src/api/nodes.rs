@@ -136,5 +136,6 @@ fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
         maintenance_reservation_left_seconds: member
             .maintenance
             .map(|held| held.lasts.saturating_sub(held.elapsed).as_secs()),
+        maintenance_reservation_id: member.maintenance.map(|held| held.id.0),
     }
 }

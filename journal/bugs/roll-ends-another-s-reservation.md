@@ -1,0 +1,22 @@
+# A resumed roll ended another operator's reservation, and rebooted other zones under it
+
+## How it showed
+
+Found by a tester of the operator's tools, on real processes. A roll had stopped in its first wave, and its reservation had run out. Somebody else reserved a node of that wave. The roll was run again, ended that reservation, and went on with the other zones.
+
+## Cause
+
+A roll ended or renewed whichever reservation its wave's nodes had.
+
+## Fix
+
+A reservation has an id, which a renewal keeps. A roll notes the ids of its own, and neither ends nor renews any other. That one then refuses the next wave.
+A roll that was killed between making a reservation and noting it takes whichever it finds for its own.
+
+## Cost
+
+A new encoding of the state, and a new field of a node in the admin API.
+
+## Test
+
+`a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_has_made_since`
