@@ -203,6 +203,7 @@ impl Command {
                 context.show(&revocations, if lines.is_empty() { "nobody has been revoked" } else { &lines });
             }
             Self::Issue { role, name, file, authority, force } => {
+                check_replaceable(&file, &role.subject(&name))?;
                 let authority = Authority::load(&authority).map_err(failed("credential"))?;
                 let known = known_serials(context, &authority, &role.subject(&name));
                 let basis = known.map_or(Ok(0), |known| basis_from(known, force))?;
@@ -266,6 +267,15 @@ fn known_serials(context: &Context, authority: &Authority, subject: &str) -> Opt
     // The configured admin may be the one who is locked out, and any fixed name may have been revoked.
     let credential = authority.issue(Role::Admin, &format!("authority-{}", Serial::now().0)).ok()?;
     Client::new(AdminConfig::load(context.config()).ok()?, credential).ok()?.serials_for(subject)
+}
+
+/// The file could otherwise be the authority's, which is the cluster's only signing key.
+fn check_replaceable(file: &Path, subject: &str) -> Outcome {
+    if !file.exists() || Credential::load(file).is_ok_and(|old| old.identity().subject() == subject) {
+        return Ok(());
+    }
+    let message = format!("{} exists, and is no credential of that name", file.display());
+    Err(Problem::new(Kind::Conflict, "file_exists", message).next("name a new file"))
 }
 
 fn load(file: &Path) -> Outcome<Credential> {

@@ -2,6 +2,7 @@
 //!
 //! It needs no running cluster, and writes nothing.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -113,9 +114,18 @@ impl StoppedNode {
             FileError::InUse { .. } => Problem::from_error(Kind::Conflict, "in_use", &error),
             _ => Problem::from_error(Kind::Failed, "bad_store", &error),
         })?;
+        // Reading the log would create the folder.
+        fs::read_dir(folder).map_err(|error| failed("bad_log")(format!("{}: {error}", folder.display())))?;
         let view = paddock_daemon::recorded_view(folder).map_err(failed("bad_log"))?;
         let node = store.identity().node;
         let name = view.as_ref().map_or_else(|| node.to_string(), |view| view.name_of(node));
+        let logged = view.as_ref().and_then(|view| view.member(node)).map(|it| it.watermark);
+        let own = store.watermark();
+        if device.is_none() && logged.is_some_and(|it| it.store != own.store && it.boot > own.boot) {
+            let message = format!("{name} has used another store since {}", path.display());
+            let next = "name the node's device with --device, or this file if you mean the old store";
+            return Err(Problem::new(Kind::Conflict, "replaced_store", message).next(next));
+        }
         Ok(Self { name, store, view })
     }
 

@@ -32,6 +32,7 @@ pub(crate) struct Disk {
     replays: Vec<(Request, InFlight)>,
     /// The offset at which a scan continues. `None` once it has finished, or if the job is not a scan.
     cursor: Option<u64>,
+    is_scan: bool,
 }
 
 /// What is kept of a disk from one load to the next.
@@ -75,6 +76,7 @@ impl Disk {
                 Job::Fill | Job::ReadBack => Some(0),
                 Job::Mixed(_) => None,
             },
+            is_scan: !matches!(job, Job::Mixed(_)),
         }
     }
 
@@ -114,7 +116,7 @@ impl Disk {
             self.record.waited(now.saturating_duration_since(due), stats);
         }
         let timeout = self.options.timeout;
-        let scan_is_stuck = self.cursor.is_some() && self.oldest_due().is_some_and(|due| now > due + timeout);
+        let scan_is_stuck = self.is_scan && self.oldest_due().is_some_and(|due| now > due + timeout);
         match self.link {
             Link::Down { since } | Link::Opening { since, .. } if now > since + timeout => {
                 self.give_up(nbd::Error::TimedOut(timeout), stats);

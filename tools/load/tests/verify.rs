@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use paddock_load::verify::{self, Verdict};
-use paddock_load::{Anomaly, Client, Disks, Mix, Pace, Uri, Workload};
+use paddock_load::{Anomaly, Area, Client, Disks, Mix, Pace, Uri, Workload};
 use tempfile::TempDir;
 
 const EXPORT_BYTES: u64 = 4 << 20;
@@ -121,6 +121,28 @@ fn without_reconnecting_a_crash_is_an_error_and_no_wrong_answer() {
 
     server.process = Server::launch(&server.folder);
     disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn a_scan_whose_last_request_is_never_answered_fails() {
+    let server = Server::start();
+    let listener = UnixListener::bind(server.path("proxy")).unwrap();
+    let upstream = UnixStream::connect(server.path("server")).unwrap();
+    thread::spawn(move || {
+        relay(&listener.accept()?.0, &upstream, &mut 0, |_| {
+            loop {
+                thread::park()
+            }
+        })
+    });
+    let mut disks = Disks::blank([Uri::unix(server.path("proxy"), "")]);
+    disks.options.area = Area::WHOLE.thinned_to(4096);
+    disks.options.timeout = Duration::from_secs(1);
+
+    let scan = thread::spawn(move || disks.fill().map_or(true, |report| report.errors > 0));
+
+    wait_until(|| scan.is_finished());
+    assert!(scan.join().unwrap());
 }
 
 #[track_caller]

@@ -29,8 +29,8 @@ const RESERVATION_TIME: Duration = Duration::from_secs(120);
 Example:
   paddock node replace-drive --device /dev/nvme1n1 --wait
 
-Type it on the node's own host. It needs an admin credential there (`paddock join admin`), to check
-that the other copies are in good order.")]
+Type it on the node's own host. It needs an admin credential there (`paddock join admin --name NAME`),
+to check that the other copies are in good order.")]
 pub(crate) struct ReplaceDrive {
     #[command(flatten)]
     storage: StorageArgs,

@@ -137,6 +137,7 @@ impl Init {
         // Neither file may be overwritten: it could be an operator's only key to another cluster.
         let authority_file = host.home.unused_file("authority.pem")?;
         host.home.unused_file("admin.toml")?;
+        host.check_socket()?;
         let (node, storage) = node.check(&host.home)?;
         let authority = Authority::generate().map_err(failed("credential"))?;
         let credential =
@@ -239,6 +240,7 @@ impl Host {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
         Draft::discard(&self.home.dir)?;
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
+        self.check_socket()?;
         let (node, storage) = node.map(|node| node.check(&self.home)).transpose()?.unzip();
         let (credential, contacts) = enrol(name)?;
         self.home.save(&credential)?;
@@ -258,6 +260,19 @@ impl Host {
         };
         context.show(&json!({ "name": name, "config": file, "started": started }), text);
         Ok(())
+    }
+
+    /// Two services with one socket would take it from each other at every restart.
+    fn check_socket(&self) -> Outcome {
+        let socket = absolute(&self.socket)?;
+        let has_socket = |role: &Role| {
+            let config = Config::load(&self.home.dir.join(format!("{role}.toml")));
+            config.is_ok_and(|config| config.nbd.socket.as_ref() == Some(&socket))
+        };
+        let Some(role) = [Role::Node, Role::Gateway].into_iter().find(has_socket) else { return Ok(()) };
+        let message = format!("this host's {role} serves {} already", socket.display());
+        Err(Problem::new(Kind::Conflict, "socket_in_use", message)
+            .next("a node serves its host's VMs too; for a second process, choose another --socket"))
     }
 
     fn config(&self, role: Role, contacts: Vec<SocketAddr>, node: Option<NodeConfig>) -> Outcome<Config> {

@@ -159,3 +159,45 @@ fn an_init_that_is_killed_at_any_of_its_syncs_can_be_repeated() {
         site.stop(&name);
     }
 }
+
+#[test]
+fn a_gateway_is_not_set_up_on_the_socket_of_its_host_s_node() {
+    let site = Site::with_nodes(1);
+    let token = site.run("token create --role gateway");
+
+    let said = site.refusal(&token, "join gateway --name g1 --dir n1 --socket n1/nbd.sock");
+
+    assert!(said.contains("this host's node serves"), "{said}");
+    assert!(!site.path("n1/gateway.toml").exists());
+}
+
+#[test]
+fn a_credential_is_not_issued_over_the_authority_or_another_subject_s_file() {
+    let site = Site::founded();
+    for file in ["n1/authority.pem", "n1/node.pem"] {
+        let before = fs::read(site.path(file)).unwrap();
+        site.refusal("", &format!("credential issue admin alice {file} --authority n1/authority.pem"));
+        assert_eq!(fs::read(site.path(file)).unwrap(), before);
+    }
+}
+
+#[test]
+fn inspect_neither_shows_a_store_that_was_replaced_as_the_node_s_nor_makes_a_folder() {
+    let mut site = Site::with_nodes(3);
+    site.stop("n3");
+    site.run("node replace-drive --file n3/node.toml --data n3/new --yes --force");
+    site.start("node", "n3");
+    until("n3 is back", || site.status().nodes.up == 3);
+    site.run("wait --timeout 120s");
+    site.stop("n3");
+    site.run("inspect n3/new");
+
+    // So it is after a move to a device, which keeps the folder.
+    for file in ["store", "store.overflow"] {
+        _ = fs::rename(site.path("n3/data").join(file), site.path("n3/new").join(file));
+    }
+    assert!(site.refusal("", "inspect n3/new").contains("has used another store since"));
+    site.run("inspect n3/new --device n3/new/store");
+    site.refusal("", "inspect nowhere --device n3/new/store");
+    assert!(!site.path("nowhere").exists());
+}

@@ -1,0 +1,21 @@
+# `credential issue` overwrote the cluster's signing key
+
+## How it showed
+
+Found by a tester of the operator's tools, on real processes. The authority's file was given as the place to write to. It was replaced by the new credential, with no question.
+
+## Cause
+
+The command replaced any file.
+
+## Fix
+
+It replaces only a credential of the same role and name.
+
+## Cost
+
+A damaged credential must be removed before it is issued again in the same place.
+
+## Test
+
+`a_credential_is_not_issued_over_the_authority_or_another_subject_s_file`
