@@ -157,12 +157,17 @@ class Cluster:
         """How many bytes these nodes have received in resyncs for this reason."""
         return sum(self.metric(name, f'paddock_resync_received_bytes_total{{reason="{reason}"}}') for name in names)
 
-    def settle(self):
+    def settle(self, has_lost_blocks=False):
         """Waits until the cluster is healthy, and compares every node's epochs with all those seen so far (promise
         3).
         """
         self.say("wait")
-        self.run("wait", "--timeout", "90s")
+        if has_lost_blocks:
+            until("status names a lost block", lambda: "BLOCKS_LOST" in self.run("status"))
+            done = self.attempt("wait", "--timeout", "90s")
+            require("has settled, but blocks are lost" in done.stderr, f"paddock wait gave {done}")
+        else:
+            self.run("wait", "--timeout", "90s")
         for name in self.members():
             epochs = self.ask("epochs", "--node", name)
             numbers = [epoch["epoch"] for epoch in epochs]

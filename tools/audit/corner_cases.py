@@ -150,7 +150,7 @@ def lost_blocks_outlast_a_coalesce(t):
         t.run("disk", "remove", "hot-1@coalesced", "--yes")
         t.serves(2)
     until("the snapshot is coalesced away", lambda: "coalesced a layer" in t.run("epochs", "--node", "n1"))
-    t.settle()
+    t.settle(has_lost_blocks=True)
     with probe(t) as client:
         t.may_fail([client])
         for cell in lost:

@@ -25,7 +25,8 @@ Example:
 
 Only what the nodes say after the call began counts, so a node that has just died fails it.
 It vouches for the writes from before the call. A gateway that keeps missing a node holds it up only
-until the nodes have compared their copies and the grace period has passed.")]
+until the nodes have compared their copies and the grace period has passed.
+If all has settled but a block has no good copy, it exits with code 1.")]
 pub(crate) struct Wait {
     /// Exit with code 7 after this long
     #[arg(long, default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]

@@ -1,7 +1,7 @@
 //! The blocks that nodes report as damaged. They are shown to the operator, can start a consistency check, and
 //! keep other copies from being given up. But no read depends on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_types::{BLOCK_BYTES, LayerId, NodeId, ObjectId, SlotId, Stamp};
 use serde::{Deserialize, Serialize};
@@ -33,16 +33,14 @@ impl State {
     /// Whether another replica lists damage in a block of which this node may have a good copy. A full list may
     /// leave out any block.
     pub fn backs_damaged_copies(&self, node: NodeId) -> bool {
-        let is_backed = |block: &BlockId| {
-            self.slots.nodes(block.object.slot).is_some_and(|replicas| replicas.contains(&node))
-                && !self.damage_on(node).contains(block)
-        };
         let may_share_slots = |other| {
             self.slot_count(node) > 0 && self.expect_member(other).zone != self.expect_member(node).zone
         };
-        self.damage.iter().any(|(&other, blocks)| {
-            (blocks.len() == BlockId::MAX_LISTED && may_share_slots(other)) || blocks.iter().any(is_backed)
-        })
+        self.damage_in_slots_of(node).any(|block| !self.damage_on(node).contains(&block))
+            || self
+                .damage
+                .iter()
+                .any(|(&other, it)| it.len() == BlockId::MAX_LISTED && may_share_slots(other))
     }
 
     /// Whether another replica has damage in the slot, and no running one is known to be without.
@@ -53,6 +51,24 @@ impl State {
             listed.len() == BlockId::MAX_LISTED || listed.iter().any(|block| block.object.slot == slot)
         };
         others().any(has_damage) && others().all(|other| has_damage(other) || !self.is_present(other))
+    }
+
+    /// The blocks that any replica lists in the node's slots.
+    pub fn damage_in_slots_of(&self, node: NodeId) -> impl Iterator<Item = BlockId> {
+        self.damage.values().flatten().copied().filter(move |block| {
+            self.slots.nodes(block.object.slot).is_some_and(|replicas| replicas.contains(&node))
+        })
+    }
+
+    /// The slots with a damaged block that a running replica may yet repair. A full list may leave out any block.
+    pub(crate) fn slots_to_repair(&self) -> BTreeSet<SlotId> {
+        let may_be_repaired = |block: &&BlockId| {
+            self.slots.nodes(block.object.slot).into_iter().flatten().any(|node| {
+                let listed = self.damage_on(node);
+                self.is_present(node) && listed.len() < BlockId::MAX_LISTED && !listed.contains(block)
+            })
+        };
+        self.damage.values().flatten().filter(may_be_repaired).map(|block| block.object.slot).collect()
     }
 
     /// The disk of each block that a node lists. A disk comes once for each such block.

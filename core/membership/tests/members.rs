@@ -418,6 +418,25 @@ fn a_gateway_holds_up_wait_for_no_more_than_two_leases_by_silence_and_only_by_na
 }
 
 #[test]
+fn listed_damage_holds_a_wait_up_for_the_grace_period_and_a_lost_block_is_never_settled() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (disk, index, grace) = (cluster.disk("d1"), ObjectIndex(0), cluster.state.settings().grace);
+    let block = BlockId { object: ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, block: 0 };
+    let health = |cluster: &Cluster, waited| Health::after_waiting(&cluster.state, &cluster.reports, waited);
+    for node in ["n1", "n2"] {
+        cluster.order(Event::Damaged { node: id(node), blocks: vec![block] }).unwrap();
+        assert_eq!(health(&cluster, grace / 2).slots.degraded, 1);
+        assert!(health(&cluster, grace).is_settled(grace), "a gateway may have forged it");
+    }
+
+    cluster.order(Event::Damaged { node: id("n3"), blocks: vec![block] }).unwrap();
+
+    assert!(!health(&cluster, grace).is_settled(grace));
+    assert_eq!(cluster.health().level, Level::Degraded);
+    assert_eq!(cluster.health().slots.degraded, 0, "a roll would wait for ever");
+}
+
+#[test]
 fn a_gateway_with_no_disk_is_overruled_once_every_node_has_compared_its_copies_during_the_wait() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();

@@ -44,6 +44,8 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A block that has just been overwritten or repaired stays listed for a few seconds.
+const LOST_BLOCKS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A client of one cluster. It may be shared between threads.
 #[derive(Clone)]
@@ -146,9 +148,20 @@ impl Client {
     }
 
     /// Waits until the cluster is settled, judging only by heartbeats that were sent since the call began.
-    /// `watch` is called with each status that is not settled yet.
+    /// `watch` is called with each status that is not settled yet. It fails early if only lost blocks are left.
     pub fn wait(&self, timeout: Duration, watch: impl FnMut(&Status)) -> Result<Status> {
-        self.wait_for(timeout, |status| status.settled, watch)
+        let began = Instant::now();
+        let is_hopeless =
+            |status: &Status| status.only_lost_blocks().is_some() && began.elapsed() > LOST_BLOCKS_PATIENCE;
+        let status = self.wait_for(timeout, |status| status.settled || is_hopeless(status), watch)?;
+        match status.only_lost_blocks() {
+            Some(lost) => {
+                Err(Problem::new(Kind::Failed, "blocks_lost", "the cluster has settled, but blocks are lost")
+                    .because(&lost.message)
+                    .next(&lost.next))
+            }
+            None => Ok(status),
+        }
     }
 
     /// Like [`wait`](Self::wait), with another goal.

@@ -36,7 +36,8 @@ super::json! {
         pub catch_up_bytes_per_second: u64,
         /// The most serious first.
         pub exceptions: Vec<Exception>,
-        /// Every member that is not out is up, every voter votes, and no slot is degraded, moving or stalled.
+        /// Every member that is not out is up, every voter votes, no slot is degraded, moving or stalled,
+        /// and no block is lost.
         pub settled: bool,
         /// Every running node and gateway has sent a heartbeat within this time. Absent if one of them has
         /// sent none at all.
@@ -49,7 +50,7 @@ super::json! {
         Ok,
         /// Every slot has three good copies, but something needs attention.
         Warning,
-        /// Every disk works, some with a copy missing.
+        /// Every disk works, some with a copy missing, or with lost blocks.
         Degraded,
         /// Some I/O is waiting.
         Stalled,
@@ -66,7 +67,7 @@ super::json! {
     #[derive(Copy, Default)]
     pub struct SlotCounts {
         pub in_use: usize,
-        /// With fewer than three good copies.
+        /// With fewer than three good copies. A block with none shows as `BLOCKS_LOST` instead.
         pub degraded: usize,
         /// Not yet at their target.
         pub moving: usize,
@@ -139,12 +140,18 @@ impl Exception {
 
 impl Status {
     /// Whether every member is up, every voter votes and no slot is degraded. Unlike `settled`, this allows
-    /// slots to be moving.
+    /// slots to be moving, and blocks to be lost.
     pub fn is_fully_replicated(&self) -> bool {
         let absent = self.nodes.away + self.nodes.catching_up + self.slots.degraded;
         // Only a leader leaves out the reports of a process that has restarted and not yet rejoined.
         let has_leader = self.voters.iter().any(|status| status.state == VoterState::Leading);
         self.quorum && has_leader && absent == 0 && self.voters.iter().all(|status| status.state.votes())
+    }
+
+    /// The exception that names lost blocks, if nothing else keeps the cluster from being settled.
+    pub fn only_lost_blocks(&self) -> Option<&Exception> {
+        let lost = self.exceptions.iter().find(|exception| exception.code == "BLOCKS_LOST");
+        lost.filter(|_| !self.settled && self.is_fully_replicated() && self.slots.moving == 0)
     }
 
     /// Whether every running process has sent a heartbeat within the last `span`. A node that has just died

@@ -13,7 +13,7 @@ use rand::{RngCore, SeedableRng};
 use rustix::fs::{SeekFrom, seek};
 
 use super::{DISKS, NEW, OLD, crowded};
-use crate::rig::{self, Background, MOVED_BYTES, Rig, WAIT_TIMEOUT, keeps_writing, succeed, until};
+use crate::rig::{self, Background, MOVED_BYTES, PADDOCK, Rig, WAIT_TIMEOUT, keeps_writing, succeed, until};
 
 const REPAIR_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="repair"}"#;
 
@@ -240,6 +240,31 @@ fn a_block_with_no_good_copy_is_named_by_status_and_outlasts_a_coalesce_until_it
 
     probe.write(8192, &NEW).unwrap();
     until("status is rid of it", || !rig.run("status").contains("BLOCKS_LOST"));
+}
+
+#[test]
+fn wait_fails_while_a_block_has_no_good_copy_and_nodes_can_still_be_rebooted() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let data = rig.write_noise("probe");
+    rig.settle();
+    for node in rig.nodes() {
+        rig.damage(&node, &[&data[..4096]]);
+    }
+    rig.attempt("scrub");
+    until("status names the block", || rig.run("status").contains("BLOCKS_LOST"));
+
+    let wait = rig.attempt(&format!("wait --timeout {}s", WAIT_TIMEOUT.as_secs()));
+    assert_eq!(wait.status.code(), Some(1), "{wait:?}");
+    assert!(String::from_utf8_lossy(&wait.stderr).contains("probe at byte 0"), "{wait:?}");
+    assert!(!rig.status().settled);
+
+    let dev = format!("{PADDOCK} dev");
+    let restart = format!("{dev} stop --dir {0} {{}} && {dev} start --dir {0} {{}}", rig.dir().display());
+    succeed(rig.command("maintenance roll --no-reboot --exec").arg(restart));
+
+    rig.client("probe").write(0, &NEW).unwrap();
+    until("status is rid of it", || !rig.run("status").contains("BLOCKS_LOST"));
+    rig.settle();
 }
 
 #[test]

@@ -63,7 +63,7 @@ codes! {
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
     CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
-    BlocksLost = "BLOCKS_LOST", Warning, "start any absent replica; otherwise restore the files there from a backup";
+    BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup";
     RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks";
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";

@@ -44,6 +44,7 @@ pub struct Health {
     /// Summed over the running processes.
     pub rates: Rates,
     removals_pending: bool,
+    has_lost_blocks: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,7 +54,7 @@ pub enum Level {
     Ok,
     /// Every slot has its three copies, but something needs attention.
     Warning,
-    /// Every disk is served, some from fewer than three copies.
+    /// Every disk is served, some from fewer than three copies, or with lost blocks.
     Degraded,
     /// Some disks are not served.
     Stalled,
@@ -128,6 +129,12 @@ impl Health {
         findings.behind += hints::unheard(state, reports).union(&findings.unaccounted).count();
         findings.behind += hints::unreported(state, reports).len();
         findings.behind += state.disks_with_exclusions().filter(|disk| state.may_end_exclusion(disk)).count();
+        // A gateway can forge damage, so it counts no longer than a gateway's word does.
+        if waited < state.settings().grace {
+            findings.behind += state.slots_to_repair().len();
+        }
+        // No wait cures a lost block. Its slot does not count as degraded, so that nodes can still be rebooted.
+        health.has_lost_blocks = state.lost_blocks().next().is_some();
         if hints::are_overruled(state, reports, &findings.unaccounted, waited) {
             findings.behind = 0;
         }
@@ -147,6 +154,7 @@ impl Health {
         let SlotCounts { degraded, moving, stalled, .. } = self.slots;
         self.nodes.away + self.nodes.catching_up + degraded + moving + stalled == 0
             && !self.removals_pending
+            && !self.has_lost_blocks
             && self.longest_silence.is_some_and(|silence| silence <= waited)
     }
 

@@ -192,6 +192,22 @@ fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_and_repairs_the_ot
 }
 
 #[test]
+fn a_lost_block_is_named_again_when_a_replica_that_was_out_returns() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(3).grace(minutes(1)));
+    corrupt_everywhere(&mut cluster, block);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    cluster.wait_until(|cluster| lost_blocks(cluster) == [("web-1", 0)]);
+    cluster.settle();
+    let [node, ..] = cluster.replicas(block);
+    cluster.stop(node, Ending::Goodbye);
+    cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Out);
+
+    cluster.start(node);
+
+    assert!(cluster.comes_within(cluster.lease() * 2, |cluster| lost_blocks(cluster) == [("web-1", 0)]));
+}
+
+#[test]
 fn the_last_good_copy_outlasts_its_node_s_grace() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
     let sound = leave_last_good_copy_on_a_stopped_node(&mut cluster, block);

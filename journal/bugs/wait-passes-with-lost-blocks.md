@@ -1,0 +1,34 @@
+# `wait` succeeds while a block has no good copy
+
+## How it showed
+
+A block was damaged on all three replicas, and status showed `BLOCKS_LOST`. `paddock wait` exited 0, and status said `settled` and `warning`, which stands for three good copies. Found by the tester of the operator's tools.
+
+The developer of the fix found that `BLOCKS_LOST` also went away when one of the replicas had been `Out` and returned.
+
+## Cause
+
+The health did not look at the lists of damaged blocks. And a node's list is dropped when it is `Out`, after which a new process knew of no damage until it read the block.
+
+## Fix
+
+- A slot with a listed block that a running replica may repair counts as degraded, so `wait` and `roll` wait for the repair. A gateway can forge such damage, so that ends when the wait has lasted for the grace period.
+- A cluster with a lost block is never settled, and its health is `degraded`. When all else has settled, and ten seconds have passed, `wait` fails with `blocks_lost` and names the block.
+  The slot does not count as degraded, so `roll` and `maintenance begin` go on.
+- A node that rejoins checks the blocks that the other replicas list.
+
+## Cost
+
+A script that goes on only after `wait` stops while a block is lost, unless it accepts `blocks_lost`. A hostile host can cause that by writing a block of its own disk as damaged, which nothing can tell
+from a loss that a coalesce has carried along. `wait` then ends and names that disk, and succeeds again once the block is overwritten or the disk removed.
+
+The `--wait` of a change to a node waits only for its copying, as before.
+
+## Test
+
+`wait_fails_while_a_block_has_no_good_copy_and_nodes_can_still_be_rebooted`, `listed_damage_holds_a_wait_up_for_the_grace_period_and_a_lost_block_is_never_settled`,
+`a_lost_block_is_named_again_when_a_replica_that_was_out_returns`
+
+## Attack
+
+Not yet.
