@@ -334,3 +334,12 @@ None of 5,300 seeds from 220,000,000 on failed: 3,000 ordinary ones, 800 of `lat
 | 300003898 | I/O waited beside a hung replica. | Of three voters, n3 was wiped, and n2 lost power before n3 could vote again. The voters rightly waited for `force-quorum`. | [The check was wrong](changed-tests/simulator.md#after-the-long-run-at-81323db2). With it mended, the seed passes at that commit. |
 | 300026442 | A disk never became clean. | n3 was unverified after a loss of power. Its verifier n2 handed the slot to n8, which had just been wiped. The slot rightly waited for `accept-loss`, and the simulated operator did not know that it might. | The same. |
 | 300034885 | I/O waited for a hung node. | [A read beneath an excluded replica's orphan write needs both other replicas](bugs/read-beneath-an-orphan-needs-both-others.md). | A bug. The check is right. |
+
+## With the three stricter checks
+
+3,760 seeds from 420,000,000 on ran with [those checks](changed-tests/simulator.md#after-the-review-of-those): 2,000 ordinary ones, and the rest of six aims. The operator forced a quorum 214 times.
+316 were checked only in part, two lost a write from both drives, and one failed, as it does at e61fb9a5.
+
+| Seed | Failure | Cause | Outcome |
+| --- | --- | --- | --- |
+| 420001652 | Not every voter votes. | Hundreds of disks were closed at once, and n3 fell behind a log of 2 KB. It fetched snapshots of 96 and 80 KB, 400 bytes at a time, in 5.7 s. The check waits 5.3 s. | Slow, and not stuck: n3 had caught up half a second after the last look. That wait makes no allowance for the seed's bounds. It is unchanged, so the seed still fails. |
