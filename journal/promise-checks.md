@@ -251,6 +251,36 @@ The scripts of all seven sections ran, those for old drives and voters also with
 Nine ported copies also ran against `cdf07e0`, and showed their bugs there. That for voters at new addresses did so only in its variant that renumbers hosts, since the other needs a newer option. Two more cannot run there:
 one needs the new encoding, and the other the notes. The former does get its forged attachment, so its pass is not an empty one.
 
+## At `e61fb9a5`, "Show that a read beneath an excluded orphan write waits for a hung replica"
+
+The unchanged checker ran all 34 scenarios with seed 8800, and the eight with loss of power with seeds 8810 to 8814, under a load average of 60 to 190 on 32 cores. 68 of 74 runs held.
+**None of 491,223 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.** With loss of power, four runs each of `old_drives` and `mix_with_old_drives` needed the operator.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V17, V32 | `requests` and `full_stores` | The gateway hung up, as at `9870e01`. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V38 | `mix_with_moves` with loss of power, seed 8810 | The destination's first write met such a hang-up, and the guest gave it up. So it did not move the disk. | The same cost, and a race in the checker. |
+| V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| V23 | `mix` with loss of power, seed 8813 | A migration's source refused its guest. The replay of the seed shows that the guest had closed its only connection. | [The checker's fault](#two-failures-that-the-checker-caused). |
+| V23 | `mix_with_moves` with loss of power, seed 8814 | A take-over was refused as `overtaken`, and the checker started a second guest all the same. | The checker's fault, as at `81323db`. |
+
+### Twenty more scenarios
+
+A copy of the checker got what it lacked. Each disk has an operator of its own, who also grows, exports and compares snapshots, and faults follow the commands within milliseconds.
+There are guests on vhost-user-blk and behind a proxy that delivers late, drives that hang, fail and drop what was not synced (258 cuts), damage anywhere in a node's files, forced quorums, and approved waves.
+A mix ends by wiping the stores of two zones, and reading everything from the third. Of 145 runs with seeds from 8820 to 8892, 4.3 million requests and 2.1 million reads, 134 held. Six of those needed `accept-loss`, for a bad drive beside a loss of power.
+
+| Promise | What happened | Outcome |
+| --- | --- | --- |
+| V12, V18 | **A write that a proxy delivered late filled a range that the next connection had been told was a hole.** | New, and [fixed](bugs/late-write-fills-a-reported-hole.md) after this check. The later runs through the proxy asked for no block status. |
+| V6, V15 | **Two blocks read as `EIO`.** An unanswered write was damaged on its only replica, and a node of another zone then lost power. | [Open](bugs/corrupt-orphan-fails-a-read.md). It was a limit of promise 7, but missing from the known issues. |
+
+Those two runs and nine others also met faults of the new scenarios. Six read past a disk's end, and in two the guest behind the proxy crashed or closed too early. Two added a node after removing all its contacts.
+In one, `accept-loss` had rightly barred a snapshot's reader, which was taken to have closed unseen in a blackout: a staged case gave the same refusal.
+
+Fourteen scenarios of the audit passed, most of them for security and hostile clients. So did five outside scripts with a gateway that forges (V61, V62), and one that interrupts a set-up (V57). `paddock verify` reported each of five kinds of lie (V56).
+**Not checked:** upgrades (V54), and the quick start on fresh hosts (V57).
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
