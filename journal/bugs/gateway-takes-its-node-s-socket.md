@@ -11,7 +11,7 @@ Nothing compared the new configuration with the one beside it.
 
 ## Fix
 
-`init` and `join` refuse a socket that the node or gateway in the same folder has, before they use the token. The help names `--name`.
+`init` and `join` refuse a socket that the node or gateway in the same folder has, before they write anything. The help names `--name`.
 
 ## Cost
 

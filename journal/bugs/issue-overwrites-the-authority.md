@@ -10,7 +10,7 @@ The command replaced any file.
 
 ## Fix
 
-It replaces only a credential of the same role and name.
+It replaces only a credential of the same name.
 
 ## Cost
 

@@ -203,7 +203,7 @@ impl Command {
                 context.show(&revocations, if lines.is_empty() { "nobody has been revoked" } else { &lines });
             }
             Self::Issue { role, name, file, authority, force } => {
-                check_replaceable(&file, &role.subject(&name))?;
+                check_replaceable(&file, &name)?;
                 let authority = Authority::load(&authority).map_err(failed("credential"))?;
                 let known = known_serials(context, &authority, &role.subject(&name));
                 let basis = known.map_or(Ok(0), |known| basis_from(known, force))?;
@@ -270,8 +270,8 @@ fn known_serials(context: &Context, authority: &Authority, subject: &str) -> Opt
 }
 
 /// The file could otherwise be the authority's, which is the cluster's only signing key.
-fn check_replaceable(file: &Path, subject: &str) -> Outcome {
-    if !file.exists() || Credential::load(file).is_ok_and(|old| old.identity().subject() == subject) {
+fn check_replaceable(file: &Path, name: &str) -> Outcome {
+    if !file.exists() || Credential::load(file).is_ok_and(|old| old.identity().name == name) {
         return Ok(());
     }
     let message = format!("{} exists, and is no credential of that name", file.display());

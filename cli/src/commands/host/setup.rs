@@ -240,9 +240,9 @@ impl Host {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
         Draft::discard(&self.home.dir)?;
         let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
-        self.check_socket()?;
         let (node, storage) = node.map(|node| node.check(&self.home)).transpose()?.unzip();
         let (credential, contacts) = enrol(name)?;
+        self.check_socket()?;
         self.home.save(&credential)?;
         if let Some(storage) = storage {
             storage.erase_if_asked()?;
