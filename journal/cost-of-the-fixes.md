@@ -40,6 +40,10 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 - A reader that has named itself and is killed [is waited for](bugs/named-reader-gets-another-snapshot.md#cost), as a writer is.
 - [More programs count as proxies](bugs/proxies-that-were-not-recognised.md#cost), so that their disks are held when they are killed.
 
+## Readers and migrations
+
+- A migration's source [refuses new readers](bugs/reader-at-the-source-lets-a-second-vm-in.md#cost) while its writer has no connection.
+
 ## Known damage
 
 A slot with a block that is damaged on two replicas [waits for the third](bugs/last-good-copy-is-given-up.md), even once that is `Out`, until the operator removes it.

@@ -297,8 +297,8 @@ impl Ownership {
     ///
     /// The guest may already run at the destination without having written, and nobody can tell. A new guest
     /// at the source would then change the disk under it. So the destination's claim keeps new clients from
-    /// the source. Callers make an exception for a client that joins one that is still connected at the
-    /// source, since the guest has not left then.
+    /// the source. Callers make an exception for a client that joins the writer while that is connected
+    /// at the source, since the guest has not left then.
     pub fn conflicting_claim(&self, host: GatewayId, client: ClientIdentity) -> Option<&Claim> {
         let is_new =
             self.owner().is_some_and(|owner| owner.host() == host && !owner.clients.contains(&client));

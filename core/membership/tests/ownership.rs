@@ -255,6 +255,19 @@ fn a_guest_that_has_moved_and_not_written_yet_is_protected_and_can_move_on() {
 }
 
 #[test]
+fn a_source_gets_no_new_writer_while_the_destination_s_claim_protects_the_disk() {
+    let (mut cluster, disk, [source, destination, _]) = running_guest();
+    cluster.list_clients(source, &[1, 2]).unwrap();
+    cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
+    cluster.list_clients(destination, &[1]).unwrap();
+
+    let Event::Clients(mut list) = cluster.client_list(source, &[2]) else { panic!() };
+    list.writer = Some(list.clients[0]);
+    assert_eq!(cluster.order(Event::Clients(list)), Err(Refusal::Stale));
+    cluster.list_clients(source, &[2]).unwrap();
+}
+
+#[test]
 fn naming_the_next_destination_takes_the_disk_from_no_guest_that_may_have_moved() {
     for is_source_dead in [false, true] {
         let (mut cluster, disk, [source, destination, third]) = running_guest();

@@ -164,7 +164,7 @@ impl Claimant {
         {
             return Decision::Wait(Some(due));
         }
-        let may_write = snapshot.is_none() && rival.is_none();
+        let may_write = claim.writer.is_some() && rival.is_none();
         Decision::Admit(Admission { target: (disk.id, snapshot), may_write }, claim.since)
     }
 

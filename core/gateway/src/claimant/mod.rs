@@ -347,11 +347,10 @@ impl Claimant {
         let disk = cx.view.disk_named(&self.name)?;
         let rival = disk.ownership.conflicting_claim(cx.me.gateway, client)?;
         // The state may still count a connection that has just closed.
-        let keeps_out = match cx.view.connected_owner(disk) {
-            Some(_) => self.open_connections().next().is_none(),
-            None => rival.protects(),
-        };
-        keeps_out.then_some(rival)
+        let is_open = |it: &Connection| it.may_write && matches!(it.state, ConnectionState::Open(_));
+        let has_guest = cx.view.connected_owner(disk).is_some()
+            && disk.ownership.owner()?.writer.is_some_and(|writer| self.connections_of(writer).any(is_open));
+        (rival.protects() && !has_guest).then_some(rival)
     }
 
     /// The connections that belong in the host's claim.

@@ -90,13 +90,14 @@ impl Change<'_> {
             {
                 self.end_migration(id);
             }
-        } else if disk.ownership.claim_of(host).is_some() {
-            // A new client at a migration's source conflicts with a guest that may already run at the
-            // destination.
-            if self.state.connected_owner(disk).is_none()
-                && let Some(rival) =
-                    list.clients.iter().find_map(|&client| disk.ownership.conflicting_claim(host, client))
-            {
+        } else if let Some(owner) = disk.ownership.claim_of(host) {
+            // A new writer at a migration's source conflicts with a guest that may already run at the
+            // destination. So does any new client, unless it joins one that is connected.
+            let has_new_writer =
+                list.writer.is_some_and(|it| it != ClientIdentity::Proxied && owner.writer != Some(it));
+            let has_new_client = self.state.connected_owner(disk).is_none()
+                && list.clients.iter().any(|&it| disk.ownership.conflicting_claim(host, it).is_some());
+            if let Some(rival) = disk.ownership.destination().filter(|_| has_new_writer || has_new_client) {
                 require(!rival.protects())?;
                 self.end_destination_claim(id, BarScope::Host);
             }

@@ -102,6 +102,13 @@ impl World {
         })
     }
 
+    /// Whether this host is a migration's source that its writer has left, perhaps for the destination.
+    pub(super) fn has_writer_left(&self, host: HostId, disk: Option<&Disk>) -> bool {
+        let ownership = disk.map(|disk| &disk.ownership).filter(|it| it.destination().is_some());
+        let source = ownership.and_then(|it| it.owner());
+        source.is_some_and(|it| it.host() == self.host(host).gateway() && it.writer.is_none())
+    }
+
     pub(crate) fn has_dead_connection(&self, host: HostId) -> bool {
         self.connections
             .by_id

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use paddock_gateway::{IoError, WaitReason};
+use paddock_gateway::{IoError, OpenError, WaitReason};
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Limits};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Interception, Sim, Thread, Traffic};
@@ -532,6 +532,53 @@ fn a_source_that_opens_the_disk_anew_takes_it_from_a_destination_only_after_its_
 
         assert_eq!((at_source.is_ok(), at_destination.is_ok()), (is_hold_over, !is_hold_over));
     }
+}
+
+/// A guest has moved and has not written yet. Returns a reader that it has left behind at the source, and the guest.
+fn moved_away_from_a_reader() -> (Cluster, Guest, Guest, Block) {
+    let (mut cluster, source, block) = monday(Sim::new());
+    cluster.command(Command::SetHold(minutes(1)));
+    let reader = cluster.open(source.gateway, block);
+    let moved = open_at_destination(&mut cluster, block);
+    assert_eq!(cluster.read(moved, block), "monday");
+    cluster.close(source);
+    (cluster, reader, moved, block)
+}
+
+#[test]
+fn a_reader_at_the_source_lets_no_second_guest_in() {
+    let (mut cluster, reader, moved, block) = moved_away_from_a_reader();
+    assert!(matches!(cluster.try_open(reader.gateway, block), Err(OpenError::InUse { .. })));
+    assert_eq!(cluster.read(reader, block), "monday");
+    cluster.write(moved, block, "tuesday");
+}
+
+#[test]
+fn a_reader_at_the_source_does_not_become_the_writer_by_reconnecting() {
+    for has_restarted in [false, true] {
+        let (mut cluster, reader, moved, block) = moved_away_from_a_reader();
+        let again = if has_restarted {
+            restart_under(&mut cluster, reader)
+        } else {
+            cluster.reconnect(reader, "web-1").unwrap()
+        };
+        let write = cluster.begin_write(again, block, "tuesday");
+        assert_eq!(cluster.finish(write), Err(IoError::ReadOnly));
+        assert_eq!(cluster.read(again, block), "monday");
+        assert_eq!(cluster.read(moved, block), "monday");
+        cluster.write(moved, block.plus(1), "wednesday");
+    }
+}
+
+#[test]
+fn a_guest_that_starts_beside_a_reader_after_the_destination_s_hold_bars_the_destination() {
+    let (mut cluster, reader, moved, block) = moved_away_from_a_reader();
+    cluster.stop(moved.gateway, Ending::Kill);
+    cluster.run_for(minutes(2));
+    let next = cluster.open(reader.gateway, block);
+    cluster.write(next, block, "tuesday");
+    cluster.launch(moved.gateway);
+    assert!(matches!(cluster.reconnect(moved, "web-1"), Err(OpenError::HostBarred { .. })));
 }
 
 /// The guest has closed its newer connection itself, so only the hang-up on the older one shows that it will be back.

@@ -1,0 +1,28 @@
+# A reader at a migration's source let a second VM write under the moved guest
+
+## How it showed
+
+A VM had moved and had not written yet, and its old QEMU had ended. A backup still read the disk at the source. A second VM that started there was let in as the writer.
+The moved guest then read that VM's data, with no error. Found by a tester of clients, on real processes.
+
+## Cause
+
+A new client could join any connection at the source, also one that only reads, and then took the writer's empty place. A client that was in the source's claim already
+took it by opening another connection, or by reconnecting after a restart of the gateway. If the destination's hold had expired, the new writer did not bar it.
+
+## Fix
+
+The source admits a new client only beside its writer's connection. While the destination's claim protects the disk, the writer has no successor, and the other clients of the claim only read.
+The state machine refuses a list that names a new writer then. After the hold, such a list ends the destination's claim and bars its host.
+
+## Cost
+
+While both sides have clients and the source's writer has no connection, a new reader at the source is refused too.
+
+## Test
+
+*stories* `a_reader_at_the_source_*` and `a_guest_that_starts_beside_a_reader_after_the_destination_s_hold_bars_the_destination`; *membership* `a_source_gets_no_new_writer_*`.
+
+## Attack
+
+None yet.
