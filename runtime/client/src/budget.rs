@@ -11,7 +11,8 @@
 use crate::RequestCost;
 
 const MAX_CLIENT_BYTES: usize = 16 << 20;
-/// More than one client can hold, so that a stalled client does not block the disk's other clients.
+/// More than one connection can hold, so that it takes several stalled ones to block the disk's others. The worker
+/// then hangs up on them.
 const MAX_DISK_BYTES: usize = 64 << 20;
 const MAX_WORKER_BYTES: usize = 256 << 20;
 const DISK_RESERVE_BYTES: usize = 2 << 20;
@@ -75,11 +76,22 @@ impl WorkerBudget {
     }
 }
 
+impl DiskBudget {
+    pub(crate) fn is_exhausted(&self) -> bool {
+        self.held_bytes >= MAX_DISK_BYTES
+    }
+
+    /// Whether these clients alone hold all of a disk's memory.
+    pub(crate) fn is_exhausted_by<'a>(clients: impl Iterator<Item = &'a ClientBudget>) -> bool {
+        clients.map(|client| client.held_bytes).sum::<usize>() >= MAX_DISK_BYTES
+    }
+}
+
 impl Budgets<'_> {
     pub(crate) fn can_afford(&mut self) -> bool {
         let has_reserve = self.disk.held_bytes < DISK_RESERVE_BYTES;
         let has_memory = self.client.held_bytes < MAX_CLIENT_BYTES
-            && self.disk.held_bytes < MAX_DISK_BYTES
+            && !self.disk.is_exhausted()
             && (has_reserve || !self.worker.is_exhausted());
         let admitted = &mut self.disk.admitted;
         if admitted.turn != self.worker.turn {

@@ -12,6 +12,7 @@ use paddock_gateway::{ClientId, Gateway};
 use paddock_membership::State;
 use slab::Slab;
 
+use crate::budget::DiskBudget;
 use crate::context::{ClientUsage, WorkerResources};
 use crate::frontend::primary_token;
 use crate::open_disks::OpenDisks;
@@ -25,8 +26,8 @@ use crate::{
 
 /// Well above the number of connections that any client opens, and far below the limit on open files.
 const MAX_CLIENTS_PER_DISK: usize = 64;
-/// Applies only while the worker is out of memory. Otherwise a client may stall for as long as it likes, since
-/// a paused VM looks just the same.
+/// Applies only while the worker is out of memory, or stalled clients keep all of a disk's from another. Otherwise
+/// a client may stall for as long as it likes, since a paused VM looks just the same.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a superseded connection is kept for the answers to its earlier requests. It takes no new ones, so
@@ -96,7 +97,7 @@ impl Clients {
             return now;
         }
         let hang_up_at = self.to_hang_up.first().map_or(Time::NEVER, |&(due, _)| due);
-        if self.resources.budget.is_exhausted() {
+        if self.resources.budget.is_exhausted() || self.short_of_memory().next().is_some() {
             hang_up_at.min(now + STALL_CHECK_INTERVAL)
         } else {
             hang_up_at
@@ -312,8 +313,8 @@ impl Clients {
             }
         }
         self.disconnect_overdue_clients(now, core);
-        if self.resources.budget.is_exhausted() {
-            self.disconnect_stalled_clients(now, core);
+        for key in self.stalled_in_the_way(now) {
+            self.disconnect(now, core, key, &Disconnect::Stalled);
         }
         let held_bytes = self.resources.budget.held_bytes();
         self.may_receive |= held_bytes < held_before;
@@ -373,11 +374,28 @@ impl Clients {
         }
     }
 
-    fn disconnect_stalled_clients(&mut self, now: Time, core: &mut Gateway) {
-        let stalled = self.clients.iter().filter(|(_, client)| client.has_stalled(now));
-        for key in stalled.map(|(key, _)| key).collect::<Vec<_>>() {
-            self.disconnect(now, core, key, &Disconnect::Stalled);
+    /// The clients that may have a request, and whose disk has no memory for it.
+    fn short_of_memory(&self) -> impl Iterator<Item = &Client> {
+        let waiting = self.to_receive.iter().map(|key| &self.clients[key]);
+        waiting.filter(|client| self.disks.by_key[client.usage.disk].budget.is_exhausted())
+    }
+
+    /// The stalled clients that hold memory which others need.
+    fn stalled_in_the_way(&self, now: Time) -> Vec<usize> {
+        let has_stalled = |key: &usize| self.clients[*key].has_stalled(now);
+        if self.resources.budget.is_exhausted() {
+            return self.clients.iter().map(|(key, _)| key).filter(has_stalled).collect();
         }
+        let waiting = self.short_of_memory().filter(|client| client.stalled_since().is_none());
+        BTreeSet::from_iter(waiting.map(|client| client.usage.disk))
+            .into_iter()
+            .map(|disk| self.disks.clients_of(&self.disks.by_key[disk].name))
+            .map(|keys| Vec::from_iter(keys.iter().copied().filter(has_stalled)))
+            .filter(|keys| {
+                DiskBudget::is_exhausted_by(keys.iter().map(|&key| &self.clients[key].usage.budget))
+            })
+            .flatten()
+            .collect()
     }
 
     /// Hangs up on a client at once. The I/O that it has submitted runs to its end.
@@ -432,8 +450,12 @@ impl Clients {
 impl Client {
     /// Whether the client has tied up memory for too long.
     fn has_stalled(&self, now: Time) -> bool {
-        let Stage::Open(frontend) = &self.stage else { return false };
-        frontend.stalled_since().is_some_and(|since| now - since >= STALL_TIMEOUT)
+        self.stalled_since().is_some_and(|since| now - since >= STALL_TIMEOUT)
+    }
+
+    fn stalled_since(&self) -> Option<Time> {
+        let Stage::Open(frontend) = &self.stage else { return None };
+        frontend.stalled_since()
     }
 }
 

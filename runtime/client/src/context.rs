@@ -39,7 +39,7 @@ pub(crate) struct ClientUsage {
     pub(crate) id: ClientId,
     /// The disk's key in [`OpenDisks`](crate::open_disks::OpenDisks).
     pub(crate) disk: usize,
-    budget: ClientBudget,
+    pub(crate) budget: ClientBudget,
     in_flight: u32,
 }
 

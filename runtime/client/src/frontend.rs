@@ -92,8 +92,8 @@ pub trait Frontend: Send {
         if self.has_hung_up() { Ending::Closed } else { Ending::Lost }
     }
 
-    /// Since when the client has tied up memory, by not reading a reply or by not finishing a request. A worker
-    /// that runs out of memory disconnects such clients.
+    /// Since when the client has tied up memory, by not reading a reply or by not finishing a request. Such clients
+    /// are disconnected if the worker runs out of memory, or if they hold all of their disk's while another waits.
     fn stalled_since(&self) -> Option<Time>;
 }
 

@@ -19,6 +19,10 @@ impl RunQueue {
         self.keys.is_empty()
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = usize> {
+        self.keys.iter().copied()
+    }
+
     /// A client that is queued already keeps its place.
     pub(crate) fn push(&mut self, key: usize) {
         self.is_queued.resize(self.is_queued.len().max(key + 1), false);

@@ -59,6 +59,24 @@ fn hostile_clients_neither_exhaust_memory_nor_hold_up_another_disk() {
 }
 
 #[test]
+fn a_reader_that_stalls_on_several_connections_does_not_hang_its_disk_s_guest() {
+    let rig = small_cluster(1);
+    reconfigure(&rig, "workers = 1");
+    rig.run("disk create vm 64M");
+    let mut guest = raw::open(&rig, "vm");
+    let mut readers = Vec::from_iter((0..4).map(|_| raw::open(&rig, "vm/backup")));
+    for reader in &mut readers {
+        reader.write_all(&request(READ, 0, MIB).repeat(40)).unwrap();
+    }
+    until("the disk has lent out all its memory", || rig.metric("g1", HELD_BYTES) >= 64 << 20);
+
+    guest.write_all(&[request(WRITE, 0, 3), b"new".to_vec()].concat()).unwrap();
+    let mut reply = [0xff; 16];
+    guest.read_exact(&mut reply).unwrap();
+    assert_eq!(reply[4..8], [0; 4], "the write failed");
+}
+
+#[test]
 fn a_flood_on_many_connections_gets_one_disk_s_share_of_each_turn() {
     const FLUSHES: usize = 4000;
     let rig = small_cluster(1);
