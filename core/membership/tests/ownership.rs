@@ -267,6 +267,23 @@ fn a_source_gets_no_new_writer_while_the_destination_s_claim_protects_the_disk()
     cluster.list_clients(source, &[2]).unwrap();
 }
 
+/// The guest would learn the new size at the source, and could bring it to a gateway that has not heard of it.
+#[test]
+fn a_disk_does_not_grow_while_both_sides_of_its_migration_have_it_open() {
+    let (mut cluster, disk, [source, destination, _]) = running_guest();
+    let size = cluster.disk("d1").size;
+    cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
+    cluster.command(Command::GrowDisk { disk, size: 2 * size }).unwrap();
+
+    cluster.list_clients(destination, &[1]).unwrap();
+    let refused = cluster.command(Command::GrowDisk { disk, size: 3 * size });
+    assert!(matches!(refused, Err(Refusal::StillMigrating { .. })), "{refused:?}");
+    cluster.command(Command::GrowDisk { disk, size: 2 * size }).unwrap();
+
+    cluster.list_clients(source, &[]).unwrap();
+    cluster.command(Command::GrowDisk { disk, size: 3 * size }).unwrap();
+}
+
 #[test]
 fn naming_the_next_destination_takes_the_disk_from_no_guest_that_may_have_moved() {
     for is_source_dead in [false, true] {
