@@ -45,6 +45,7 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 - A migration's source [refuses new readers](bugs/reader-at-the-source-lets-a-second-vm-in.md#cost) while its writer has no connection.
 - Stalled connections that keep all of a disk's memory from another [are hung up on](bugs/suspended-reader-hangs-the-vm.md#cost).
 - A disk [cannot grow](bugs/guest-brings-a-size-that-its-destination-lacks.md#cost) while both sides of its migration have it open.
+- A disk whose name has over 20 bytes [has a new serial number](bugs/long-names-share-a-serial-number.md#cost) over vhost-user-blk.
 
 ## Known damage
 

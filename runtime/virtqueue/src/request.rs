@@ -6,6 +6,7 @@
 use paddock_gateway::{Export, Io, IoError, Outcome};
 use paddock_types::{MAX_REQUEST_BYTES, RequestCost};
 use virtio_bindings::virtio_blk::*;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::chain::Chain;
 use crate::dirty_log::DirtyLog;
@@ -91,7 +92,7 @@ impl Request {
         Some(Access { bytes: offset..offset + u64::from(length), writes })
     }
 
-    /// `name` is the disk's, which the guest sees as its serial number.
+    /// `name` is the disk's, from which the guest gets its serial number.
     pub(crate) fn begin(&self, name: &str, log: &DirtyLog) -> Result<Progress, QueueError> {
         match self.op {
             BlkOp::Read { offset, length } | BlkOp::Write { offset, length } => {
@@ -99,9 +100,7 @@ impl Request {
             }
             BlkOp::Zero { offset, length } => Ok(Progress::Submit(Io::Zero { offset, length })),
             BlkOp::Serial => {
-                let mut serial = name.as_bytes().to_vec();
-                serial.resize(VIRTIO_BLK_ID_BYTES as usize, 0);
-                self.put(0, &[serial], log)?;
+                self.put(0, &[serial_of(name)], log)?;
                 self.answer(VIRTIO_BLK_S_OK, VIRTIO_BLK_ID_BYTES, log)
             }
             BlkOp::Status(status) => self.answer(status, 0, log),
@@ -187,6 +186,18 @@ impl BlkOp {
         };
         Ok(op.unwrap_or(Self::Status(VIRTIO_BLK_S_IOERR)))
     }
+}
+
+/// The disk's name if that fits, or else its start, a sign that no name has, and 40 bits of its hash. A guest finds
+/// its disks by this, so it must never change.
+fn serial_of(name: &str) -> Vec<u8> {
+    let mut serial = name.as_bytes().to_vec();
+    if serial.len() > VIRTIO_BLK_ID_BYTES as usize {
+        let end = format!("+{:010x}", xxh3_64(name.as_bytes()) >> 24);
+        serial.splice(VIRTIO_BLK_ID_BYTES as usize - end.len().., end.bytes());
+    }
+    serial.resize(VIRTIO_BLK_ID_BYTES as usize, 0);
+    serial
 }
 
 /// Sixteen bytes of what the guest sends, as two pairs of words.

@@ -82,6 +82,26 @@ fn requests_that_need_no_io_keep_to_the_disk_s_limit() {
     }
 }
 
+#[test]
+fn disks_whose_long_names_begin_alike_have_different_serial_numbers() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    let serials =
+        ["vm", "customer-17-database", "customer-17-database-a", "customer-17-database-b"].map(|disk| {
+            rig.run(&format!("disk create {disk} 64M"));
+            let guest = Hypervisor::connect(&rig.vhost_socket("g1", disk));
+            guest.memory.write_all_at(&descriptors(0, HEADER, DATA, 20, false), 0).unwrap();
+            guest.put(HEADER, &[GET_ID, 0]);
+            guest.serve(0, 1);
+            let mut serial = [0xff; 20];
+            guest.memory.read_exact_at(&mut serial, DATA).unwrap();
+            str::from_utf8(&serial).unwrap().trim_end_matches('\0').to_owned()
+        });
+
+    // Guests mount by these, so they must never change.
+    assert_eq!(serials, ["vm", "customer-17-database", "customer-+1355405cfc", "customer-+fd05dcd560"]);
+}
+
 /// Each request waits for the one before it, and nothing but that one's answer lets it go on.
 #[test]
 fn writes_of_one_sector_in_all_queues_are_answered_after_a_single_kick() {
