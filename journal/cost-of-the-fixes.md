@@ -57,6 +57,10 @@ A slot with a block that is damaged on two replicas [waits for the third](bugs/l
 A new migration is [refused](bugs/onward-migration-fences-the-guest.md) while both sides of the last have the disk open. An unnamed VM behind a proxy [migrates back](bugs/proxied-source-is-let-in-by-a-migration-back.md) only once its old QEMU has closed.
 A client that does not read its replies [delays its gateway's stop](bugs/stop-cuts-a-reply-short.md) by two seconds.
 
+## The operator's tools
+
+A node whose device is blank only at its start [needs `replace-drive --erase`](bugs/start-formats-a-foreign-device.md).
+
 ## Formats
 
 Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 4, and earlier ones are refused. Nodes need new credentials, which carry the key

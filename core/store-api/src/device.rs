@@ -69,6 +69,11 @@ pub trait Device {
     fn max_file_bytes(&self) -> u64 {
         u64::MAX
     }
+
+    /// Whether a device that is blank where a store begins holds nothing of anybody else's further on.
+    fn may_be_formatted(&self) -> io::Result<bool> {
+        Ok(true)
+    }
 }
 
 /// What a driver knows about the file system under a store's file.

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
+use crate::direct::AlignedBuffer;
+
 /// Partition tables, file systems, RAID and volume managers all leave their signatures this near an end.
 const END_BYTES: usize = 1 << 20;
 /// Enough for a store's own records and a little data.
@@ -56,28 +58,36 @@ impl Candidate {
     }
 
     pub fn is_blank(&self) -> Result<bool, CandidateError> {
-        let mut ends = [vec![0; END_BYTES], vec![0; END_BYTES]];
-        for (end, offset) in ends.iter_mut().zip(self.ends()) {
-            self.file.read_exact_at(end, offset).map_err(|cause| self.failed(cause))?;
-        }
-        Ok(ends.iter().flatten().all(|&byte| byte == 0))
+        has_blank_ends(&self.file, self.bytes).map_err(|cause| self.failed(cause))
     }
 
     /// Makes the device blank by zeroing both its ends. The rest stays until it is overwritten, and no store
     /// reads it.
     pub fn erase(&self) -> Result<(), CandidateError> {
         let zeroes = vec![0; END_BYTES];
-        let written = self.ends().into_iter().try_for_each(|offset| self.file.write_all_at(&zeroes, offset));
+        let written =
+            ends(self.bytes).into_iter().try_for_each(|offset| self.file.write_all_at(&zeroes, offset));
         written.and_then(|()| self.file.sync_all()).map_err(|cause| self.failed(cause))
-    }
-
-    fn ends(&self) -> [u64; 2] {
-        [0, self.bytes - END_BYTES as u64]
     }
 
     fn failed(&self, cause: io::Error) -> CandidateError {
         CandidateError::Io { path: self.path.clone(), cause }
     }
+}
+
+pub(crate) fn has_blank_ends(device: &File, bytes: u64) -> io::Result<bool> {
+    let mut end = AlignedBuffer::zeroed(END_BYTES);
+    for offset in ends(bytes) {
+        device.read_exact_at(&mut end, offset)?;
+        if end.iter().any(|&byte| byte != 0) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn ends(bytes: u64) -> [u64; 2] {
+    [0, bytes.saturating_sub(END_BYTES as u64)]
 }
 
 /// The kernel refuses such an open of a block device that is mounted or opened so already.

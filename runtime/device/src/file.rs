@@ -335,6 +335,11 @@ impl Device for StoreFile {
         self.fixed_bytes
     }
 
+    /// After a reboot the device's name may lead to another drive, so it is checked as it was when it was offered.
+    fn may_be_formatted(&self) -> io::Result<bool> {
+        self.fixed_bytes.map_or(Ok(true), |bytes| crate::candidate::has_blank_ends(&self.file, bytes))
+    }
+
     /// Found by bisection, since `lseek` refuses an offset beyond it.
     fn max_file_bytes(&self) -> u64 {
         let is_allowed = |&offset: &u64| (&self.file).seek(SeekFrom::Start(offset)).is_ok();

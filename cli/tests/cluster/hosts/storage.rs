@@ -1,6 +1,7 @@
 //! Nodes on whole block devices, and nodes that are added or given a new drive. Loop devices need root.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
@@ -41,6 +42,32 @@ fn as_root_a_device_that_holds_a_file_system_is_formatted_only_when_the_operator
     let copy = site.run(&format!("inspect n3/data --device {} --disk web-1 --json", device.path));
     let original = site.stop_and_inspect("n2");
     assert_eq!(digests(&copy), digests(&original));
+}
+
+#[test]
+fn as_root_a_node_formats_no_device_that_begins_with_zeroes_and_has_a_signature_further_on() {
+    const MD_MAGIC: [u8; 4] = 0xa92b_4efc_u32.to_le_bytes();
+    let mut site = Site::with_nodes(2);
+    let device = LoopDevice::new(&site.path(""));
+    let token = site.run("token create");
+    let arguments = node_arguments("n3", free_address());
+    site.run_with(&token, &format!("join node {arguments} --device {}", device.path));
+    let drive = fs::File::options().write(true).open(&device.path).unwrap();
+
+    // A member of an md array with metadata 1.0 has its superblock 8 KiB before the end.
+    for (refusals, offset) in (1..).zip([(1 << 30) - (8 << 10), 256 << 10]) {
+        drive.write_all_at(&MD_MAGIC, offset).unwrap();
+        site.start("node", "n3");
+        until("it has refused", || {
+            assert_eq!(site.status().nodes.up, 2, "it has formatted the device");
+            site.log("n3").matches("not a Paddock store").count() == refusals
+        });
+        assert!(!site.await_exit("n3").success());
+        drive.write_all_at(&[0; 4], offset).unwrap();
+    }
+
+    site.start("node", "n3");
+    until("n3 has joined", || site.status().nodes.up == 3);
 }
 
 #[test]

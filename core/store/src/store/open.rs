@@ -97,6 +97,7 @@ impl Store {
 fn find(device: &mut dyn Device, settings: &Settings) -> Result<(Superblock, Recovered), OpenError> {
     let mut fresh = Superblock::new(settings, device.fixed_bytes());
     let superblock = match Superblock::find(device) {
+        Err(OpenError::Blank) if !device.may_be_formatted()? => return Err(OpenError::Foreign),
         Err(OpenError::Blank) => return Ok((fresh, Recovered::empty(&fresh))),
         found => found?,
     };
