@@ -60,6 +60,7 @@ A client that does not read its replies [delays its gateway's stop](bugs/stop-cu
 ## The operator's tools
 
 A node whose device is blank only at its start [needs `replace-drive --erase`](bugs/start-formats-a-foreign-device.md).
+A resumed roll [waits for a node that does not answer](bugs/roll-commands-a-node-twice.md), and does not repeat its command.
 
 ## Formats
 

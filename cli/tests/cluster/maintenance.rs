@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::NodeState;
 use paddock_dev::Options;
+use paddock_known_issue::expect_failure;
 use serde_json::json;
 
 use crate::api::Api;
@@ -65,6 +66,30 @@ fn resuming_a_roll_neither_ends_the_longer_grace_of_its_wave_nor_reboots_it_agai
     assert_eq!(roll(&rig, "--grace 1h --timeout 1s", "").status().unwrap().code(), Some(7));
     assert!(grace_left() > Some(3000), "n1 has lost its longer grace");
     assert_eq!(asked(&rig), ["n1", "n2", "n2"], "only n2 had not begun to reboot");
+}
+
+#[test]
+fn a_resumed_roll_does_not_reboot_a_node_again_that_has_gone_down_and_is_still_listed_as_up() {
+    let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(10), ..rig::options() });
+    let first = Background::spawn(&mut roll(&rig, "--no-reboot", ""));
+    until("n1 is told to reboot", || asked(&rig) == ["n1"]);
+    drop(first);
+    rig.kill(&["n1"]).unwrap();
+
+    let status = roll(&rig, "--no-reboot --timeout 1s", "").status().unwrap();
+    assert_eq!(asked(&rig), ["n1"], "its second reboot could come during the next wave");
+    assert_eq!(status.code(), Some(7));
+}
+
+#[test]
+fn a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let first = Background::spawn(&mut roll(&rig, "", ""));
+    until("n1 is told to reboot", || asked(&rig) == ["n1"]);
+    drop(first);
+
+    assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
+    expect_failure("queued twice", || assert_eq!(asked(&rig), ["n1"], "its reboot is queued twice"));
 }
 
 #[test]

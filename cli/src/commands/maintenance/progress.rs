@@ -93,8 +93,17 @@ impl Progress {
 
     /// Whether the node is in the wave, and has neither rebooted nor gone down after its command.
     pub(super) fn needs_command(&self, node: &Node, boot_id: impl FnOnce() -> Option<String>) -> bool {
-        let reboot = self.wave.get(&node.name).filter(|it| !it.commanded || node.state != NodeState::Away);
-        reboot.is_some_and(|reboot| reboot.has_happened(node, boot_id) == Some(false))
+        let Some(reboot) = self.wave.get(&node.name) else { return false };
+        if !reboot.commanded {
+            return reboot.has_happened(node, boot_id) == Some(false);
+        }
+        // A node that was reset is listed as up for a lease, so only its own answer shows that it still runs.
+        let answer = (node.state != NodeState::Away).then(boot_id).flatten();
+        answer.is_some() && reboot.has_happened(node, || answer) == Some(false)
+    }
+
+    pub(super) fn was_commanded(&self, name: &str) -> bool {
+        self.wave.get(name).is_some_and(|reboot| reboot.commanded)
     }
 
     /// `boot_ids` has those of the nodes' hosts that must reboot.

@@ -167,6 +167,10 @@ impl Roll {
         // The reservation may have taken long, and a restart in that time must not pass for the reboot.
         let mut current = client.nodes()?;
         current.retain(|current| nodes.iter().any(|node| node.name == current.name));
+        // An earlier command may have taken effect in that time, too.
+        current.retain(|node| {
+            !progress.was_commanded(&node.name) || progress.needs_command(node, || boot_id_of(client, node))
+        });
         let running = Vec::from_iter(current.iter().filter(|node| is_running(node)).cloned());
         let boot_ids = self.boot_ids(client, &running)?;
         progress.set_commanded(&current, &boot_ids, true)?;
