@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use paddock_admin_client::AdminConfig;
-use paddock_admin_types::NodeState;
+use paddock_admin_types::{NodeState, VoterState};
 use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use serde_json::json;
@@ -90,6 +90,45 @@ fn a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued() {
 
     assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
     expect_failure("queued twice", || assert_eq!(asked(&rig), ["n1"], "its reboot is queued twice"));
+}
+
+/// A running node of the zone that does not lead, so that its end costs no election.
+fn follower(rig: &Rig, zone: &str) -> String {
+    let mut nodes = rig.admin().nodes().unwrap().into_iter();
+    nodes
+        .find(|it| it.zone == zone && it.state == NodeState::Up && it.voter != Some(VoterState::Leading))
+        .unwrap()
+        .name
+}
+
+#[test]
+fn naming_a_node_that_is_out_does_not_excuse_a_silent_node_of_its_zone() {
+    let rig = Rig::with(&Options { grace: Duration::from_secs(4), ..rig::options() });
+    rig.filled_disks(1);
+    rig.settle();
+    let out = follower(&rig, "z2");
+    rig.stop(&[&out]).unwrap();
+    until("it is out", || rig.member(&out).state == NodeState::Out);
+    rig.run("recovery watch");
+    rig.run("recovery grace 1h");
+
+    rig.pause(&[&follower(&rig, "z2")]).unwrap();
+    assert_eq!(rig.attempt(&format!("maintenance begin n1 {out}")).status.code(), Some(3));
+}
+
+#[test]
+fn maintenance_is_refused_while_a_node_is_silent_that_shares_the_zone_and_still_shares_slots() {
+    let rig = Rig::new();
+    rig.filled_disks(1);
+    rig.settle();
+    rig.run("recovery pause");
+    let moved = follower(&rig, "z2");
+    rig.run(&format!("node zone {moved} z1"));
+    rig.run("maintenance begin n1");
+    rig.run("maintenance end n1");
+
+    rig.pause(&[&moved]).unwrap();
+    assert_eq!(rig.attempt("maintenance begin n1").status.code(), Some(3));
 }
 
 #[test]

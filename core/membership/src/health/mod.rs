@@ -13,7 +13,7 @@ pub use hints::unaccounted_gateways;
 use paddock_types::{Epoch, GatewayId, NodeId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
-pub use stopping::reason_not_to_stop;
+pub use stopping::{reason_not_to_stop, relied_on_without};
 
 use crate::space::SpaceEstimate;
 use crate::words::count;

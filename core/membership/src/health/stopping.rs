@@ -4,17 +4,35 @@
 //! up, and [`State::check_wave`] refuses for those. Only the reports show a node that is up and yet cannot take writes.
 //! A replica that is left out of a layer takes writes, but the layer would be left with one copy that counts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_types::NodeId;
 
 use super::hints;
 use crate::report::store_of;
-use crate::{Reports, State};
+use crate::{MemberState, Reports, State};
 
 /// From here on a store has little but its reserve left, which guests' new writes may not use.
 const FULL_PERCENT: u8 = 95;
+
+/// The present nodes that must do without the wave, each with a few words that say why it is one of them.
+pub fn relied_on_without(state: &State, wave: &[NodeId]) -> BTreeMap<NodeId, &'static str> {
+    // A node that is out is not reserved, and need not be in the zone of the others.
+    let named = || wave.iter().filter_map(|&node| state.member(node));
+    let is_all_out = named().all(|member| member.state == MemberState::Out);
+    let stopping = named().filter(|member| is_all_out || member.state != MemberState::Out);
+    let zones = BTreeSet::from_iter(stopping.map(|member| &member.zone));
+    let elsewhere = state.members().filter(|(_, member)| !zones.contains(&member.zone));
+    // After a change of a node's zone, a slot has two replicas in one zone until it has moved.
+    let conflicts = state.zone_conflicts.iter().filter_map(|&slot| state.slots.nodes(slot));
+    let sharing = conflicts.filter(|replicas| replicas.iter().any(|node| wave.contains(node))).flatten();
+    sharing
+        .map(|node| (node, "with copies of the same slots"))
+        .chain(elsewhere.map(|(node, _)| (node, "in another zone")))
+        .filter(|&(node, _)| state.is_present(node) && !wave.contains(&node))
+        .collect()
+}
 
 /// Why guests would wait or get an error if the wave stopped now, if they would. The reports must cover every write from
 /// before the request, which was `asked` this long ago. A caller that has `waited` long enough, over all its requests, no
@@ -26,28 +44,24 @@ pub fn reason_not_to_stop(
     asked: Duration,
     waited: Duration,
 ) -> Option<String> {
-    let zones = BTreeSet::from_iter(wave.iter().filter_map(|&node| Some(&state.member(node)?.zone)));
-    let others = state.members().filter(|&(node, member)| {
-        member.state.is_present() && !zones.contains(&member.zone) && state.slot_count(node) > 0
-    });
-    let stores = Vec::from_iter(others.filter_map(|(node, it)| Some((&it.name, store_of(reports, node)?))));
-    for (name, store) in &stores {
+    let relied_on = relied_on_without(state, wave);
+    let describe = |node| format!("{}, {},", state.name_of(node), relied_on[&node]);
+    let others = relied_on.keys().filter(|&&node| state.slot_count(node) > 0);
+    let stores = Vec::from_iter(others.filter_map(|&node| Some((node, store_of(reports, node)?))));
+    for (node, store) in &stores {
         if store.utilization.limits().iter().any(|&(_, percent)| percent >= FULL_PERCENT) {
-            return Some(format!("{name}, in another zone, is full"));
+            return Some(format!("{} is full", describe(*node)));
         }
     }
-    let is_elsewhere =
-        |&node: &NodeId| state.is_present(node) && !zones.contains(&state.expect_member(node).zone);
-    if let Some(node) = state.left_out_copies().map(|(_, node)| node).find(is_elsewhere) {
-        let name = state.name_of(node);
-        return Some(format!("{name}, in another zone, has copies of snapshots that are yet to be compared"));
+    if let Some((_, node)) = state.left_out_copies().find(|(_, node)| relied_on.contains_key(node)) {
+        return Some(format!("{} has copies of snapshots that are yet to be compared", describe(node)));
     }
     let unaccounted = hints::unaccounted_gateways(state, reports, asked);
     if hints::are_overruled(state, reports, &unaccounted, waited) {
         return None;
     }
-    if let Some((name, _)) = stores.iter().find(|(_, store)| store.slots_behind > 0) {
-        return Some(format!("{name}, in another zone, has missed writes"));
+    if let Some((node, _)) = stores.iter().find(|(_, store)| store.slots_behind > 0) {
+        return Some(format!("{} has missed writes", describe(*node)));
     }
     if let Some(gateway) =
         hints::senders(state, reports).into_iter().chain(hints::unheard(state, reports)).next()

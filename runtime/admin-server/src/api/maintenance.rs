@@ -1,12 +1,11 @@
 //! Planning waves of reboots, and maintenance reservations for the nodes of a wave.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
 use paddock_admin_types::{Kind, MaintenancePlan, MaintenanceReservation, Problem, Wave};
-use paddock_membership::{Command, Member, View, reason_not_to_stop};
+use paddock_membership::{Command, View, reason_not_to_stop, relied_on_without};
 use paddock_types::{NodeId, Peer};
 use tokio::time::{sleep, timeout};
 
@@ -66,30 +65,26 @@ async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) 
     let began = Instant::now();
     let view = cluster.view().await?;
     let (barrier, wave) = (view.position(), find_nodes(&view, &request.nodes)?);
-    let zones: BTreeSet<_> = wave.iter().filter_map(|&node| Some(&view.member(node)?.zone)).collect();
     let refusal =
         |code| Problem::new(Kind::Unsafe, code, format!("cannot stop {}", request.nodes.join(", ")));
     loop {
         let waited = began.elapsed();
         let report = cluster.report(Freshness { last_known: true }).await?;
         let ClusterReport { view, reports, .. } = &report;
-        let is_needed = |member: &Member| member.state.is_present() && !zones.contains(&member.zone);
+        let needed = relied_on_without(view, &wave);
         let is_heard =
             |node| reports.get(&Peer::Node(node)).is_some_and(|heard| heard.greatest_age() <= waited);
-        let is_missed = |&(node, member): &(NodeId, &Member)| is_needed(member) && !is_heard(node);
-        let is_stuck = |&(node, member): &(NodeId, &Member)| {
-            is_needed(member) && view.is_voter(node) && !report.has_written(node, barrier)
-        };
+        let is_stuck = |node| view.is_voter(node) && !report.has_written(node, barrier);
         let waited_in_all = Duration::from_millis(request.waited_ms) + waited;
-        let problem = if let Some((_, silent)) = view.members().find(is_missed) {
+        let problem = if let Some((&silent, why)) = needed.iter().find(|&(&node, _)| !is_heard(node)) {
             refusal("unsafe_to_stop")
-                .because(format!("{}, in another zone, has fallen silent", silent.name))
+                .because(format!("{}, {why}, has fallen silent", view.name_of(silent)))
                 .next("paddock wait")
         } else if !request.force
             && let Some(reason) =
                 reason_not_to_stop(view, reports, &wave, waited, waited_in_all).or_else(|| {
-                    let (_, stuck) = view.members().find(is_stuck)?;
-                    Some(format!("{}, a voter in another zone, does not write its event log", stuck.name))
+                    let (&stuck, why) = needed.iter().find(|&(&node, _)| is_stuck(node))?;
+                    Some(format!("{}, a voter {why}, does not write its event log", view.name_of(stuck)))
                 })
         {
             refusal(MaintenanceReservation::REPLICA_BEHIND)
