@@ -214,3 +214,19 @@ fn lost_stamps_that_are_reported_again_after_a_restart_of_every_node_are_not_los
         assert_eq!((plan.lost_slots.len(), plan.unverified_slots.len()), (0, has_lost_power.into()));
     }
 }
+
+#[test]
+fn a_node_that_has_only_stamps_has_incomplete_copies_until_it_is_rebuilt() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    replace_drives(&mut cluster, &["n1"]);
+    let (node, rejoin_epoch, slots) =
+        (id("n1"), cluster.member("n1").rejoin_epoch, cluster.disk("d1").slots());
+    let as_of = cluster.state.epoch();
+    cluster.order(Event::RebuiltStamps { node, rejoin_epoch, as_of, slots: slots.clone() }).unwrap();
+    assert!(slots.iter().all(|&slot| cluster.state.trusts(node, slot)));
+    assert!(cluster.state.has_incomplete_copies(node), "`recovery watch` would end");
+
+    let as_of = cluster.state.epoch();
+    cluster.order(Event::Rebuilt { node, rejoin_epoch, as_of, slots }).unwrap();
+    assert!(!cluster.state.has_incomplete_copies(node));
+}
