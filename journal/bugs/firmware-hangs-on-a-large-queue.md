@@ -29,4 +29,5 @@ Two kinds of driver without event indices would break it, and none is known: one
 
 ## Attack
 
-None yet.
+On real processes, SeaBIOS boots with queues of 256 and 1,024, and three VMs each booted Linux twice while their gateway was killed eight times a boot.
+Three Linux guests without event indices, two with one queue and one with two, checked their files through 151 live migrations and 53 restarts of their gateways, and found no error. That one queue needs no notes for overlapping writes was checked only by reading.

@@ -15,8 +15,13 @@ It counts as a read of its whole range.
 
 ## Cost
 
-A client that asks for block status on one connection, and writes that range on an older one, is hung up on and must reconnect. Another program's questions cost a guest nothing, since that program may only read.
+A client that asks for block status on one connection, and writes that range on an older one, is hung up on and must reconnect. Another program's questions cost a guest nothing, since that program may only read, unless the two share an address or a proxy and give no names.
 
 ## Test
 
 `a_late_write_does_not_fill_what_a_newer_connection_was_told_is_a_hole_or_unchanged`
+
+## Attack
+
+On real processes, a tester asked for holes and for changes before an older connection wrote, while its write waited for paused nodes, and at a migration's destination. In 20 trials no write showed where none had been reported.
+But a program at the address of a VM without a name counts as that VM, so its `nbdinfo --map` costs the VM its connection at the next write, which is an error without `reconnect-delay`.

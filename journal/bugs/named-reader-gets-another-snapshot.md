@@ -30,4 +30,6 @@ The list of a snapshot's clients may now replace some. Its encoding is the same.
 
 ## Attack
 
-Not yet.
+On real processes, no named reader got a later snapshot or a rolled-back disk, also after it had failed over to another gateway or had been replaced in a full claim.
+But a reader that was killed beside a VM cost more than is said above, in three runs of three each: after a restart of the gateway it held the disk past the hold, and it got the whole source host barred at the VM's next migration.
+And a full claim replaced a live reader that was idle while its gateway restarted, and kept dead ones, for four names of eight.

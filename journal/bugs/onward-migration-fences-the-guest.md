@@ -25,4 +25,5 @@ One more command in that case, also to try a failed migration again with another
 
 ## Attack
 
-None yet.
+On real processes, the command is refused and the guest goes on writing, whether the old host is dead or its QEMU still runs.
+Six random histories with several hundred migration commands met the refusal five times, and no VM was served after another had written its disk. By reading, no other path of the command ends a claim that protects the disk.

@@ -23,4 +23,5 @@ An unnamed VM behind a proxy can migrate back only once its old QEMU there has c
 
 ## Attack
 
-None yet.
+On real processes, a tester tried a migration back behind a forking `socat` and behind `systemd-socket-proxyd`, with and without a crash of the source's gateway, and then restarted the proxy.
+The old QEMU stayed out each time. Where it had closed first, the guest came back and wrote.

@@ -31,4 +31,5 @@ A program that is no hypervisor, and has a TCP socket in a container or dials fr
 
 ## Attack
 
-Not yet.
+On real processes, both proxies are now recognised, and so are `socat` over IPv6 and in a network, user or process namespace of its own.
+Two other kinds were not, and showed the old bug in three runs of three: one that has its client on its standard streams, as under `inetd`, and one that dials the gateway before it accepts its client.

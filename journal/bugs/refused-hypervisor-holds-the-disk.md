@@ -22,4 +22,5 @@ None.
 
 ## Attack
 
-None yet.
+On real processes, a tester plugged the disk into a second QEMU again, and it was free once the first VM had ended.
+Only by reading, the tester looked for a way in which the disk's own guest could be refused as not its writer, and so lose its hold, and found none.

@@ -30,4 +30,5 @@ No format changes, but the state refuses a list that it took before.
 
 ## Attack
 
-Not yet.
+On real processes, a tester ran six random histories of seven minutes with QEMU's client, in which proxies were restarted or led to another gateway about 440 times, among take-overs, rollbacks, migrations and gateway faults.
+No replaced VM was served again, not even at its successor's migration destination, and a VM that kept its name went on through two migrations. A VM that fails over for a second time is refused, as the cost says.

@@ -24,4 +24,5 @@ A client that leaves a full socket unread, such as a hypervisor that is suspende
 
 ## Attack
 
-None yet.
+On real processes, a tester stopped the gateway or grew the disk under clients, with and without a name, that read large replies steadily, slowly or never, or that vanished.
+The steady ones got every reply that the gateway had begun, the slow and silent ones were hung up on, and the disk stayed held for each client that could come back. This used the Unix socket only.

@@ -35,3 +35,6 @@ By someone who did not write these changes, from their diffs.
 ## Later
 
 `no_host_lists_a_name_that_read_a_removed_snapshot_at_another` failed in its set-up before it was first committed: a snapshot of an attached disk stays pending. Its disk now has no guest. No assertion changed.
+
+Someone who did not write it checked that from the committed code, since the draft is gone. The set-up was wrong: a snapshot of an attached disk waits for a gateway's seal. The test is strict, since another name is let in where the barred one is refused, so that only the bar can explain the refusal.
+They also read the present forms of the tests that the table names, apart from the expected failure, and agree with its review.
