@@ -20,3 +20,8 @@ None. One order of events is left: a name is revoked, and only then a node with 
 ## Test
 
 `a_name_that_has_a_member_s_id_does_not_shut_that_member_out`
+
+## Attack
+
+On real processes, a tester brought the colliding name in with a token, with a credential from `credential issue`, and as a gateway, and revoked it each time. Both nodes were refused.
+The member kept running and voting, and a guest went on writing with another node down.

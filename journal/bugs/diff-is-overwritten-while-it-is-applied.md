@@ -19,3 +19,8 @@ None.
 ## Test
 
 `a_diff_whose_file_is_overwritten_by_another_after_its_check_takes_no_snapshot`
+
+## Attack
+
+On real processes, a tester overwrote the file at a random moment of 24 runs of `apply`: with itself, with another diff, or with another between snapshots of the same names.
+Nine runs failed, and then succeeded after the printed advice. Every snapshot had the first diff's data.

@@ -21,3 +21,8 @@ The protocol's number.
 ## Test
 
 `whatever_a_process_of_version_1_sends_is_refused_for_its_version`
+
+## Attack
+
+A tester started real processes of 6634b685 in a cluster of e61fb9a5, which has the same versions and other encodings. They never joined and named no version, and with all three nodes upgraded none answered. Going back restored the cluster with its data.
+The tester reported that the versions must be raised again. No program with an earlier version was tried.

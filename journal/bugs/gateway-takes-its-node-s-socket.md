@@ -20,3 +20,8 @@ None.
 ## Test
 
 `a_gateway_is_not_set_up_on_the_socket_of_its_host_s_node`
+
+## Attack
+
+With the real program, but without systemd, a tester joined a gateway in a node's folder. The node's socket was refused, and another was accepted.
+The check compares paths, so at 6634b685 it missed the same socket behind a symbolic link or `..`.

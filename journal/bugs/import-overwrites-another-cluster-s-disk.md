@@ -25,3 +25,8 @@ A new form of export name. These commands no longer work with a gateway from bef
 ## Test
 
 `no_copy_goes_through_a_gateway_of_another_cluster` and `no_drive_is_replaced_on_the_word_of_another_cluster`
+
+## Attack
+
+A tester ran two real clusters with disks of the same names, and sent exports, diffs, `apply`, `import` and the suggested `qemu-img` command through the wrong gateway. Each was refused and left nothing behind, and each worked through the right one.
+`replace-drive` with the other cluster's admin went on only with `--force`, and took none of that cluster's addresses.

@@ -19,3 +19,8 @@ To look at such an old file, name it with `--device`.
 ## Test
 
 `inspect_neither_shows_a_store_that_was_replaced_as_the_node_s_nor_makes_a_folder`
+
+## Attack
+
+On real processes, a tester inspected a node after a stop, a kill and a new store, and after the old store was put back. Only the last was refused, until the node had run on it, and `--device` showed it meanwhile.
+A mistyped folder was not created. No whole device was used.

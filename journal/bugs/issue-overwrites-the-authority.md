@@ -19,3 +19,8 @@ A damaged credential must be removed before it is issued again in the same place
 ## Test
 
 `a_credential_is_not_issued_over_the_authority_or_another_subject_s_file`
+
+## Attack
+
+With the real program, a tester issued a credential over the authority's file, a symbolic and a hard link to it, another subject's credential and a configuration. Each was refused.
+At 6634b685 it still overwrote another cluster's credential of the same name, such as its first admin's. The tester reported that.

@@ -22,3 +22,8 @@ The serial is not checked for a node, whose next credential revokes the earlier 
 ## Test
 
 `a_withdrawal_or_revocation_with_a_mistyped_serial_says_that_it_has_shut_nobody_out` and `only_a_token_that_names_an_admin_admits_another_host_under_that_name`
+
+## Attack
+
+On real processes, a tester withdrew tokens by serials that were off by one, after a restart of all nodes, and revoked an admin by a serial that had lost a digit. Each was refused, and so was a second admin under the founder's name.
+The revocation that `credential replace` prints was accepted for admins, gateways and nodes, also where a gateway's or an admin's credential had been renewed or issued from the authority's file.

@@ -20,3 +20,8 @@ A new encoding of the state, and a new field of a node in the admin API.
 ## Test
 
 `a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_has_made_since`
+
+## Attack
+
+On real processes at 6634b685, a roll whose own reservation had run out was refused by somebody else's, and left it alone.
+But one that was interrupted while it still asked for its reservation later took over another's, ended it, and went on with the other zones. The tester reported that.

@@ -22,3 +22,8 @@ Correcting a roll's command reboots its finished nodes again. The JSON output ha
 ## Test
 
 `a_roll_with_another_command_reaches_the_nodes_that_an_interrupted_one_had_finished` and `a_resumed_roll_does_not_claim_the_nodes_that_it_has_skipped`. `a_roll_that_is_restarted_reaches_every_node_again` follows the guide.
+
+## Attack
+
+On real processes at 6634b685, a roll with `--restart` or with another command reached every node.
+But after a roll that had failed in its first wave, a later one with the same command skipped that wave's nodes, named none of them, and counted them as rebooted. The tester reported that.

@@ -24,4 +24,5 @@ The operator must scrub again after a restart. `GET /self/scrub` has the new fie
 
 ## Attack
 
-Not yet.
+On real processes, a tester paused, cut off and killed a node with 32 rotten blocks during its scrub. The first two runs repaired all 32, and the third failed as it should. Rotten stamps counted as damage, and disks and snapshots that came and went did not.
+But at 6634b685 a second scrub of the same node reset the first one's counts, so both said that they had found no damage, although it had been found and repaired. The tester reported that.

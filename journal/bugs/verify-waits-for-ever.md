@@ -19,3 +19,7 @@ None.
 ## Test
 
 `a_scan_whose_last_request_is_never_answered_fails`
+
+## Attack
+
+A tester ran the real program against the server that drops requests, with and without `--reconnect`. Both runs ended by themselves and failed, as they should. Nothing else was tried.

@@ -31,4 +31,5 @@ The `--wait` of a change to a node waits only for its copying, as before.
 
 ## Attack
 
-Not yet.
+On six real nodes, a tester lost one block, or 200, and then drained or wiped each replica in turn, let one go `Out`, killed all nodes, rolled, coalesced and flattened. `wait` failed after each of those, and succeeded once the last block was overwritten.
+But a node lists damage only after a delay, so at 6634b685 a `wait` that began just after a guest's first `EIO` succeeded. Three seconds later it failed. The tester reported that.

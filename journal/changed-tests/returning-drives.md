@@ -5,3 +5,6 @@
 | story `a_copy_from_an_earlier_clean_stop_does_not_pass_for_the_drive_that_was_replaced` | Its last step needs a host that has lost its note, and left that to the simulator's coin for clean stops. Longer control messages changed the toss. | The host now loses power before that step, and every assertion is the same. The other side of the coin is [a bug](../bugs/older-copy-spoils-the-return-of-a-drive.md), which got an expected failure. |
 
 That bug has since been fixed. The story has its first staging again, with the clean stop, and the former expected failure passes after a kill and after a loss of power.
+
+Checked by a tester who did not write 06f03fdb, by reading. The first story has exactly its former steps and assertions. The second is stricter: it must now pass, and also covers the loss of power that the first has given up.
+The stores' conformance test only gains the new field, and asserts both of its values. The mutant that was edited removes the same condition as before.

@@ -100,3 +100,10 @@ No limit, timing, workload or seed changed. Each of these seeds makes the same r
 | The trial beside a hung replica | If it stalls while the voters lack a majority after a lost log, the operator forces the quorum, and the whole trial is made again. A second stall fails the run. So does the first, if the voters get on without the command. Such runs are counted (`hung trials repeated`). | Seed 300003898, at 81323db2 with this check, forces the quorum, repeats the trial and passes. |
 | The right to `force-quorum` | A voter whose store has been rebuilt gives that right only until it votes, or has run undisturbed beside a majority for four leases. Lost and delayed messages do not stop that clock. The usual timeout would have been longer than most fault phases. | The slowest of 1,079 recoveries took three leases. |
 | The check of claims | It works out from the lists of damage, the assignments and the rejoins whether a left-out replica may have a last copy. | The mutant `any_new_replica_may_be_damaged` names too many disks, and this check catches it. |
+
+Checked by a tester who did not write 34be9991, by reading: no seed or mutant was run. The three checks were too weak, as the review says, and each is now stricter than the one it replaces.
+
+- **The hung replica.** A stall no longer ends the trial. Its requests must end, the command must really have been needed, and the second trial has no such excuse.
+- **The right to `force-quorum`.** It arises from the same faults, and ends no later. Only the network's random losses and delays leave the clock running: a fault aimed at a link between two running voters
+  starts it anew, even one that only delays. So a stuck recovery is still excused unless it has had four quiet leases.
+- **The claims.** The condition matches the rule, and no longer calls the function that it checks. It still takes the state's word on which replicas are present and trusted.
