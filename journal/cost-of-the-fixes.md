@@ -64,5 +64,5 @@ A resumed roll [waits for a node that does not answer](bugs/roll-commands-a-node
 
 ## Formats
 
-Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 4, and earlier ones are refused. Nodes need new credentials, which carry the key
-of the digests. Events (a rejoin also says [whether its drive was closed](bugs/older-copy-spoils-the-return-of-a-drive.md)), the state, heartbeats, tokens and the messages between gateways and replicas all have new encodings, and the protocol between processes has version 2.
+Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 6, and earlier ones are refused. Nodes need new credentials, which carry the key
+of the digests. Events (a rejoin also says [whether its drive was closed](bugs/older-copy-spoils-the-return-of-a-drive.md)), the state, heartbeats, tokens and the messages between gateways and replicas all have new encodings, and the protocol between processes has version 4.
