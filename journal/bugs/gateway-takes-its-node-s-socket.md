@@ -24,4 +24,4 @@ None.
 ## Attack
 
 With the real program, but without systemd, a tester joined a gateway in a node's folder. The node's socket was refused, and another was accepted.
-The check compares paths, so at 6634b685 it missed the same socket behind a symbolic link or `..`.
+At 6634b685 it missed the same socket behind a symbolic link or `..`. It now resolves both folders.

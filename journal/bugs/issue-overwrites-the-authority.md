@@ -10,7 +10,7 @@ The command replaced any file.
 
 ## Fix
 
-It replaces only a credential of the same name.
+It replaces only a credential of the same name and cluster.
 
 ## Cost
 
@@ -23,4 +23,4 @@ A damaged credential must be removed before it is issued again in the same place
 ## Attack
 
 With the real program, a tester issued a credential over the authority's file, a symbolic and a hard link to it, another subject's credential and a configuration. Each was refused.
-At 6634b685 it still overwrote another cluster's credential of the same name, such as its first admin's. The tester reported that.
+At 6634b685 it still overwrote another cluster's credential of the same name, such as its first admin's. That is mended.

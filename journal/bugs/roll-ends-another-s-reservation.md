@@ -11,17 +11,19 @@ A roll ended or renewed whichever reservation its wave's nodes had.
 ## Fix
 
 A reservation has an id, which a renewal keeps. A roll notes the ids of its own, and neither ends nor renews any other. That one then refuses the next wave.
-A roll that was killed between making a reservation and noting it takes whichever it finds for its own.
+
+At first a roll that had noted none took whichever it found for its own. The tester who attacked the fix showed that with a Ctrl-C while the roll was asking. Now a wave is noted only once it is reserved, and no other reservation counts as the roll's.
 
 ## Cost
 
-A new encoding of the state, and a new field of a node in the admin API.
+A new encoding of the state, and a new field of a node in the admin API. If a roll is killed just as it gets a reservation, the operator must end that by hand.
 
 ## Test
 
-`a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_has_made_since`
+`a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_has_made_since` and `a_roll_that_got_no_reservation_does_not_take_somebody_else_s_for_its_own`
 
 ## Attack
 
 On real processes at 6634b685, a roll whose own reservation had run out was refused by somebody else's, and left it alone.
-But one that was interrupted while it still asked for its reservation later took over another's, ended it, and went on with the other zones. The tester reported that.
+But one that was interrupted while it still asked for its reservation later took over another's, ended it, and went on with the other zones. That is mended.
+The tester's script times its Ctrl-C by the progress file, and so can no longer stage this. The test above does without the file.

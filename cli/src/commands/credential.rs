@@ -203,14 +203,15 @@ impl Command {
                 context.show(&revocations, if lines.is_empty() { "nobody has been revoked" } else { &lines });
             }
             Self::Issue { role, name, file, authority, force } => {
-                check_replaceable(&file, &name)?;
                 let authority = Authority::load(&authority).map_err(failed("credential"))?;
                 let known = known_serials(context, &authority, &role.subject(&name));
                 let basis = known.map_or(Ok(0), |known| basis_from(known, force))?;
                 // A slow clock must not make the new credential look older than the subject's others.
                 let serial = Serial::now().max(Serial(known.map_or(0, |it| it.highest.saturating_add(1))));
                 let credential = authority.issue_after(role, &name, serial, Serial(basis));
-                save(context, &credential.map_err(failed("credential"))?, &file)?;
+                let credential = credential.map_err(failed("credential"))?;
+                check_replaceable(&file, &credential)?;
+                save(context, &credential, &file)?;
                 if known.is_none() {
                     eprintln!(
                         "no node answered, so this credential does not work if {role} {name} was ever revoked\n  \
@@ -270,11 +271,13 @@ fn known_serials(context: &Context, authority: &Authority, subject: &str) -> Opt
 }
 
 /// The file could otherwise be the authority's, which is the cluster's only signing key.
-fn check_replaceable(file: &Path, name: &str) -> Outcome {
-    if !file.exists() || Credential::load(file).is_ok_and(|old| old.identity().name == name) {
+fn check_replaceable(file: &Path, new: &Credential) -> Outcome {
+    let is_earlier =
+        |old: Credential| old.cluster() == new.cluster() && old.identity().name == new.identity().name;
+    if !file.exists() || Credential::load(file).is_ok_and(is_earlier) {
         return Ok(());
     }
-    let message = format!("{} exists, and is no credential of that name", file.display());
+    let message = format!("{} exists, and is no credential of that name and cluster", file.display());
     Err(Problem::new(Kind::Conflict, "file_exists", message).next("name a new file"))
 }
 

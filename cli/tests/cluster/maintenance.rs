@@ -1,6 +1,7 @@
 //! Maintenance approves only what is safe, and a roll can be resumed whatever became of its wave.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -350,4 +351,43 @@ fn a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_h
         assert_eq!(asked(&rig), [""; 0]);
         assert!(rig.member("n2").maintenance_reservation_left_seconds.is_some());
     }
+}
+
+#[test]
+fn a_roll_that_got_no_reservation_does_not_take_somebody_else_s_for_its_own() {
+    let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(30), ..rig::options() });
+    // No reservation is given while a node of another zone is silent.
+    rig.pause(&["n3"]).unwrap();
+    let mut first = roll(&rig, "--no-reboot", "").stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(first.stderr.take().unwrap()).lines();
+    assert!(said.next().unwrap().unwrap().contains("rebooting n1"));
+    let progress = rig.admin_config().with_file_name("roll.json");
+    let began = Instant::now();
+    until("it is asking, or has been refused", || {
+        fs::read_to_string(&progress).is_ok_and(|noted| noted.contains("session"))
+            || began.elapsed() > Duration::from_secs(1)
+    });
+    first.kill().unwrap();
+    first.wait().unwrap();
+    rig.resume(&["n3"]).unwrap();
+    rig.settle();
+    rig.run("maintenance end n1");
+    rig.run("maintenance begin n1");
+
+    assert_eq!(roll(&rig, "--no-reboot --timeout 5s", "").status().unwrap().code(), Some(3));
+    assert_eq!(asked(&rig), [""; 0]);
+}
+
+#[test]
+fn a_resumed_roll_does_not_claim_the_nodes_of_its_interrupted_wave_that_were_back_already() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let restart = format!("{}; test -e {}/works", restart_unless_broken(&rig), rig.dir().display());
+    assert_eq!(roll(&rig, "", &restart).status().unwrap().code(), Some(1));
+    rig.settle();
+    fs::write(rig.dir().join("works"), "").unwrap();
+
+    let said = succeed(&mut roll(&rig, "", &restart));
+
+    assert_eq!(asked(&rig), rig.nodes());
+    assert!(said.contains("rebooted 2 nodes, and skipped 1"), "{said}");
 }

@@ -265,9 +265,13 @@ impl Host {
     /// Two services with one socket would take it from each other at every restart.
     fn check_socket(&self) -> Outcome {
         let socket = absolute(&self.socket)?;
+        let resolved = |path: &Path| Some(fs::canonicalize(path.parent()?).ok()?.join(path.file_name()?));
+        let is_same = |other: PathBuf| {
+            other == socket || resolved(&other).is_some_and(|it| Some(it) == resolved(&socket))
+        };
         let has_socket = |role: &Role| {
             let config = Config::load(&self.home.dir.join(format!("{role}.toml")));
-            config.is_ok_and(|config| config.nbd.socket.as_ref() == Some(&socket))
+            config.is_ok_and(|config| config.nbd.socket.is_some_and(is_same))
         };
         let Some(role) = [Role::Node, Role::Gateway].into_iter().find(has_socket) else { return Ok(()) };
         let message = format!("this host's {role} serves {} already", socket.display());

@@ -121,10 +121,10 @@ impl Progress {
         self.save()
     }
 
-    /// Whether this roll's reservation of the node has ended, and somebody else has made one since.
+    /// Whether the node is in the wave, and has a reservation that this roll has not noted as its own.
     pub(super) fn is_reserved_by_another(&self, node: &Node) -> bool {
-        let own = self.reservations.get(&node.name).filter(|_| self.wave.contains_key(&node.name));
-        own.zip(node.maintenance_reservation_id).is_some_and(|(&own, present)| own != present)
+        let is_foreign = |id| self.reservations.get(&node.name) != Some(&id);
+        self.wave.contains_key(&node.name) && node.maintenance_reservation_id.is_some_and(is_foreign)
     }
 
     /// A node that is not in `boot_ids`, because it is away, must still leave the boot that it last named.

@@ -61,10 +61,10 @@ impl Roll {
         if self.restart {
             self.abandon_wave(client, &mut progress, &bar)?;
         }
-        let mut skipped = progress.done();
-        self.resume_wave(client, &mut progress, &bar)?;
+        let commanded = self.resume_wave(client, &mut progress, &bar)?;
         progress.set_command(&self.exec)?;
-        skipped.retain(|name| progress.is_done(name));
+        let mut skipped = progress.done();
+        skipped.retain(|name| !commanded.contains(name));
         if !skipped.is_empty() {
             let skipped = list(&skipped);
             bar.suspend(|| {
@@ -110,22 +110,24 @@ impl Roll {
         self.await_full_replication(client, bar)?;
         let mut nodes = client.nodes()?;
         nodes.retain(|node| names.contains(&node.name) && node.state != NodeState::Out);
-        progress.begin_wave(&nodes, &self.boot_ids(client, &nodes)?)?;
-        if let Err(problem) = self.reserve(client, &self.reservation.for_nodes(&progress.wave()), began) {
-            // The reservation that refused this one may be somebody else's, which a resumed roll must not renew.
-            if problem.kind == Kind::Unsafe {
-                progress.begin_wave(&[], &BootIds::new())?;
-            }
-            return Err(problem);
-        }
+        let boot_ids = self.boot_ids(client, &nodes)?;
+        let names = Vec::from_iter(nodes.iter().map(|node| node.name.clone()));
+        self.reserve(client, &self.reservation.for_nodes(&names), began)?;
+        progress.begin_wave(&nodes, &boot_ids)?;
         progress.note_reservations(&client.nodes()?)?;
         self.reboot(client, &nodes, progress)?;
         self.await_wave(client, progress, bar)
     }
 
     /// Finishes the wave in which an earlier roll was interrupted, if there is one. Its reservation is renewed
-    /// and never ended, since that would end the longer grace period of a node that is still away.
-    fn resume_wave(&self, client: &Client, progress: &mut Progress, bar: &ProgressBar) -> Outcome {
+    /// and never ended, since that would end the longer grace period of a node that is still away. Returns the nodes
+    /// that still needed the command.
+    fn resume_wave(
+        &self,
+        client: &Client,
+        progress: &mut Progress,
+        bar: &ProgressBar,
+    ) -> Outcome<Vec<String>> {
         let nodes = client.nodes()?;
         progress
             .leave_out(|name| nodes.iter().all(|node| node.name != name || node.state == NodeState::Out))?;
@@ -140,7 +142,8 @@ impl Roll {
             progress.note_reservations(&client.nodes()?)?;
             self.reboot(client, &left, progress)?;
         }
-        self.await_wave(client, progress, bar)
+        self.await_wave(client, progress, bar)?;
+        Ok(left.into_iter().map(|node| node.name).collect())
     }
 
     /// Forgets an interrupted roll, but ends its reservation only once no node depends on that.

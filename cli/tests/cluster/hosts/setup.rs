@@ -165,10 +165,12 @@ fn a_gateway_is_not_set_up_on_the_socket_of_its_host_s_node() {
     let site = Site::with_nodes(1);
     let token = site.run("token create --role gateway");
 
-    let said = site.refusal(&token, "join gateway --name g1 --dir n1 --socket n1/nbd.sock");
+    for (name, socket) in [("g1", "n1/nbd.sock"), ("g2", "n1/../n1/nbd.sock")] {
+        let said = site.refusal(&token, &format!("join gateway --name {name} --dir n1 --socket {socket}"));
 
-    assert!(said.contains("this host's node serves"), "{said}");
-    assert!(!site.path("n1/gateway.toml").exists());
+        assert!(said.contains("this host's node serves"), "{said}");
+        assert!(!site.path("n1/gateway.toml").exists());
+    }
 }
 
 #[test]
@@ -179,6 +181,12 @@ fn a_credential_is_not_issued_over_the_authority_or_another_subject_s_file() {
         site.refusal("", &format!("credential issue admin alice {file} --authority n1/authority.pem"));
         assert_eq!(fs::read(site.path(file)).unwrap(), before);
     }
+    let other = Site::founded();
+    let foreign = other.path("n1/admin.pem");
+    site.refusal(
+        "",
+        &format!("credential issue admin admin {} --authority n1/authority.pem", foreign.display()),
+    );
 }
 
 #[test]
