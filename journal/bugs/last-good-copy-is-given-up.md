@@ -14,13 +14,12 @@ None of these looked at damage. A copy counted as whole if its node was trusted.
 ## Fix
 
 - `replace-drive`, and `node remove` of an absent node, are refused if another replica lists a damaged block that the node does not, or has a full list. `--force` goes on.
-- A drive that is put back keeps a slot if another replica has damage in it, and no running one is without. It is rebuilt as usual, and then repairs the others.
-- A slot does not move away from a node that is `Out` while a block is damaged on both other replicas, unless the operator has removed the node.
+- A drive that is put back keeps the blocks that other replicas list as damaged, if no running one is without. It is rebuilt as usual, and then repairs the others.
+- A slot does not move away from a node that is `Out` while a block is damaged on both other replicas, unless the operator has removed the node, or given it up with `accept-loss`.
 
 ## Cost
 
 - Such a slot counts two copies until the node returns or is removed, or the block is overwritten. A hostile host can cause that for the slots of its disks, and can make both commands need `--force`.
-- A slot that is kept may have an orphan write, which then spreads, as it does where the drive is kept for the last copy of a write. That takes a drive that is put back, and damage on the others.
 - A node in the admin API has the new field `backs_damaged_copies`.
 
 ## Test
@@ -30,4 +29,5 @@ None of these looked at damage. A copy counted as whole if its node was trusted.
 
 ## Attack
 
-Not yet.
+The fix had two faults, which a second developer found. The drive kept whole slots, and so [spread orphan writes](drive-that-is-put-back-spreads-an-orphan.md).
+And a slot waited for a node that `accept-loss` had given up, which stalled one seed in sixty with the aim `second-losses`. Test: `a_move_does_not_wait_for_a_replica_that_the_operator_has_given_up`.

@@ -30,6 +30,23 @@ impl State {
         self.damage.get(&node).map_or(&[], Vec::as_slice)
     }
 
+    /// The same blocks, with their stamps.
+    pub fn stamped_damage_on(&self, node: NodeId) -> impl Iterator<Item = (BlockId, Stamp)> {
+        let stamps = self.damaged_stamps.get(&node).into_iter().flatten();
+        self.damage_on(node).iter().copied().zip(stamps.copied())
+    }
+
+    pub(crate) fn list_damage(&mut self, node: NodeId, blocks: &[(BlockId, Stamp)]) {
+        if blocks.is_empty() {
+            self.damage.remove(&node);
+            self.damaged_stamps.remove(&node);
+        } else {
+            let (blocks, stamps) = blocks.iter().copied().unzip();
+            self.damage.insert(node, blocks);
+            self.damaged_stamps.insert(node, stamps);
+        }
+    }
+
     /// Whether another replica lists damage in a block of which this node may have a good copy. A full list may
     /// leave out any block.
     pub fn backs_damaged_copies(&self, node: NodeId) -> bool {
@@ -43,14 +60,35 @@ impl State {
                 .any(|(&other, it)| it.len() == BlockId::MAX_LISTED && may_share_slots(other))
     }
 
-    /// Whether another replica has damage in the slot, and no running one is known to be without.
-    pub(crate) fn may_have_last_good_copy(&self, node: NodeId, slot: SlotId) -> bool {
-        let others = || self.slots.nodes(slot).into_iter().flatten().filter(|&other| other != node);
-        let has_damage = |other| {
-            let listed = self.damage_on(other);
-            listed.len() == BlockId::MAX_LISTED || listed.iter().any(|block| block.object.slot == slot)
+    /// The versions that are damaged on another replica of the slot, and that no running one is known to have. Any
+    /// check sees their stamps, so a copy of one is no orphan write that was ruled out.
+    pub fn wanted_versions(&self, node: NodeId, slot: SlotId) -> BTreeSet<(BlockId, Stamp)> {
+        let may_lack = |other, block: &BlockId| {
+            self.damage_on(other).contains(block) || self.has_full_list(other) || !self.is_present(other)
         };
-        others().any(has_damage) && others().all(|other| has_damage(other) || !self.is_present(other))
+        let is_wanted = |lister, block: &BlockId| {
+            let layer = block.object.layer;
+            block.object.slot == slot
+                && self.excluded_copy(layer, slot).is_none_or(|copy| copy.node != lister)
+                && self.left_out(layer, slot) != Some(lister)
+                && self.other_replicas(node, slot).all(|other| may_lack(other, block))
+        };
+        let listed_by = |it| self.stamped_damage_on(it).filter(move |(block, _)| is_wanted(it, block));
+        self.other_replicas(node, slot).flat_map(listed_by).collect()
+    }
+
+    /// Whether the node may have the last good copy of a block in the slot that no list has room for.
+    pub(crate) fn may_back_unlisted_damage(&self, node: NodeId, slot: SlotId) -> bool {
+        self.other_replicas(node, slot).any(|it| self.has_full_list(it))
+            && self.other_replicas(node, slot).all(|it| self.has_full_list(it) || !self.is_present(it))
+    }
+
+    fn has_full_list(&self, node: NodeId) -> bool {
+        self.damage_on(node).len() == BlockId::MAX_LISTED
+    }
+
+    fn other_replicas(&self, node: NodeId, slot: SlotId) -> impl Iterator<Item = NodeId> {
+        self.slots.nodes(slot).into_iter().flatten().filter(move |&other| other != node)
     }
 
     /// The blocks that any replica lists in the node's slots.

@@ -6,7 +6,8 @@
 //!   so its data [counts as lost](State::has_lost_data), and its clients must get an error. So it does if one of
 //!   two is excluded or left out, and the other may lack what that one has.
 //! - A replica has acted on entries that a forced quorum gave up. The other two verify against it, and may so get its
-//!   later writes into a snapshot. Its data counts as lost too, as it does if such entries may have handed it over.
+//!   later writes into a snapshot. Its data counts as lost too, as it does if such entries may have handed it over,
+//!   or if they verify against a superseded drive, which may have an orphan write that reads have ruled out.
 //! - Two trusted copies are left, but one waits for a verifier that is out or has lost its data. Nothing is
 //!   known to be lost. The operator vouches for the drives, and the clients go on.
 //!
@@ -133,7 +134,9 @@ impl State {
     pub fn has_lost_data(&self, slot: SlotId) -> bool {
         self.lacks_trusted_copies(slot)
             || (self.is_lost(slot)
-                && (self.abandoned_copies(slot).next().is_some() || self.may_miss_write_after_handover(slot)))
+                && (self.abandoned_copies(slot).next().is_some()
+                    || self.superseded_copies(slot).next().is_some()
+                    || self.may_miss_write_after_handover(slot)))
     }
 
     /// Whether a replica is missed that may have shared a write with an incoming one alone, after a handover that a forced

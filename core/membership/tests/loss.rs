@@ -65,7 +65,8 @@ fn a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block(
 
     let (disk, index) = (cluster.disk("d1"), ObjectIndex(0));
     let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
-    cluster.order(Event::Damaged { node: id("n1"), blocks: vec![BlockId { object, block: 0 }] }).unwrap();
+    let blocks = vec![(BlockId { object, block: 0 }, Stamp::default())];
+    cluster.order(Event::Damaged { node: id("n1"), blocks }).unwrap();
     let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
     assert!(plan.unverified_slots.contains(&object.slot));
     assert_eq!(plan.damaged_slots, [object.slot]);

@@ -21,6 +21,7 @@ mod rejoin;
 mod reliance;
 mod replica;
 mod resync;
+mod salvage;
 mod scrub;
 mod service;
 mod tuning;

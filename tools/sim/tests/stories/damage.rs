@@ -1,8 +1,11 @@
 //! A block with no good copy reads as an error until it is overwritten, and holds up nothing else (promise 7).
 
+use std::time::Duration;
+
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Access, BlockId, Command, Intent, MemberState};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
@@ -208,6 +211,105 @@ fn a_lost_block_is_named_again_when_a_replica_that_was_out_returns() {
 }
 
 #[test]
+fn a_replaced_drive_that_brings_back_the_last_good_copy_brings_no_orphan_write_with_it() {
+    let (mut cluster, guest, block, sound, old_drive) = replace_a_drive_with_an_orphan_write();
+    lose_blocks(&mut cluster, &[block.plus(1)]);
+
+    put_back(&mut cluster, sound, old_drive);
+
+    assert_eq!(try_read(&mut cluster, guest, block.plus(1)), Ok("neighbour"));
+    assert_eq!(cluster.read_from(&cluster.replicas(block)[..2], guest, block), "monday");
+}
+
+#[test]
+fn an_orphan_write_on_a_replaced_drive_does_not_pass_for_the_last_good_copy() {
+    let (mut cluster, guest, block, sound, old_drive) = replace_a_drive_with_an_orphan_write();
+    lose_blocks(&mut cluster, &[block]);
+
+    put_back(&mut cluster, sound, old_drive);
+
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_replaced_drive_brings_no_orphan_write_back_although_the_lists_of_damage_are_full() {
+    let (mut cluster, guest, block, sound, old_drive) = replace_a_drive_with_an_orphan_write();
+    let lost = Vec::from_iter((1..=NEIGHBOURS).map(|offset| block.plus(offset)));
+    lose_blocks(&mut cluster, &lost);
+
+    put_back(&mut cluster, sound, old_drive);
+
+    for block in lost {
+        assert_eq!(try_read(&mut cluster, guest, block), Ok("neighbour"));
+    }
+    let replicas = cluster.replicas(block);
+    expect_failure("promise 6", || assert_eq!(cluster.read_from(&replicas[..2], guest, block), "monday"));
+}
+
+#[test]
+fn a_replaced_drive_keeps_the_last_good_copy_although_it_loses_power_as_it_is_put_back() {
+    let mut reads = Vec::new();
+    for delay in 0..20 {
+        let (mut cluster, guest, block, sound, old_drive) = replace_a_drive_with_an_orphan_write();
+        lose_blocks(&mut cluster, &[block.plus(1)]);
+        let before = cluster.member(sound).rejoin_epoch;
+        cluster.restore(sound, old_drive);
+        cluster.launch(sound);
+        cluster.wait_until(|cluster| cluster.member(sound).rejoin_epoch > before);
+        cluster.run_for(Duration::from_micros(100) * delay);
+        cluster.stop(sound, Ending::PowerLoss);
+        cluster.start(sound);
+        cluster.settle();
+        reads.push(try_read(&mut cluster, guest, block.plus(1)));
+        assert_eq!(cluster.read_from(&cluster.replicas(block)[..2], guest, block), "monday");
+    }
+    assert!(reads.iter().all(Result::is_ok), "{reads:?}");
+}
+
+/// More than fit a node's list of damage.
+const NEIGHBOURS: u64 = BlockId::MAX_LISTED as u64 + 1;
+
+/// The first replica's old drive has an orphan write, which a guest has since read the block without. It also has the
+/// blocks that follow.
+fn replace_a_drive_with_an_orphan_write() -> (Cluster, Guest, Block, HostId, Backup) {
+    let (mut cluster, dead, block) = monday(Sim::new());
+    for offset in 1..=NEIGHBOURS {
+        cluster.write(dead, block.plus(offset), "neighbour");
+    }
+    let [replica, ..] = cluster.replicas(block);
+    orphan_tuesday(&mut cluster, dead, block, &[replica]);
+    let old_drive = cluster.back_up(replica);
+    cluster.wipe(replica);
+    cluster.start(replica);
+    cluster.settle();
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    assert_eq!(cluster.read(guest, block), "monday");
+    (cluster, guest, block, replica, old_drive)
+}
+
+/// Damages the blocks on both other replicas, once the first has stopped.
+fn lose_blocks(cluster: &mut Cluster, blocks: &[Block]) {
+    let [stopped, damaged @ ..] = cluster.replicas(blocks[0]);
+    corrupt(cluster, &damaged, blocks[0], |cluster| {
+        for node in damaged {
+            cluster.stop(node, Ending::Goodbye);
+            blocks[1..].iter().for_each(|&block| cluster.corrupt_block_unnoticed(node, block));
+            cluster.start(node);
+        }
+        cluster.stop(stopped, Ending::Goodbye);
+    });
+    damaged.into_iter().for_each(|node| cluster.scrub(node));
+    cluster.wait_until(|cluster| lost_blocks(cluster).len() == blocks.len().min(BlockId::MAX_LISTED));
+}
+
+fn put_back(cluster: &mut Cluster, node: HostId, drive: Backup) {
+    cluster.restore(node, drive);
+    cluster.start(node);
+    cluster.settle();
+}
+
+#[test]
 fn the_last_good_copy_outlasts_its_node_s_grace() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
     let sound = leave_last_good_copy_on_a_stopped_node(&mut cluster, block);
@@ -229,6 +331,23 @@ fn a_move_that_waits_for_the_last_good_copy_ends_once_its_node_is_removed() {
     set_intent(&mut cluster, sound, Intent::Remove);
 
     cluster.wait_until(|cluster| !cluster.replicas(block).contains(&sound));
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_move_does_not_wait_for_a_replica_that_the_operator_has_given_up() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    cluster.settle();
+    let [dead, damaged @ ..] = cluster.replicas(block);
+    corrupt(&mut cluster, &damaged, block, |cluster| {
+        cluster.stop_all(&cluster.replicas(block), Ending::PowerLoss);
+    });
+    damaged.into_iter().for_each(|node| cluster.launch(node));
+    cluster.wait_until(|cluster| cluster.member(dead).state == MemberState::Out);
+
+    cluster.accept_loss();
+
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&dead));
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
 }
 

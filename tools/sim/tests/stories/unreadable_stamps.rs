@@ -6,7 +6,7 @@ use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
-use crate::{minutes, monday, set_intent};
+use crate::{minutes, monday, orphan_tuesday, set_intent};
 
 /// Two blocks are written, and every replica has their stamps on its drive and not in memory.
 fn two_blocks_on_the_drives() -> (Cluster, Guest, Block, [HostId; 3]) {
@@ -87,6 +87,33 @@ fn stamps_that_no_drive_could_read_for_a_minute_are_not_lost() {
     cluster.wait_until(|cluster| replicas.iter().all(|&node| is_trusted(cluster, node, block)));
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
+}
+
+/// The drive is kept, since only one other replica is trusted. That ends without an operator.
+#[test]
+fn a_drive_that_is_put_back_while_another_cannot_read_its_stamps_brings_no_orphan_write_with_it() {
+    let (mut cluster, dead, block, [replica, failing, _]) = two_blocks_on_the_drives();
+    cluster.write(dead, block, "monday");
+    cluster.settle();
+    orphan_tuesday(&mut cluster, dead, block, &[replica]);
+    let first_drive = cluster.back_up(replica);
+    cluster.wipe(replica);
+    cluster.start(replica);
+    cluster.settle();
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.stop(failing, Ending::Kill);
+    cluster.start(failing);
+    cluster.settle();
+
+    cluster.restore(replica, first_drive);
+    find_unreadable(&mut cluster, &[failing], block);
+    cluster.start(replica);
+    cluster.restore_reads(failing);
+    cluster.settle();
+
+    assert_eq!(cluster.read_from(&[replica, failing], guest, block), "monday");
 }
 
 #[test]

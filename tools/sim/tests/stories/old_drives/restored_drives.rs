@@ -1,5 +1,6 @@
 //! Drives that are put back after they were replaced.
 
+use paddock_gateway::IoError;
 use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
@@ -47,6 +48,38 @@ fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_co
     cluster.lose(resyncs);
     cluster.accept_loss();
     cluster.wait_for_copy(behind, block, "tuesday");
+}
+
+/// After a forced quorum either other replica may have lost a write that only this drive has, so it is kept. Nothing
+/// tells that write from an orphan.
+#[test]
+fn a_superseded_drive_that_is_kept_as_a_verifier_shows_its_orphan_write_to_no_running_guest() {
+    let (mut cluster, dead, block) = monday(Sim::new());
+    let [replica, others @ ..] = cluster.replicas(block);
+    orphan_tuesday(&mut cluster, dead, block, &[replica]);
+    let first_drive = cluster.back_up(replica);
+    cluster.wipe(replica);
+    cluster.start(replica);
+    cluster.settle();
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    assert_eq!(cluster.read(guest, block), "monday");
+
+    cluster.stop_all(&cluster.replicas(block), Ending::PowerLoss);
+    cluster.restore(replica, first_drive);
+    others.into_iter().for_each(|node| cluster.launch(node));
+    cluster.run_for(minutes(1));
+    cluster.force_quorum(others[0]);
+    cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
+    cluster.start(replica);
+    // The drive's next rejoin looks like that of any other.
+    cluster.stop(replica, Ending::Goodbye);
+    cluster.start(replica);
+    cluster.accept_loss();
+    cluster.settle();
+
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
 }
 
 /// The nodes start once with empty data folders, as when their file systems were not mounted.

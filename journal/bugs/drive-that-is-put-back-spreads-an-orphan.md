@@ -1,0 +1,46 @@
+# A drive that was put back spread an orphan write
+
+## How it showed
+
+A gateway died and left a write on one drive. That drive was replaced, the disk was checked, and a guest read the block without the write. Then the drive was put back, and the same guest read the write, with no error.
+The developer of [another fix](last-good-copy-is-given-up.md) foresaw the first of these ways, and a second developer staged all three in the simulator:
+
+1. The other replicas listed damage in the slot.
+2. Another replica was untrusted at the time, and became trusted again without an operator, since its drive could read its stamps again.
+3. The others were unverified after a forced quorum, and `accept-loss` cut no guest off.
+
+## Cause
+
+Such a *superseded* drive empties its slots. In these cases it kept the whole slot, for a last copy that it might have, and a rebuild keeps the higher stamp.
+
+## Fix
+
+1. The lists of damage now carry stamps. The drive empties the slot, and writes back only the blocks that it has under such a stamp.
+2. The state remembers the drive. When the other replica is trusted again, the drive is given the slot anew, and so empties it.
+3. The others may really have lost a write that only this drive has, and nothing tells that from an orphan. So the slot counts as `DATA_LOST`, and `accept-loss` names its disks and cuts their clients off.
+
+## What remains
+
+The drive still keeps the whole slot if every other running replica has a full list, which takes 64 damaged blocks on each. A hostile host can fill the lists.
+It also does in the second case, if it may have the last good copy of a block then.
+
+Keeping only the listed blocks there too would delete the last good copy of every block that did not fit, which is what the drive was put back for.
+To keep both, a store would have to lower single stamps after hearing both other replicas, [which we have rejected](../fresh-seeds.md#wrong-answers), or the lists would need no bound.
+
+## Cost
+
+- New encodings of the list of damage and of the state.
+- The drive no longer saves blocks whose damage nobody has found yet. Run `paddock scrub` before you put it back.
+- Emptying the slot and writing the blocks back are two operations of the store. They are submitted together, and a story that cuts the power then loses nothing. But a store that split them over two commits could, so keep an image of the drive.
+- In the third case guests are cut off, also if the drive had no orphan. That goes for an old copy of a drive too.
+
+## Test
+
+`a_replaced_drive_that_brings_back_the_last_good_copy_brings_no_orphan_write_with_it`, `an_orphan_write_on_a_replaced_drive_does_not_pass_for_the_last_good_copy`,
+`a_replaced_drive_keeps_the_last_good_copy_although_it_loses_power_as_it_is_put_back`, `a_drive_that_is_put_back_while_another_cannot_read_its_stamps_brings_no_orphan_write_with_it`,
+`a_superseded_drive_that_is_kept_as_a_verifier_shows_its_orphan_write_to_no_running_guest`.
+`a_replaced_drive_brings_no_orphan_write_back_although_the_lists_of_damage_are_full` is expected to fail.
+
+## Attack
+
+Not yet.
