@@ -343,3 +343,6 @@ None of 5,300 seeds from 220,000,000 on failed: 3,000 ordinary ones, 800 of `lat
 | Seed | Failure | Cause | Outcome |
 | --- | --- | --- | --- |
 | 420001652 | Not every voter votes. | Hundreds of disks were closed at once, and n3 fell behind a log of 2 KB. It fetched snapshots of 96 and 80 KB, 400 bytes at a time, in 5.7 s. The check waits 5.3 s. | Slow, and not stuck: n3 had caught up half a second after the last look. That wait makes no allowance for the seed's bounds. It is unchanged, so the seed still fails. |
+
+A second developer replayed it at e61fb9a5, and agrees. From 84.1 s to 89.8 s n3 fetched about 30 KB a second, at a steady pace. At 90.1 s it acknowledged the leader's latest entries.
+The check is at fault, and not the system: it waits ten leases whatever the bounds, and does not look again after the tenth.

@@ -107,3 +107,11 @@ Checked by a tester who did not write 34be9991, by reading: no seed or mutant wa
 - **The right to `force-quorum`.** It arises from the same faults, and ends no later. Only the network's random losses and delays leave the clock running: a fault aimed at a link between two running voters
   starts it anew, even one that only delays. So a stuck recovery is still excused unless it has had four quiet leases.
 - **The claims.** The condition matches the rule, and no longer calls the function that it checks. It still takes the state's word on which replicas are present and trusted.
+
+## After a slot began to wait for its last good copy
+
+No limit, timing, workload or seed changed. Nobody has reviewed this yet.
+
+| Check | Why it was wrong | What is as strict now |
+| --- | --- | --- |
+| The operator's last resorts (549, 635, 863, 890 and 1126 of `second-losses`) | A slot [waits for a node that is `Out`](../bugs/last-good-copy-is-given-up.md) while both other replicas have lost a block. The node was destroyed, and the operator never removed it, as the manual says to. | The operator removes it, but only if it is gone for good, and both other drives really have the same bad block in one of its slots. Any other wait still fails the run. |
