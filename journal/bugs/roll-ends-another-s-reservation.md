@@ -20,10 +20,10 @@ A new encoding of the state, and a new field of a node in the admin API. If a ro
 
 ## Test
 
-`a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_has_made_since` and `a_roll_that_got_no_reservation_does_not_take_somebody_else_s_for_its_own`
+`a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_has_made_since` and `a_roll_that_has_noted_no_reservation_does_not_take_somebody_else_s_for_its_own`
 
 ## Attack
 
 On real processes at 6634b685, a roll whose own reservation had run out was refused by somebody else's, and left it alone.
 But one that was interrupted while it still asked for its reservation later took over another's, ended it, and went on with the other zones. That is mended.
-The tester's script times its Ctrl-C by the progress file, and so can no longer stage this. The test above does without the file.
+The tester's script times its Ctrl-C by the progress file, and so can no longer stage this. The second test above writes the file that such a roll left.

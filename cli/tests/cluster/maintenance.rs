@@ -1,7 +1,6 @@
 //! Maintenance approves only what is safe, and a roll can be resumed whatever became of its wave.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -354,27 +353,17 @@ fn a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_h
 }
 
 #[test]
-fn a_roll_that_got_no_reservation_does_not_take_somebody_else_s_for_its_own() {
-    let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(30), ..rig::options() });
-    // No reservation is given while a node of another zone is silent.
-    rig.pause(&["n3"]).unwrap();
-    let mut first = roll(&rig, "--no-reboot", "").stderr(Stdio::piped()).spawn().unwrap();
-    let mut said = BufReader::new(first.stderr.take().unwrap()).lines();
-    assert!(said.next().unwrap().unwrap().contains("rebooting n1"));
-    let progress = rig.admin_config().with_file_name("roll.json");
-    let began = Instant::now();
-    until("it is asking, or has been refused", || {
-        fs::read_to_string(&progress).is_ok_and(|noted| noted.contains("session"))
-            || began.elapsed() > Duration::from_secs(1)
-    });
-    first.kill().unwrap();
-    first.wait().unwrap();
-    rig.resume(&["n3"]).unwrap();
-    rig.settle();
-    rig.run("maintenance end n1");
-    rig.run("maintenance begin n1");
+fn a_roll_that_has_noted_no_reservation_does_not_take_somebody_else_s_for_its_own() {
+    let rig = after_a_failed_roll();
+    // So the file is left by a roll that is killed before it has noted its reservation.
+    let file = rig.admin_config().with_file_name("roll.json");
+    let mut progress: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    progress["reservations"] = json!({});
+    fs::write(file, progress.to_string()).unwrap();
+    rig.run("maintenance end n2");
+    rig.run("maintenance begin n2");
 
-    assert_eq!(roll(&rig, "--no-reboot --timeout 5s", "").status().unwrap().code(), Some(3));
+    assert_eq!(roll(&rig, "", &restart_unless_broken(&rig)).status().unwrap().code(), Some(3));
     assert_eq!(asked(&rig), [""; 0]);
 }
 
