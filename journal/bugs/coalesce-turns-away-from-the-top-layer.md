@@ -21,3 +21,8 @@ If both snapshots are removed at once, the source's blocks are copied twice: int
 ## Test
 
 `the_removal_of_an_older_snapshot_does_not_turn_a_coalesce_away_from_the_top_layer`, with a mutant. It removes the snapshot both before and after the exclusion.
+
+## Attack
+
+A tester reran the case on real processes, with a drain and with a wipe, and also with a flattening or a new snapshot asked for meanwhile. The coalesce waited each time, and the write was kept.
+Three runs of four minutes, with random snapshots, removals, roll-backs and faults, gave no wrong answer. A roll-back in the middle of this very case was only read.

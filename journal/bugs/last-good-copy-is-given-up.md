@@ -32,3 +32,6 @@ None of these looked at damage. A copy counted as whole if its node was trusted.
 The fix had two faults, which a second developer found. The drive kept whole slots, and so [spread orphan writes](drive-that-is-put-back-spreads-an-orphan.md).
 And a slot waited for a node that `accept-loss` had given up, which stalled one seed in sixty with the aim `second-losses`. Test: `a_move_does_not_wait_for_a_replica_that_the_operator_has_given_up`.
 The simulated operator [now removes](../changed-tests/simulator.md#after-a-slot-began-to-wait-for-its-last-good-copy) a dead node that a slot waits for.
+
+A tester showed the orphan write on real processes too, and found a gap: if one other replica is damaged and the second has missed the write, the slot still moves away from the node that is `Out`, and the block is lost.
+With both others damaged the good copy was kept, through gateway crashes, snapshots, coalesces, a flattening, restarts and a drain. The refusals of the two commands were only read.

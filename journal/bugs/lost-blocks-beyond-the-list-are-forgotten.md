@@ -21,3 +21,8 @@ One read of versions for each object, one at a time, whenever a full list gets r
 ## Test
 
 `a_lost_block_that_did_not_fit_the_list_is_named_once_the_listed_ones_are_overwritten`
+
+## Attack
+
+On real processes, a tester lost 223 and then 295 blocks of three disks on six nodes, and overwrote what status named while nodes were stopped, killed and lost their notes.
+Status named every block in the end.

@@ -34,4 +34,5 @@ passes for a clean stop. Each has a mutant.
 
 ## Attack
 
-None yet, other than the stories of returning drives and forced quorums.
+On real processes, a tester wiped two replicas that alone had a write, and put older copies of their drives back 32 times: closed ones and ones copied while in use, after stops, kills and the loss of the notes.
+The read waited each time, and gave the write in all eight rounds once the true drives were back. Forced quorums and reverted hosts were only read.

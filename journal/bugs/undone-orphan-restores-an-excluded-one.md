@@ -22,3 +22,8 @@ One more read, when an orphan write is undone beside an excluded one.
 ## Test
 
 `undoing_an_orphan_write_does_not_restore_one_that_is_ruled_out` and `undoing_an_orphan_write_restores_a_sealed_block_that_an_excluded_one_hides_too`, each with a mutant.
+
+## Attack
+
+A tester ran it on real processes: on clones, beside a coalesce and a flattening, with partial writes and zeroing, and with a sealed version that B had missed. No answer was wrong, nor in random runs with clones.
+Reading left one doubt: a coalesce might copy that version to B and prune it between the two reads. Ten runs that held the first read open did not show it, probably because a waiting read asks B again.
