@@ -25,4 +25,5 @@ A disk cannot grow from the moment that its destination opens it until the old Q
 
 ## Attack
 
-None yet.
+On real processes, a tester raced `disk grow` 16 times against a vhost-user-blk client's opening at a destination whose gateway was paused. Each growth was refused, or the destination could write the new space; it also stayed refused when either gateway was restarted, and worked after `--cancel`.
+A reader that stays at the source keeps it refused after the old QEMU has ended, too.

@@ -23,4 +23,4 @@ A disk whose name has over 20 bytes gets a new serial number once. A guest that 
 
 ## Attack
 
-None yet.
+On real processes, a tester's own vhost-user-blk client read the serial numbers of disks with names of 19 to 56 bytes, and of two snapshots of one of them. All differed, and each disk had the same at another gateway and after a restart. No Linux guest was used.

@@ -19,3 +19,8 @@ None, but for those refusals.
 ## Test
 
 `naming_a_node_that_is_out_does_not_excuse_a_silent_node_of_its_zone`, `maintenance_is_refused_while_a_node_is_silent_that_shares_the_zone_and_still_shares_slots`
+
+## Attack
+
+On real processes, a tester asked for 13 waves on six nodes: with a node that was `Out`, after `node zone`, and with `--force`, mostly just after pausing another node. No wave was approved that depended on the paused node, and those that were safe were approved.
+Full and lagging nodes were not tried.

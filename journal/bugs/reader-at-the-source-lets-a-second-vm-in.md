@@ -25,4 +25,5 @@ While both sides have clients and the source's writer has no connection, a new r
 
 ## Attack
 
-None yet.
+On real processes, a tester ran 111 migrations beside a reader, over the Unix socket, TCP and a forking proxy, while a gateway was killed, stopped or paused, or the proxy restarted. The reader never wrote under a protected guest, and a second VM did only at the address of a killed VM without a name, which is a known issue.
+But an unnamed VM behind a forking proxy cannot reconnect to the source while the destination has a client, and gets I/O errors: that was so before, except beside a reader.

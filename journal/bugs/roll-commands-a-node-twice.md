@@ -24,3 +24,8 @@ A resumed roll asks such nodes directly, also with `--no-reboot`. One that does 
 ## Test
 
 `a_resumed_roll_does_not_reboot_a_node_again_that_has_gone_down_and_is_still_listed_as_up`. For what remains, expected to fail: `a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued`.
+
+## Attack
+
+On real processes, with `--no-reboot`, a tester resumed a roll just after its node was killed, also one that was back at once, and the node got one command. With the node paused, the roll timed out, and finished when run again.
+But if the first command exits with an error although its restart happens, the resumed roll repeats it for the node that is down, and two zones were then down at once, in two runs of two.

@@ -20,3 +20,8 @@ A node whose own device has lost exactly its start no longer rebuilds by itself.
 ## Test
 
 `as_root_a_node_formats_no_device_that_begins_with_zeroes_and_has_a_signature_further_on`
+
+## Attack
+
+On real processes, a tester put one byte at five places in the first and last MiB of two loop devices, of odd sizes and with sectors of 512 and 4,096 bytes. Each start refused, and wrote nothing.
+A node that was killed within about 10 ms of its first write to a blank device started again, 30 times of 30, and `replace-drive --erase` worked; no power cut was tried.

@@ -25,4 +25,5 @@ The VM waits for five seconds, and again if further connections of the reader th
 
 ## Attack
 
-None yet.
+On real processes, a tester stalled readers on 2 to 60 connections, with replies of 1 or 32 MiB, beside a writer over NBD, and on eight beside one over vhost-user-blk. No write waited for six seconds or failed, and a suspended `nbdcopy` alone on a snapshot went on afterwards.
+A reader that takes only 1 MiB every three seconds from each of eight connections counts as stalled too, and was hung up on.

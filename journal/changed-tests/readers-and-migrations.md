@@ -4,3 +4,12 @@
 | --- | --- | --- |
 | The simulator's check of errors, for `a_reader_at_the_source_does_not_become_the_writer_*` | It accepted `ReadOnly` only beside another writer of the same host, and so demanded [the bug](../bugs/reader-at-the-source-lets-a-second-vm-in.md). | It also accepts it at a migration's source that has no writer, while the destination has a claim, and nowhere else. |
 | That story, while it was written | The moved guest wrote the block that the reader had read. The simulator ranks a client's requests by the generation at its admission, so it took that later write for one that the read had passed over. | The moved guest reads that block, and writes the next. |
+
+## Review
+
+By a tester who did not write these changes, from reading. The simulator was not run.
+
+- **The check of errors was wrong, and is now a little weaker than it need be.** The refusal that the fix gives is right, and the old check failed it. But the new excuse goes by the system's own state alone: `has_other_writer` asks the model whether the writer still runs, and `has_writer_left` does not.
+  So a source that wrongly dropped its running guest's place, and made it read-only, would be excused. It should also require that the refused client was not the source's last writer, and that the destination's claim still protects the disk.
+- **The story was wrongly failed, and is as strict about the bug.** `History::begin_write` voids any write of a generation below the last reader's, although this one began after the read had ended. The story still requires `ReadOnly`, the old data at both hosts, and a write by the moved guest.
+  What it no longer does passed on real processes: after a restart of the source's gateway and the reader's read, the moved guest wrote that block and read it back, and the reader then got an error.
