@@ -26,4 +26,4 @@ One more read, when an orphan write is undone beside an excluded one.
 ## Attack
 
 A tester ran it on real processes: on clones, beside a coalesce and a flattening, with partial writes and zeroing, and with a sealed version that B had missed. No answer was wrong, nor in random runs with clones.
-Reading left one doubt: a coalesce might copy that version to B and prune it between the two reads. Ten runs that held the first read open did not show it, probably because a waiting read asks B again.
+Reading left one doubt: a coalesce might copy that version to B and prune it between the two reads. Eleven runs that held the first read open did not show it, probably because a waiting read asks B again.
