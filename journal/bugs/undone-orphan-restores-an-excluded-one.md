@@ -17,7 +17,7 @@ That alone could lose a write: A's and C's orphans may both hide a sealed versio
 
 ## Cost
 
-One more read, when an orphan write is undone beside an excluded one.
+One more read, when an orphan write is undone beside an excluded one. If a replica falls silent just then, that read waits until it is reported gone.
 
 ## Test
 
@@ -27,3 +27,5 @@ One more read, when an orphan write is undone beside an excluded one.
 
 A tester ran it on real processes: on clones, beside a coalesce and a flattening, with partial writes and zeroing, and with a sealed version that B had missed. No answer was wrong, nor in random runs with clones.
 Reading left one doubt: a coalesce might copy that version to B and prune it between the two reads. Eleven runs that held the first read open did not show it, probably because a waiting read asks B again.
+A story then did, and read stale data. So the second read now needs every replica, since the excluded one prunes nothing.
+Test: `undoing_an_orphan_write_restores_a_sealed_block_that_a_coalesce_prunes_between_the_two_reads`, with a mutant.

@@ -462,9 +462,9 @@ fn a_damaged_sealed_block_is_not_undone_because_an_excluded_orphan_write_hides_i
     assert_eq!(cluster.read(new, block), "sunday");
 }
 
-/// Leaves "tuesday" on the replica `lucky`, which is then excluded, and a corrupt "wednesday" on `first`. Returns what
-/// the next gateway reads once it can hear all three.
-fn read_beneath_two_orphans(cluster: &mut Cluster, old: Guest, block: Block) -> &'static str {
+/// Leaves "tuesday" on the replica `lucky`, which is then excluded, and a corrupt "wednesday" on `first`. Returns the
+/// next gateway's guest, which can hear all three.
+fn leave_two_orphans(cluster: &mut Cluster, old: Guest, block: Block) -> Guest {
     let [first, second, lucky] = cluster.replicas(block);
     let new = take_over_without(lucky, cluster, old, block);
     cluster.wait_until(|cluster| is_excluded(cluster, block));
@@ -484,8 +484,7 @@ fn read_beneath_two_orphans(cluster: &mut Cluster, old: Guest, block: Block) -> 
     cluster.start(lucky);
     cluster.run_for(minutes(1));
 
-    let guest = cluster.take_over(cluster.gateway(3), block);
-    cluster.read(guest, block)
+    cluster.take_over(cluster.gateway(3), block)
 }
 
 #[test]
@@ -493,7 +492,8 @@ fn undoing_an_orphan_write_does_not_restore_one_that_is_ruled_out() {
     let (mut cluster, old, block) = monday(Sim::new().gateways(3));
     cluster.settle();
 
-    assert_eq!(read_beneath_two_orphans(&mut cluster, old, block), "monday");
+    let guest = leave_two_orphans(&mut cluster, old, block);
+    assert_eq!(cluster.read(guest, block), "monday");
 }
 
 #[test]
@@ -506,7 +506,51 @@ fn undoing_an_orphan_write_restores_a_sealed_block_that_an_excluded_one_hides_to
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
 
-    assert_eq!(read_beneath_two_orphans(&mut cluster, old, block), "sunday");
+    let guest = leave_two_orphans(&mut cluster, old, block);
+    assert_eq!(cluster.read(guest, block), "sunday");
+}
+
+#[test]
+fn undoing_an_orphan_write_restores_a_sealed_block_that_a_coalesce_prunes_between_the_two_reads() {
+    let mut cluster = seven_nodes().gateways(3).start();
+    let block = cluster.create_disk_of("web-1", 16 * OBJECT_BYTES);
+    let old = cluster.open(cluster.gateway(1), block);
+    cluster.write(old, block, "monday");
+    let [first, behind, lucky] = cluster.replicas(block);
+    let is_apart = |&other: &Block| cluster.replicas(other).iter().all(|it| ![behind, lucky].contains(it));
+    let other = (1..).map(|object| block.plus(object * u64::from(OBJECT_BLOCKS))).find(is_apart).unwrap();
+    snapshot(&mut cluster, block);
+    cluster.intercept(Traffic::Resyncs, &[behind], &[first, lucky]);
+    cluster.write_to(&[first, lucky], old, block, "sunday");
+    cluster.write(old, other, "sunday");
+    let nodes = cluster.nodes();
+    let copies = cluster.intercept(Traffic::Writes, &nodes, &[first, behind, lucky]);
+    // The other object keeps the coalesce from ending.
+    cluster.intercept(Traffic::Writes, &nodes, &cluster.nodes_but(&[first, behind, lucky]));
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.has_intercepted(copies));
+    let guest = leave_two_orphans(&mut cluster, old, block);
+    assert_eq!(cluster.read(guest, block.plus(1)), "");
+
+    // The first read ends by asking `behind` again, for its data. That answer is held up.
+    let versions = cluster.intercept(Traffic::Io, &nodes, &[guest.gateway]);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(MOMENT / 10);
+    let request = cluster.intercept(Traffic::Io, &[guest.gateway], &[behind]);
+    cluster.release(versions);
+    cluster.run_for(MOMENT / 10);
+    let answers = cluster.intercept(Traffic::Io, &[behind], &[guest.gateway]);
+    cluster.release(request);
+    cluster.run_for(MOMENT / 10);
+    let late = cluster.intercept(Traffic::Io, &[guest.gateway], &[lucky]);
+    cluster.release(copies);
+    cluster.wait_for_copy(behind, block, "sunday");
+    cluster.run_for(MOMENT / 10);
+    cluster.release(answers);
+    cluster.run_for(MOMENT);
+    cluster.release(late);
+
+    assert_eq!(cluster.finish(read), Ok("sunday"));
 }
 
 #[test]
