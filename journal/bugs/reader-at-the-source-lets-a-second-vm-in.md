@@ -15,6 +15,12 @@ took it by opening another connection, or by reconnecting after a restart of the
 The source admits a new client only beside its writer's connection. While the destination's claim protects the disk, the writer has no successor, and the other clients of the claim only read.
 The state machine refuses a list that names a new writer then. After the hold, such a list ends the destination's claim and bars its host.
 
+## What remains
+
+A tester who attacked the fix found that an unnamed VM behind a proxy is refused at the source, if it must reconnect while the destination has a client. That was so before too, unless a reader was connected.
+The gateway sees a new connection from a new process of the proxy. It sees the same if the guest has moved, its old QEMU was killed, and a second VM starts there. To admit that one would be this bug again, so both are refused.
+`a_guest_without_a_name_returns_to_its_migration_s_source_although_its_proxy_was_restarted` is expected to fail.
+
 ## Cost
 
 While both sides have clients and the source's writer has no connection, a new reader at the source is refused too.

@@ -17,6 +17,8 @@ A node that has had its command gets it again only if its listed process answers
 A node that still runs gets the command again, because the first may have been cut short or have done nothing. If the first reboot is only queued, and the queue does not merge the two, the node can still go down during the next wave.
 The roll cannot see that queue. It could refuse to repeat any command, but every roll that is interrupted before a reboot begins would then need the operator. That was not tried.
 
+So does a node whose command failed, even if it is down: it may be down because its new program did not start, and the command is then the way back. A tester showed that this too can take two zones down, if the command queues a restart and then fails.
+
 ## Cost
 
 A resumed roll asks such nodes directly, also with `--no-reboot`. One that does not answer is waited for, until `--timeout`.

@@ -397,6 +397,20 @@ fn a_guest_keeps_its_disk_while_its_proxy_is_restarted() {
 }
 
 #[test]
+fn a_guest_without_a_name_returns_to_its_migration_s_source_although_its_proxy_was_restarted() {
+    let rig = two_hosts(LONG_HOLD);
+    let (_, proxy, _guest) = open_through_new_proxy(&rig, "first");
+    rig.run("disk migrate vm --to g2");
+    let _destination = rig.open_at("g2").unwrap();
+    drop(proxy);
+    until("the gateway has seen the close", || rig.vm().held);
+
+    let (is_let_in, ..) = open_through_new_proxy(&rig, "second");
+
+    expect_failure("was refused", || assert!(is_let_in, "the guest was refused"));
+}
+
+#[test]
 fn a_guest_whose_proxy_has_ended_is_replaced_by_a_program_on_its_host_once_the_hold_is_over() {
     let rig = two_hosts(SHORT_HOLD);
     let (_, proxy, _guest) = open_through_new_proxy(&rig, "first");

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_gateway::{ClientId, Ending};
 use paddock_membership::{ClientIdentity, Disk, View};
+use paddock_types::DiskId;
 
 use super::{Observation, World};
 use crate::host::{HostId, Input, ToGateway};
@@ -17,6 +18,8 @@ pub(crate) struct Connections {
     /// Clients that have given a connection up. If a gateway notices that only after they have reconnected, it must
     /// assume that they have lost one of several connections, and wait for them even after they close another.
     abandoners: BTreeSet<ClientIdentity>,
+    /// The client whose write to each disk was last acknowledged.
+    last_writers: BTreeMap<DiskId, ClientIdentity>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -102,8 +105,18 @@ impl World {
         })
     }
 
-    /// Whether this host is a migration's source that its writer has left, perhaps for the destination.
-    pub(super) fn has_writer_left(&self, host: HostId, disk: Option<&Disk>) -> bool {
+    pub(super) fn note_writer(&mut self, disk: DiskId, id: ClientId) {
+        let Connections { by_id, last_writers, .. } = &mut self.connections;
+        last_writers.extend(by_id.get(&id).map(|connection| (disk, connection.identity)));
+    }
+
+    /// Whether this host is a migration's source that its writer has left, perhaps for the destination. That must be
+    /// another client than this connection's.
+    pub(super) fn has_writer_left(&self, host: HostId, disk: Option<&Disk>, id: ClientId) -> bool {
+        let Connections { by_id, last_writers, .. } = &self.connections;
+        let is_other =
+            |disk: &&Disk| by_id.get(&id).is_some_and(|it| last_writers.get(&disk.id) != Some(&it.identity));
+        let disk = disk.filter(is_other);
         let ownership = disk.map(|disk| &disk.ownership).filter(|it| it.destination().is_some());
         let source = ownership.and_then(|it| it.owner());
         source.is_some_and(|it| it.host() == self.host(host).gateway() && it.writer.is_none())
