@@ -19,7 +19,7 @@ Readers without a name stay as they were, and [a known issue](clients-at-one-add
 
 ## Cost
 
-A named reader that is killed leaves a disk held for two minutes after its last other client, as a writer does. Its host is barred if another host then takes the disk. Beside a running VM, 79 such readers fill the claim.
+A named reader that is killed leaves a disk held for two minutes after its last other client, as a writer does. Its host is barred if another host then takes the disk, [other than by a migration](killed-readers-shut-others-out.md). Beside a running VM, 79 such readers fill the claim.
 After 160 such readers of one snapshot on one host, or more than 80 over several snapshots of one name, the host is barred from that name until `readmit`. Each further one bars it again, until `--force` forgets them.
 The list of a snapshot's clients may now replace some. Its encoding is the same.
 

@@ -512,6 +512,65 @@ fn a_disk_is_held_for_a_reader_that_has_named_itself_after_its_proxy_has_hung_up
 }
 
 #[test]
+fn the_hold_for_a_killed_reader_ends_although_its_gateway_has_restarted_since() {
+    let rig = two_hosts(SHORT_HOLD);
+    let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
+    guest.run("write -q -P 1 0 4k");
+    assert!(open_and_hang_up(&rig, "vm/killed"));
+    open_and_close(&rig, "vm/last");
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+    guest.run("write -q -P 2 0 4k");
+
+    drop(guest);
+
+    until("the hold is over", || !rig.vm().in_use);
+    rig.open_at("g2").unwrap().write(0, &[3]).unwrap();
+}
+
+#[test]
+fn a_killed_reader_does_not_keep_a_guest_from_migrating_back() {
+    let rig = two_hosts(LONG_HOLD);
+    let mut source = rig.open_at("g1").unwrap();
+    source.write(0, &[1]).unwrap();
+    assert!(open_and_hang_up(&rig, "vm/killed"));
+    rig.run("disk migrate vm --to g2");
+    let mut destination = rig.open_at("g2").unwrap();
+    drop(source);
+    until("the gateway has seen the close", || rig.vm().held);
+    destination.write(0, &[2]).unwrap();
+
+    rig.run("disk migrate vm --to g1");
+
+    assert!(!open_and_hang_up(&rig, "vm/killed"), "the reader got a disk that has changed");
+    rig.open_at("g1").unwrap().write(0, &[3]).unwrap();
+}
+
+#[test]
+fn the_readers_that_have_been_gone_longest_make_room_first() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm nightly");
+    let exports = |name, count| Vec::from_iter((0..count).map(|it| format!("vm@nightly/{name}-{it}")));
+    let all_are_let_in = |exports: &[String]| exports.iter().all(|export| open_and_hang_up(&rig, export));
+    let (idle, cut_off) = (exports("idle", 8), exports("cut-off", 8));
+    let open = |export: &String| {
+        let mut client = UnixStream::connect(rig.process("g1").socket).unwrap();
+        client.write_all(&raw::export_name(export)).unwrap();
+        raw::await_export(&mut client);
+        client
+    };
+    let _connections = Vec::from_iter(idle.iter().map(open));
+    assert!(all_are_let_in(&exports("killed", Claim::MAX_CLIENTS)) && all_are_let_in(&cut_off));
+    open_and_close(&rig, "vm@nightly/last");
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+
+    assert!(all_are_let_in(&exports("killed-later", 40)));
+
+    assert!(all_are_let_in(&idle) && all_are_let_in(&cut_off), "a running reader was barred");
+}
+
+#[test]
 fn readers_that_were_killed_make_room_for_new_ones_and_get_no_later_snapshot() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm nightly");

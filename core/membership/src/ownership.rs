@@ -103,6 +103,8 @@ pub struct Claim {
     pub serial: u64,
     /// The clients that are connected, and those that lost their connection and may come back. Never empty.
     pub clients: Box<[ClientIdentity]>,
+    /// How many of the clients, from the first, are [unreachable](Self::unreachable_clients).
+    pub unreachable: usize,
     /// The one client that may write: the first that opened the disk while no other could.
     pub writer: Option<ClientIdentity>,
     pub presence: Presence,
@@ -202,6 +204,8 @@ pub struct ClientList {
     pub serial: u64,
     /// An empty list releases the disk.
     pub clients: Box<[ClientIdentity]>,
+    /// As [`Claim::unreachable`].
+    pub unreachable: usize,
     pub writer: Option<ClientIdentity>,
     pub presence: Presence,
     /// Unreachable clients that a new client of the same host takes the disk from, after the hold has
@@ -245,6 +249,12 @@ impl Claim {
 
     pub fn host(&self) -> GatewayId {
         self.by.gateway
+    }
+
+    /// The clients whose last connection the network broke, in the order in which it did. The host's next gateway
+    /// process would otherwise take them for idle, and wait for them for good.
+    pub fn unreachable_clients(&self) -> impl Iterator<Item = &ClientIdentity> {
+        self.clients.iter().take(self.unreachable)
     }
 
     /// Whether the claim keeps other hosts from opening the disk, and operators from rolling it back or

@@ -80,6 +80,7 @@ fn no_host_lists_a_name_that_read_a_removed_snapshot_at_another() {
             replaces: status.version,
             serial: 1,
             clients: [ClientIdentity::Named(name)].into(),
+            unreachable: 0,
             writer: None,
             presence: Presence::Connected,
             replaced: Box::default(),

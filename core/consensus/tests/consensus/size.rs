@@ -54,6 +54,7 @@ fn attach_every_disk(cluster: &mut Cluster, host: usize) {
             replaces,
             serial: 1,
             clients,
+            unreachable: 0,
             writer: None,
             presence: paddock_membership::Presence::Connected,
             replaced: Box::default(),

@@ -38,8 +38,8 @@ pub(crate) struct Claimant {
     awaited: BTreeSet<ClientIdentity>,
     /// Clients whose process is known to have ended.
     exited: BTreeSet<ClientIdentity>,
-    /// The awaited clients whose last connection the network broke.
-    unreachable: BTreeSet<ClientIdentity>,
+    /// The awaited clients whose last connection the network broke, in the order in which it did.
+    unreachable: Vec<ClientIdentity>,
     /// The serial of the latest connection.
     serial: u64,
     /// The export, and its version, for which a list of clients was last proposed. That proposal may be
@@ -100,12 +100,10 @@ impl Claimant {
     /// This process has no connection to the disk yet, so every client that the state names is awaited.
     pub(crate) fn new(cx: &Context, name: String) -> Self {
         let mut awaited = BTreeSet::from_iter(barred_clients(cx, &name).iter().copied());
-        let mut unreachable = BTreeSet::new();
+        let mut unreachable = Vec::new();
         if let Some(claim) = cx.view.export_status(&name, cx.me.gateway).and_then(|status| status.claim) {
             awaited.extend(&claim.clients);
-            if claim.presence == Presence::Unreachable {
-                unreachable.extend(&claim.clients);
-            }
+            unreachable.extend(claim.unreachable_clients());
         }
         let (connections, exited, proposals) = Default::default();
         Self { name, connections, awaited, exited, unreachable, serial: 0, listed_under: None, proposals }
@@ -136,10 +134,9 @@ impl Claimant {
         for connection @ Connection { identity, .. } in self.connections.extract_if(.., |it| it.id == id) {
             if ending != Ending::Closed && !matches!(connection.state, ConnectionState::Opening(_)) {
                 self.awaited.extend(connection.clients());
+                self.unreachable.retain(|&client| client != identity);
                 if ending == Ending::Broken && !identity.is_process() {
-                    self.unreachable.insert(identity);
-                } else {
-                    self.unreachable.remove(&identity);
+                    self.unreachable.push(identity);
                 }
             }
         }
@@ -229,7 +226,9 @@ impl Claimant {
         self.awaited.retain(|client| !client.is_copy());
         self.exited.retain(|client| claimed.contains(client) || barred.contains(client));
         // Once its proxy has ended too, nothing can show whether that client still runs.
-        self.unreachable.insert(ClientIdentity::Proxied);
+        if !self.unreachable.contains(&ClientIdentity::Proxied) {
+            self.unreachable.push(ClientIdentity::Proxied);
+        }
         self.unreachable.retain(|client| self.awaited.contains(client));
         fenced
     }
@@ -272,19 +271,23 @@ impl Claimant {
         let has_connections = !clients.is_empty();
         let replaced =
             if snapshot.is_some() { self.readers_to_replace(&clients, claimed) } else { self.to_replace(cx) };
+        let mut unreachable = self.unreachable.clone();
+        unreachable.retain(|it| !clients.contains(it));
         clients.extend(
             claimed.iter().filter(|client| self.awaited.contains(client) && !replaced.contains(client)),
         );
+        unreachable.retain(|it| clients.contains(it));
         let presence = if has_connections {
             Presence::Connected
-        } else if clients.is_subset(&self.unreachable) {
+        } else if clients.len() == unreachable.len() {
             Presence::Unreachable
         } else {
             Presence::Awaited
         };
         let writer = self.writer(cx);
         let is_current = claim.is_none_or(|claim| {
-            let is_as_listed = (claim.presence, claim.writer) == (presence, writer);
+            let is_as_listed = (claim.presence, claim.writer) == (presence, writer)
+                && claim.unreachable_clients().eq(&unreachable);
             if has_connections {
                 is_as_listed && claim.by == cx.me && claim.serial >= self.serial
             } else {
@@ -294,16 +297,18 @@ impl Claimant {
             }
         });
         let is_settled = self.listed_under != Some((disk.id, snapshot, version));
-        if is_current && is_settled && clients.iter().eq(claimed) {
+        if is_current && is_settled && clients.iter().eq(BTreeSet::from_iter(claimed)) {
             return None;
         }
+        clients.retain(|client| !unreachable.contains(client));
         Some(ClientList {
             disk: disk.id,
             snapshot,
             by: cx.me,
             replaces: version,
             serial: self.serial,
-            clients: clients.into_iter().collect(),
+            unreachable: unreachable.len(),
+            clients: unreachable.into_iter().chain(clients).collect(),
             writer,
             presence,
             replaced: replaced.into(),
@@ -319,23 +324,23 @@ impl Claimant {
         if present.iter().all(|client| claim.clients.contains(client)) {
             return Vec::new();
         }
-        self.unreachable
-            .difference(&present)
-            .copied()
-            .filter(|client| claim.clients.contains(client))
-            .collect()
+        let absent = self.unreachable.iter().copied().filter(|client| !present.contains(client));
+        absent.filter(|client| claim.clients.contains(client)).collect()
     }
 
     /// The awaited readers of a snapshot for which its claim has no more room. A reader that has named itself and is
-    /// then killed is awaited for good, and no command takes a snapshot from it.
+    /// then killed is awaited for good, and no command takes a snapshot from it. Those that have been gone longest
+    /// go first, and those that may merely be idle last.
     fn readers_to_replace(
         &self,
         present: &BTreeSet<ClientIdentity>,
         claimed: &[ClientIdentity],
     ) -> Vec<ClientIdentity> {
-        let absent = || self.awaited.difference(present).copied().filter(|client| claimed.contains(client));
-        let excess = (present.len() + absent().count()).saturating_sub(Claim::MAX_CLIENTS);
-        absent().filter(|client| client.is_named()).take(excess).collect()
+        let mut absent =
+            Vec::from_iter(self.awaited.difference(present).copied().filter(|it| claimed.contains(it)));
+        let excess = (present.len() + absent.len()).saturating_sub(Claim::MAX_CLIENTS);
+        absent.sort_by_cached_key(|client| self.unreachable.iter().take_while(|&it| it != client).count());
+        absent.into_iter().filter(|client| client.is_named()).take(excess).collect()
     }
 
     fn status<'a>(&self, cx: &'a Context) -> Option<ExportStatus<'a>> {

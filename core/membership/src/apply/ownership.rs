@@ -55,6 +55,7 @@ impl Change<'_> {
             since: status.claim.map_or(self.state.position, |claim| claim.since),
             serial: list.serial,
             clients: list.clients.clone(),
+            unreachable: list.unreachable,
             writer: list.writer,
             presence: list.presence,
             hold: status.claim.map_or(Hold::Unneeded, |claim| claim.hold),
@@ -334,7 +335,10 @@ impl Change<'_> {
             return;
         }
         let name = self.disk_mut(id).name.clone();
-        let is_watched = matches!(claim.hold, Hold::Unneeded | Hold::Suspended);
+        // A client that has named itself is known again wherever it comes from, even if it is unreachable now.
+        let is_running = self.state.gateway(claim.host()).is_some_and(|gateway| gateway.live);
+        let is_watched = matches!(claim.hold, Hold::Unneeded | Hold::Suspended)
+            || (is_running && claim.clients.iter().all(|client| client.is_named()));
         self.add_to_bar(&name, claim.by, &claim.clients, scope == BarScope::Host || !is_watched);
     }
 

@@ -211,6 +211,7 @@ impl Cluster {
             replaces: disk.ownership_changed,
             serial: 1,
             clients: pids.iter().map(|&pid| ClientIdentity::Process { boot: 1, pid }).collect(),
+            unreachable: 0,
             writer: None,
             presence: Presence::Connected,
             replaced: Box::default(),
