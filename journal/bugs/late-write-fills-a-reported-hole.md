@@ -15,7 +15,10 @@ It counts as a read of its whole range.
 
 ## Cost
 
-A client that asks for block status on one connection, and writes that range on an older one, is hung up on and must reconnect. Another program's questions cost a guest nothing, since that program may only read, unless the two share an address or a proxy and give no names.
+A client that asks for block status on one connection, and writes that range on an older one, is hung up on and must reconnect. Another program's questions cost a guest nothing, if the gateway can tell the two apart.
+
+It cannot [at one address or behind one proxy, without names](clients-at-one-address-cannot-be-told-apart.md#why-there-is-no-fix), as a tester showed. `nbdinfo --map` from there looks like the guest on a new connection, so the guest is hung up on at its next write,
+as after a copy of the disk from there. It reconnects, or gets an error if it has no `reconnect-delay`.
 
 ## Test
 
