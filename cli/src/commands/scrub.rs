@@ -39,7 +39,7 @@ impl Args {
         while scrubs.iter().any(|scrub| scrub.running) {
             thread::sleep(POLL_INTERVAL);
             for (node, scrub) in nodes.iter().zip(&mut scrubs).filter(|(_, scrub)| scrub.running) {
-                *scrub = progress(&client, node)?;
+                update(&client, node, scrub)?;
             }
             waiting.set_message(format!("checked {}", size(bytes(&scrubs))));
         }
@@ -70,13 +70,13 @@ impl Args {
         settled.map_err(|problem| Problem { message: unfinished.into(), ..problem })?;
         for (node, scrub) in nodes.iter().zip(scrubs.iter_mut()).filter(|(_, scrub)| scrub.damaged_blocks > 0)
         {
-            *scrub = progress(client, node)?;
+            update(client, node, scrub)?;
             while scrub.repairing {
                 if began.elapsed() > self.timeout {
                     return Err(Problem::new(Kind::TimedOut, "timed_out", unfinished).next("paddock status"));
                 }
                 thread::sleep(POLL_INTERVAL);
-                *scrub = progress(client, node)?;
+                update(client, node, scrub)?;
             }
         }
         let is_full = scrubs.iter().any(|scrub| scrub.unrepaired_blocks == BlockId::MAX_LISTED as u64);
@@ -102,9 +102,9 @@ impl Args {
 }
 
 /// A process that was not asked for the scrub knows nothing of what its predecessor has read or found.
-fn progress(client: &Client, node: &Node) -> Outcome<Scrub> {
-    let scrub = client.scrub(node)?;
-    if !scrub.requested {
+fn update(client: &Client, node: &Node, scrub: &mut Scrub) -> Outcome {
+    let latest = client.scrub(node)?;
+    if !latest.requested {
         return Err(Problem::new(
             Kind::Failed,
             "scrub_interrupted",
@@ -113,5 +113,38 @@ fn progress(client: &Client, node: &Node) -> Outcome<Scrub> {
         .because("it has restarted meanwhile")
         .next("look at its log, since a failing drive ends the process; then scrub it again"));
     }
-    Ok(scrub)
+    *scrub = counted_from(scrub, latest);
+    Ok(())
+}
+
+/// Our scrub may have ended, and somebody else's begun, since we last asked.
+fn counted_from(ours: &Scrub, latest: Scrub) -> Scrub {
+    let between = latest.earlier_damaged_blocks.saturating_sub(ours.earlier_damaged_blocks);
+    Scrub {
+        damaged_blocks: ours.damaged_blocks.max(between + latest.damaged_blocks),
+        earlier_damaged_blocks: ours.earlier_damaged_blocks,
+        ..latest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damage_counts_although_another_scrub_has_begun_before_it_was_seen() {
+        let scrub = |earlier_damaged_blocks, damaged_blocks| Scrub {
+            node: "n1".into(),
+            requested: true,
+            running: true,
+            scrubbed_bytes: 0,
+            damaged_blocks,
+            earlier_damaged_blocks,
+            repairing: false,
+            unrepaired_blocks: 0,
+        };
+        let ours = counted_from(&scrub(5, 0), scrub(37, 0));
+        assert_eq!(ours.damaged_blocks, 32);
+        assert_eq!(counted_from(&ours, scrub(37, 1)).damaged_blocks, 33);
+    }
 }

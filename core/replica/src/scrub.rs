@@ -3,6 +3,7 @@
 //! A pass reads the whole store once. It begins where the previous pass stopped, and after a restart at a
 //! random slot. If every pass began at the first slot, a node that restarts often would never reach the last.
 
+use std::mem;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -38,16 +39,13 @@ pub struct ScrubProgress {
     pub running: bool,
     /// The data that the pass has read.
     pub scrubbed_bytes: u64,
-    /// An object whose stamps are lost counts as one.
+    /// An object whose stamps are lost counts as one. A running pass that is begun anew keeps this count, since it
+    /// will not find again what has been repaired.
     pub damaged_blocks: u64,
+    /// What the passes that operators had asked of this process before have found.
+    pub earlier_damaged_blocks: u64,
     /// Damaged blocks for which no good copy was found. `None` until their repairs have been tried.
     pub blocks_left: Option<u64>,
-}
-
-impl ScrubProgress {
-    fn begun() -> Self {
-        Self { requested: true, running: true, ..Self::default() }
-    }
 }
 
 impl Scrub {
@@ -67,7 +65,11 @@ impl Scrub {
     /// waiting.
     pub(crate) fn start(&mut self, now: Time) {
         self.remaining.clear();
-        self.progress = ScrubProgress::begun();
+        let progress = &mut self.progress;
+        if !progress.running {
+            progress.earlier_damaged_blocks += mem::take(&mut progress.damaged_blocks);
+        }
+        (progress.requested, progress.running, progress.scrubbed_bytes) = (true, true, 0);
         if self.due.is_some() {
             self.due = Some(now);
         }
@@ -110,7 +112,7 @@ impl Scrub {
 
     fn begin_pass(&mut self, cx: &mut Context<impl BlockStore>) {
         if self.progress.running {
-            self.progress = ScrubProgress::begun();
+            self.progress.scrubbed_bytes = 0;
         }
         cx.store.prepare_scrub();
         let last = *whole_slot(SlotId(u32::MAX)).end();

@@ -118,7 +118,11 @@ super::json! {
         /// Whether it is still reading.
         pub running: bool,
         pub scrubbed_bytes: u64,
+        /// A scrub that is started while another runs takes that one's count over.
         pub damaged_blocks: u64,
+        /// What the earlier scrubs of the node's process have found. If it grows, another has followed yours.
+        #[serde(default)]
+        pub earlier_damaged_blocks: u64,
         /// Whether damaged blocks are still being repaired or checked again.
         #[serde(default)]
         pub repairing: bool,

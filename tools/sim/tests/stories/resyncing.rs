@@ -129,6 +129,26 @@ fn the_result_of_an_operator_s_scrub_outlasts_the_passes_in_the_background() {
 }
 
 #[test]
+fn a_scrub_that_is_begun_anew_still_counts_the_damage_that_it_had_found() {
+    let (mut cluster, node, last) = slow_to_scrub();
+    cluster.scrub(node);
+    cluster.wait_until(|cluster| cluster.scrub_progress(node).damaged_blocks == 1);
+    assert!(cluster.scrub_progress(node).running);
+
+    cluster.scrub(node);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.wait_until(|cluster| !cluster.scrub_progress(node).running);
+
+    assert_eq!(cluster.copy_on(node, last), Some("monday"));
+    assert_eq!(cluster.scrub_progress(node).damaged_blocks, 1);
+
+    cluster.scrub(node);
+    cluster.wait_until(|cluster| cluster.scrub_progress(node).running);
+    let next = cluster.scrub_progress(node);
+    assert_eq!((next.earlier_damaged_blocks, next.damaged_blocks), (1, 0));
+}
+
+#[test]
 fn a_scrub_that_is_asked_for_again_and_again_still_reaches_the_last_block() {
     let (mut cluster, node, last) = slow_to_scrub();
     for _ in 0..20 {
