@@ -138,6 +138,8 @@ pub struct StoreReport {
     /// A slot whose backfill did not fit. Its move is to be called off, and no other is to be opened into this node
     /// for as long as it names one.
     pub oversized_slot: Option<SlotId>,
+    /// The node has read a damaged block that the cluster does not list yet, and that may not be repaired.
+    pub has_unlisted_damage: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,6 +32,8 @@ struct Recheck {
     is_final: bool,
     /// The last list was full, so objects that it does not name may have damage too.
     may_miss_objects: bool,
+    /// Taken over from [`Context::suspects_are_new`].
+    has_new_suspects: bool,
 }
 
 impl DamageTracker {
@@ -39,6 +41,13 @@ impl DamageTracker {
     pub(crate) fn blocks_left(&self, cx: &Context<impl BlockStore>) -> Option<usize> {
         let is_known = self.recheck.is_none() && (self.is_final || self.found.is_empty());
         (is_known && cx.suspects.is_empty()).then_some(self.found.len())
+    }
+
+    /// Whether a block was found damaged, and has been neither listed nor found sound since.
+    pub(crate) fn has_unlisted(&self, cx: &Context<impl BlockStore>) -> bool {
+        (cx.suspects_are_new && !cx.suspects.is_empty())
+            || self.recheck.as_ref().is_some_and(|recheck| recheck.has_new_suspects)
+            || self.found.iter().any(|(block, _)| !cx.view.damage_on(cx.me).contains(block))
     }
 
     pub(crate) fn deadline(&self) -> Time {
@@ -54,7 +63,13 @@ impl DamageTracker {
             let mut objects = mem::take(&mut cx.suspects);
             objects.extend(self.found.iter().map(|(block, _)| block).chain(listed).map(|block| block.object));
             let may_miss_objects = self.found.len().max(listed.len()) == BlockId::MAX_LISTED;
-            let recheck = Recheck { objects, found: Vec::new(), is_final: !is_repairing, may_miss_objects };
+            let recheck = Recheck {
+                objects,
+                found: Vec::new(),
+                is_final: !is_repairing,
+                may_miss_objects,
+                has_new_suspects: mem::take(&mut cx.suspects_are_new),
+            };
             (self.recheck, self.due) = (Some(recheck), None);
             self.check_next_object(cx);
         }

@@ -15,6 +15,7 @@ pub use preview::Preview;
 use serde::{Deserialize, Serialize};
 pub use stopping::{reason_not_to_stop, relied_on_without};
 
+use crate::report::store_of;
 use crate::space::SpaceEstimate;
 use crate::words::count;
 use crate::{MemberState, Rates, ReceivedReport, Reports, State};
@@ -132,6 +133,9 @@ impl Health {
         // A gateway can forge damage, so it counts no longer than a gateway's word does.
         if waited < state.settings().grace {
             findings.behind += state.slots_to_repair().len();
+            let present = state.members().filter(|(_, member)| member.state.is_present());
+            let stores = present.filter_map(|(node, _)| store_of(reports, node));
+            findings.behind += stores.filter(|store| store.has_unlisted_damage).count();
         }
         // No wait cures a lost block. Its slot does not count as degraded, so that nodes can still be rebooted.
         health.has_lost_blocks = state.lost_blocks().next().is_some();

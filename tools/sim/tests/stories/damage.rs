@@ -195,6 +195,29 @@ fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_and_repairs_the_ot
 }
 
 #[test]
+fn no_wait_succeeds_between_a_failed_read_and_the_listing_of_its_block() {
+    let (mut cluster, guest, block) =
+        monday(Sim::new().nodes(3).tune(|tunings| tunings.replica.resend_interval = Duration::from_secs(10)));
+    let [node, ..] = cluster.replicas(block);
+    cluster.settle();
+    cluster.run_for(cluster.lease());
+    corrupt_everywhere(&mut cluster, block);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+
+    // A wait counts only the heartbeats that were sent after it began.
+    cluster.run_for(cluster.lease());
+    while lost_blocks(&cluster).is_empty() {
+        assert!(!cluster.health(node).is_settled(Duration::ZERO));
+        cluster.run_for(Duration::from_millis(10));
+    }
+
+    cluster.run_for(cluster.lease());
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.health(node).slots.degraded, 0, "a guest that tries again would hold up a roll");
+}
+
+#[test]
 fn a_lost_block_is_named_again_when_a_replica_that_was_out_returns() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(3).grace(minutes(1)));
     corrupt_everywhere(&mut cluster, block);
