@@ -5,6 +5,8 @@
 A VM had moved and had not written yet, and its old QEMU had ended. A backup still read the disk at the source. A second VM that started there was let in as the writer.
 The moved guest then read that VM's data, with no error. Found by a tester of clients, on real processes.
 
+The fresh seed 400071144 at e61fb9a5 found it too. There the second VM had been waiting to open the disk since before the migration.
+
 ## Cause
 
 A new client could join any connection at the source, also one that only reads, and then took the writer's empty place. A client that was in the source's claim already
@@ -27,7 +29,7 @@ While both sides have clients and the source's writer has no connection, a new r
 
 ## Test
 
-*stories* `a_reader_at_the_source_*` and `a_guest_that_starts_beside_a_reader_after_the_destination_s_hold_bars_the_destination`; *membership* `a_source_gets_no_new_writer_*`.
+*stories* `a_reader_at_the_source_*`, `a_guest_that_waits_at_the_source_*` and `a_guest_that_starts_beside_a_reader_after_the_destination_s_hold_bars_the_destination`; *membership* `a_source_gets_no_new_writer_*`.
 
 ## Attack
 

@@ -570,6 +570,25 @@ fn a_reader_at_the_source_does_not_become_the_writer_by_reconnecting() {
     }
 }
 
+/// The second guest came before the migration began, and waits because the first may be a mere inspection.
+#[test]
+fn a_guest_that_waits_at_the_source_does_not_become_the_writer_when_the_first_moves() {
+    let (mut cluster, earlier, block) = monday(Sim::new());
+    cluster.close(earlier);
+    cluster.run_for(minutes(1));
+    let source = cluster.open(earlier.gateway, block);
+    let waiting = cluster.begin_open(source.gateway, block);
+    cluster.wait_until(|it| it.disk(block).ownership.owner().is_some_and(|claim| claim.clients.len() == 2));
+    let moved = open_at_destination(&mut cluster, block);
+    cluster.close(source);
+
+    let second = cluster.finish_open(waiting).unwrap();
+    let write = cluster.begin_write(second, block, "tuesday");
+    assert_eq!(cluster.finish(write), Err(IoError::ReadOnly));
+    assert_eq!(cluster.read(moved, block), "monday");
+    cluster.write(moved, block.plus(1), "wednesday");
+}
+
 #[test]
 fn a_guest_that_starts_beside_a_reader_after_the_destination_s_hold_bars_the_destination() {
     let (mut cluster, reader, moved, block) = moved_away_from_a_reader();
