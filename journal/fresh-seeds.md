@@ -346,3 +346,12 @@ None of 5,300 seeds from 220,000,000 on failed: 3,000 ordinary ones, 800 of `lat
 
 A second developer replayed it at e61fb9a5, and agrees. From 84.1 s to 89.8 s n3 fetched about 30 KB a second, at a steady pace. At 90.1 s it acknowledged the leader's latest entries.
 The check is at fault, and not the system: it waits ten leases whatever the bounds, and does not look again after the tenth.
+
+## At e61fb9a5 and 91714674
+
+| Commit | Seed | Failure | Cause | Outcome |
+| --- | --- | --- | --- | --- |
+| e61fb9a5 | 400071144 | A guest read a later guest's write. | A second VM had been waiting to open the disk since before a migration. It became the source's writer when the first had moved. | A bug, which [d40f066b had fixed](bugs/reader-at-the-source-lets-a-second-vm-in.md) meanwhile. With only that fix to the system, the seed takes the same course, the second VM is not made the writer, and the run passes. It is a story now. |
+| e61fb9a5 | 400030114 | I/O waited for a hung node. | n3 was excluded and had an orphan write over a sealed block, and n2 hung. | [A known bug](bugs/read-beneath-an-orphan-needs-both-others.md), which is still open. |
+| e61fb9a5 | 400074219 (`late-rollbacks`) | A write had not ended after the faults. | A stream had queued some 3,800 blocks. They went in slices of one, each with a reservation, at a steady 64 ms a block. The check gave up after 161 s, at the last request. | Slow, and not stuck. [The check was wrong](changed-tests/simulator.md#after-the-seeds-at-e61fb9a5-and-91714674). With it mended, the seed passes at that commit. |
+| 91714674 | 410024132 (`late-rollbacks`) | A read waited for a hung replica. | After an accepted loss, the full n1 and n5 were [rebuilt without the data](counting-space.md#an-accepted-loss-and-no-room-to-rebuild). n3 had the only copy, and hung at the moment at which their file systems were freed. | No system could have answered. The check was wrong, as above. With it mended, they fetch the data, and the repeated trial passes at that commit. |

@@ -115,3 +115,12 @@ No limit, timing, workload or seed changed. Nobody has reviewed this yet.
 | Check | Why it was wrong | What is as strict now |
 | --- | --- | --- |
 | The operator's last resorts (549, 635, 863, 890 and 1126 of `second-losses`) | A slot [waits for a node that is `Out`](../bugs/last-good-copy-is-given-up.md) while both other replicas have lost a block. The node was destroyed, and the operator never removed it, as the manual says to. | The operator removes it, but only if it is gone for good, and both other drives really have the same bad block in one of its slots. Any other wait still fails the run. |
+
+## After the seeds at e61fb9a5 and 91714674
+
+No workload or seed changed, nor any usual timeout. Nobody has reviewed this yet.
+
+| Check | Why it was wrong | What is as strict now |
+| --- | --- | --- |
+| The wait for the fault phase's requests, before every disk is read through (400074219 of `late-rollbacks`) | It allowed time for pages and moves under the seed's bounds, but none for a guest's slices. | It is extended as the trial beside a hung replica is, by the same code: only to the time that the bounds need for the requests that were pending, and only while the oldest of every disk sends a new piece in each lease. |
+| The trial beside a hung replica (410024132 of `late-rollbacks`) | It demanded a read of data that was on no other drive, after an accepted loss in a full cluster. | Every waiting request must be a read of such a block, as the drives show, in a slot with an accepted loss. The replica then answers again, the others must fetch the data, and the whole trial is made again. A second stall fails the run. |

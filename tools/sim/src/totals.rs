@@ -60,7 +60,8 @@ pub enum Work {
     EpochsBesideSlowLinks,
     /// Runs in which the trial beside a paused node was made again: a second node left.
     TrialsRepeated,
-    /// Runs in which the trial beside a hung replica was made again: the voters needed `force-quorum`.
+    /// Runs in which the trial beside a hung replica was made again: the voters needed `force-quorum`, or that
+    /// replica had the only data of a block.
     HungTrialsRepeated,
     /// Waits of the healing phase that went on for longer than usual, because the seed's bounds made the work slow.
     DeadlinesExtended,

@@ -59,6 +59,10 @@ impl World {
         self.given_up.contains(&(node, slot))
     }
 
+    pub(crate) fn had_accepted_loss(&self, slot: SlotId) -> bool {
+        self.accepted_before.contains_key(&slot)
+    }
+
     /// Whether the write began before a loss was accepted in its slot, which may have left it a single copy.
     pub(crate) fn precedes_accepted_loss(&self, slot: SlotId, tag: u64) -> bool {
         self.accepted_before.get(&slot).is_some_and(|&next_tag| tag < next_tag)
