@@ -115,6 +115,7 @@ No limit, timing, workload or seed changed. Nobody has reviewed this yet.
 | Check | Why it was wrong | What is as strict now |
 | --- | --- | --- |
 | The operator's last resorts (549, 635, 863, 890 and 1126 of `second-losses`) | A slot [waits for a node that is `Out`](../bugs/last-good-copy-is-given-up.md) while both other replicas have lost a block. The node was destroyed, and the operator never removed it, as the manual says to. | The operator removes it, but only if it is gone for good, and both other drives really have the same bad block in one of its slots. Any other wait still fails the run. |
+| The same, with [the wider wait](../bugs/out-node-beside-a-stale-replica.md) | A slot now also waits if one drive has the newest version damaged, and the other an older one. | The operator removes the dead node if neither other drive has a good copy of the newest version that they hold. Two bad copies are one such case. This was changed with the fix, before any seed failed. |
 
 ## After the seeds at e61fb9a5 and 91714674
 

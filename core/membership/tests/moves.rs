@@ -42,6 +42,26 @@ fn a_node_away_past_grace_is_replaced_and_nothing_else_moves() {
 }
 
 #[test]
+fn status_says_that_a_move_may_wait_for_a_node_that_is_out_while_another_copy_is_damaged() {
+    let mut cluster = Cluster::new(9, 3).with_disks(1);
+    let (disk, index) = (cluster.disk("d1"), ObjectIndex(0));
+    let block = BlockId { object: ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, block: 0 };
+    let [out, damaged, _] = cluster.state.slot(block.object.slot).unwrap().old_replicas();
+    let name = cluster.state.member(out).unwrap().name.clone();
+    let advice = |cluster: &Cluster| {
+        cluster.health().exceptions.into_iter().find(|it| it.code == Code::NodesOut).unwrap().next
+    };
+    cluster.fills = false;
+    cluster.stop(&name);
+    cluster.run_for(seconds(600));
+    assert_eq!(advice(&cluster), Code::NodesOut.next_step());
+
+    cluster.order(Event::Damaged { node: damaged, blocks: vec![(block, Stamp::default())] }).unwrap();
+
+    assert!(advice(&cluster).starts_with(&format!("start {name}: ")), "{}", advice(&cluster));
+}
+
+#[test]
 fn a_join_storm_is_one_quick_rebalance_in_few_epochs() {
     let mut cluster = Cluster::new(9, 3).with_disks(400);
     for i in 10..=15 {

@@ -260,6 +260,20 @@ impl ExceptionList<'_> {
         self.nodes(Code::NodesOut, "out, and not yet replaced", |node, member| {
             member.state == MemberState::Out && state.slot_count(node) > 0
         });
+        let awaited = state.members().filter(|&(node, member)| {
+            member.state == MemberState::Out
+                && member.intent != Intent::Remove
+                && (state.backs_damaged_copies(node) || state.damage_in_slots_of(node).next().is_some())
+        });
+        let awaited = Vec::from_iter(awaited.map(|(node, _)| state.name_of(node)));
+        if !awaited.is_empty() {
+            let next = format!(
+                "start {}: moves wait for a node that may have the last good copy of a damaged block; \
+                 if it is gone for good, paddock node remove NODE --force",
+                list(&awaited)
+            );
+            self.advise(Code::NodesOut, &next);
+        }
         self.nodes(Code::NodesFlapping, "rejoining again and again without catching up", |_, member| {
             member.is_flapping() && member.state != MemberState::Out
         });

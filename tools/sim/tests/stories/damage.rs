@@ -346,6 +346,24 @@ fn the_last_good_copy_outlasts_its_node_s_grace() {
 }
 
 #[test]
+fn the_last_good_copy_outlasts_its_node_s_grace_beside_a_replica_that_missed_the_write() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    cluster.settle();
+    let [sound, rotten, stale] = cluster.replicas(block);
+    cluster.stop(stale, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    corrupt(&mut cluster, &[rotten], block, |cluster| cluster.stop(sound, Ending::Goodbye));
+    cluster.start(stale);
+    cluster.wait_until(|cluster| cluster.member(sound).state == MemberState::Out);
+    cluster.run_for(minutes(2));
+
+    cluster.start(sound);
+    cluster.settle();
+
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("tuesday"));
+}
+
+#[test]
 fn a_move_that_waits_for_the_last_good_copy_ends_once_its_node_is_removed() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
     let sound = leave_last_good_copy_on_a_stopped_node(&mut cluster, block);
