@@ -40,7 +40,7 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 - A reader that has named itself and is killed [is waited for](bugs/named-reader-gets-another-snapshot.md#cost), as a writer is.
 - A claim [records which of its clients are unreachable](bugs/killed-readers-shut-others-out.md#cost), which changes the event log and control messages.
 - A map of a disk from the address of a VM that gives no name [makes that VM reconnect](bugs/late-write-fills-a-reported-hole.md#cost).
-- [More programs count as proxies](bugs/proxies-that-were-not-recognised.md#cost), so that their disks are held when they are killed.
+- [More programs count as proxies](bugs/proxies-that-were-not-recognised.md#cost), so that their disks are held when they are killed. So do [those under inetd](bugs/inetd-proxies-were-not-recognised.md).
 
 ## Readers and migrations
 

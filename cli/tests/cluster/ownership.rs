@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::{Shutdown, TcpStream};
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri};
 use paddock_membership::Claim;
+use rustix::net::{RecvFlags, recv};
 use rustix::process::Signal;
 
 use crate::isolation::in_own_process;
@@ -292,6 +293,28 @@ fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
         guest.run("read -q -P 1 0 4k");
         guest.quit();
         until("the disk is free", || rig.vm().attached_to.is_none());
+    });
+}
+
+#[test]
+fn a_guest_keeps_its_disk_when_a_proxy_that_dialed_before_it_accepted_closes_the_connection() {
+    in_own_process(|| {
+        let rig = two_hosts(LONG_HOLD);
+        rig.run("disk snapshot vm before");
+        let gateway = UnixStream::connect(rig.process("g1").socket).unwrap();
+        recv(&gateway, &mut [0], RecvFlags::PEEK).expect("the gateway greets its client");
+        let listener = UnixListener::bind(rig.dir().join("proxy")).unwrap();
+        let mut guest = UnixStream::connect(rig.dir().join("proxy")).unwrap();
+        let (accepted, _) = listener.accept().unwrap();
+        forward(&accepted, &gateway);
+        forward(&gateway, &accepted);
+        guest.write_all(&raw::export_name("vm")).unwrap();
+        raw::try_await_export(&mut guest).unwrap();
+
+        gateway.shutdown(Shutdown::Both).unwrap();
+
+        until("the gateway has seen the close", || rig.vm().held || !rig.vm().in_use);
+        rig.assert_protected();
     });
 }
 

@@ -12,8 +12,8 @@ use std::{fs, io};
 
 use crate::tcp_sockets;
 
-/// Whoever started a process has chosen what its standard streams are.
-const STANDARD_STREAMS: [&str; 3] = ["0", "1", "2"];
+/// Whoever started a process has chosen where its output goes. Its input counts, since inetd puts a client there.
+const OUTPUT_STREAMS: [&str; 2] = ["1", "2"];
 /// A process with this many sockets is looked at only once in [`MAX_AGE`], or opening thousands of disks would take
 /// quadratic time. A smaller one may be a relay that has had no client until now.
 const MANY_SOCKETS: usize = 64;
@@ -51,7 +51,7 @@ fn sockets_of(process: &Path) -> io::Result<Sockets> {
     let mut sockets = Sockets::new();
     for entry in fs::read_dir(process.join("fd"))? {
         let entry = entry?;
-        if STANDARD_STREAMS.iter().any(|&stream| entry.file_name() == stream) {
+        if OUTPUT_STREAMS.iter().any(|&stream| entry.file_name() == stream) {
             continue;
         }
         let target = match fs::read_link(entry.path()) {
@@ -179,6 +179,25 @@ mod tests {
         drop(listener);
         assert_eq!(is_accepted(&[], dialed.try_clone().unwrap()), Some(false));
         assert_eq!(is_accepted(&[], accepted), Some(true));
+    }
+
+    #[test]
+    fn a_relay_is_recognised_although_its_connection_is_its_standard_input() {
+        let _alone = SOCKETS.lock();
+        let folder = tempfile::tempdir().unwrap();
+        let listener = UnixListener::bind(folder.path().join("proxy")).unwrap();
+        let _dialed = UnixStream::connect(folder.path().join("proxy")).unwrap();
+        let (accepted, unnamed) = (listener.accept().unwrap().0, UnixStream::pair().unwrap());
+        for (input, is_relay) in [(accepted, true), (unnamed.0, false)] {
+            let mut command = Command::new("sh");
+            command.args(["-c", "echo; exec sleep 600"]).stdin(OwnedFd::from(input));
+            let mut holder = command.stdout(Stdio::piped()).spawn().unwrap();
+            holder.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+            let answer = RelayDetector::default().has_accepted(holder.id());
+            holder.kill().unwrap();
+            holder.wait().unwrap();
+            assert_eq!(answer, Some(is_relay));
+        }
     }
 
     #[test]

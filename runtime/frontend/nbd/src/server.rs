@@ -160,9 +160,8 @@ impl Server {
 
     fn accept(&mut self) {
         for _ in 0..MAX_ACCEPTS_PER_TURN {
-            let Self { unix, tcp, tls, programs, relays, .. } = &mut *self;
-            let by_path =
-                unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?, programs, relays)?, None)));
+            let Self { unix, tcp, tls, .. } = &mut *self;
+            let by_path = unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?)?, None)));
             let by_tcp = tcp.as_ref().map(|listener| Ok((Socket::tcp(listener.accept()?.0)?, tls.clone())));
             let mut has_accepted = false;
             for accepted in [by_path, by_tcp].into_iter().flatten() {
@@ -219,6 +218,9 @@ impl Server {
                 if let Some(mut negotiation) = self.remove(token)
                     && negotiation.socket.deregister(self.poll.registry()).is_ok()
                 {
+                    // Until now a proxy may have had no client.
+                    let socket = &mut negotiation.socket;
+                    socket.kind = self.programs.classify(socket.identity, &mut self.relays);
                     self.pool.open(name, Box::new(negotiation));
                 }
             }

@@ -15,9 +15,6 @@ use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
 
-use crate::Programs;
-use crate::relays::RelayDetector;
-
 /// With the default size, the reply to a large read would take many wake-ups to send. The kernel may cap this.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
 /// TCP keepalive finds a client's host that has vanished, which would otherwise keep its disks attached for good.
@@ -57,15 +54,9 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub(crate) fn unix(
-        stream: UnixStream,
-        programs: &Programs,
-        relays: &mut RelayDetector,
-    ) -> io::Result<Self> {
+    pub(crate) fn unix(stream: UnixStream) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
-        let mut socket = Self::new(identity::of_unix_peer(&stream), Box::new(stream));
-        socket.kind = programs.classify(socket.identity, relays);
-        Ok(socket)
+        Ok(Self::new(identity::of_unix_peer(&stream), Box::new(stream)))
     }
 
     pub(crate) fn tcp(stream: TcpStream) -> io::Result<Self> {

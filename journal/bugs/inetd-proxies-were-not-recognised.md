@@ -1,0 +1,26 @@
+# A proxy under inetd, or one that dials first, was not recognised
+
+## How it showed
+
+A QEMU without a name ran behind `socat STDIO` in inetd's style, or behind a `socat` that dialed the gateway before it listened. The proxy was killed, and another host wrote the disk at once.
+The VM then read that host's data with no error, and wrote. Found by a tester who attacked [an earlier fix](proxies-that-were-not-recognised.md).
+
+## Cause
+
+The gateway skipped a process's standard streams. And it looked at the process as it connected, when a proxy need not have a client yet.
+
+## Fix
+
+Standard input counts like any other descriptor. The gateway looks when the client names its disk.
+
+## Cost
+
+A program whose standard input is an accepted socket counts as a proxy, at [the same cost](proxies-that-were-not-recognised.md#cost) as the others.
+
+## Test
+
+*frontend-nbd* `a_relay_is_recognised_although_its_connection_is_its_standard_input`, and `a_guest_keeps_its_disk_when_a_proxy_that_dialed_before_it_accepted_closes_the_connection`.
+
+## Attack
+
+Not yet.
