@@ -49,6 +49,10 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 - A disk [cannot grow](bugs/guest-brings-a-size-that-its-destination-lacks.md#cost) while both sides of its migration have it open.
 - A disk whose name has over 20 bytes [has a new serial number](bugs/long-names-share-a-serial-number.md#cost) over vhost-user-blk.
 
+## Resyncs
+
+A query that is lost is [repeated one round trip later](bugs/overtaken-page-is-asked-for-again.md).
+
 ## Known damage
 
 A slot with a block that is damaged on two replicas [waits for the third](bugs/last-good-copy-is-given-up.md), even once that is `Out`, until the operator removes it.

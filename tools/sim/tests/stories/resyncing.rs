@@ -296,6 +296,31 @@ fn a_catch_up_over_a_slow_link_stores_nearly_all_that_the_link_carries() {
     }
 }
 
+/// A source answers a summary from memory, while its drive still reads the page that was asked for just before.
+#[test]
+fn a_page_on_a_slow_link_is_not_asked_for_again_because_a_summary_has_overtaken_it() {
+    const BYTES_PER_SECOND: u64 = 128 << 10;
+    let sim = Sim::new().nodes(3).drive_delay(Duration::from_millis(20)).tune(|it| {
+        (it.replica.anti_entropy_step, it.replica.anti_entropy_rest) = (Duration::from_millis(500), MOMENT);
+        (it.replica.max_steps_per_session, it.replica.late_after) = (1, Duration::from_millis(100));
+        it.replica.resend_interval = Duration::from_secs(1);
+    });
+    let mut cluster = sim.auditing_one_write_in(1000).start();
+    cluster.create_disk_of("idle", 16 * OBJECT_BYTES);
+    let block = cluster.create_disk_of("web-1", OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let [slow, ..] = cluster.replicas(block);
+    cluster.stop(slow, Ending::Goodbye);
+    let write = cluster.begin_long_write(guest, block, OBJECT_BLOCKS.into(), "monday");
+    cluster.finish(write).unwrap();
+    cluster.limit_resyncs_to(slow, BYTES_PER_SECOND);
+    cluster.start(slow);
+
+    let at_full_rate = Duration::from_secs(OBJECT_BYTES / BYTES_PER_SECOND);
+    let has_caught_up = |cluster: &Cluster| cluster.member(slow).state == MemberState::Up;
+    assert!(cluster.comes_within(at_full_rate * 5 / 4, has_caught_up));
+}
+
 /// As [`miss_writes_behind_a_slow_link`], and the replica then starts while slots move one at a time.
 fn catch_up_beside_a_rebalance(bytes_per_second: u64) -> (Cluster, HostId, Duration) {
     let sim = Sim::new().nodes(7).tune(|it| it.consensus.balancer.max_moves = 1);
