@@ -355,3 +355,8 @@ The check is at fault, and not the system: it waits ten leases whatever the boun
 | e61fb9a5 | 400030114 | I/O waited for a hung node. | n3 was excluded and had an orphan write over a sealed block, and n2 hung. | [A known bug](bugs/read-beneath-an-orphan-needs-both-others.md), which is still open. |
 | e61fb9a5 | 400074219 (`late-rollbacks`) | A write had not ended after the faults. | A stream had queued some 3,800 blocks. They went in slices of one, each with a reservation, at a steady 64 ms a block. The check gave up after 161 s, at the last request. | Slow, and not stuck. [The check was wrong](changed-tests/simulator.md#after-the-seeds-at-e61fb9a5-and-91714674). With it mended, the seed passes at that commit. |
 | 91714674 | 410024132 (`late-rollbacks`) | A read waited for a hung replica. | After an accepted loss, the full n1 and n5 were [rebuilt without the data](counting-space.md#an-accepted-loss-and-no-room-to-rebuild). n3 had the only copy, and hung at the moment at which their file systems were freed. | No system could have answered. The check was wrong, as above. With it mended, they fetch the data, and the repeated trial passes at that commit. |
+| e61fb9a5 | 400059831 (`slow-resyncs`) | A slow link carried over three times what was missed. | [Summaries overtook a page, which was then asked for again](bugs/overtaken-page-is-asked-for-again.md). | A bug, now fixed. The check is right. |
+| 91714674 | 410000588, 410002475, 410047359 and over 70 more | A slot did not reach its target, a disk never became clean, or a dead node stayed a replica. | A node was destroyed, and the other copies of a block were damaged. The slot [waited for that node](bugs/last-good-copy-is-given-up.md), even after `accept-loss`, and the simulated operator never removed it. | `accept-loss` now ends the wait, and [the operator was mended](changed-tests/simulator.md#after-a-slot-began-to-wait-for-its-last-good-copy). 35 were replayed: each has a destroyed node and damage, and passes now. Only five traces were read. |
+
+1,800 seeds from 430,000,000 on ran with the fixes of 400059831 and of [the wait beside a stale replica](bugs/out-node-beside-a-stale-replica.md): 600 ordinary ones, 400 of `second-losses`, and 200 each of
+`every-fault`, `absent-orphans`, `slow-resyncs` and `late-rollbacks`. None failed, and 199 were checked only in part.
