@@ -8,3 +8,9 @@ That bug has since been fixed. The story has its first staging again, with the c
 
 Checked by a tester who did not write 06f03fdb, by reading. The first story has exactly its former steps and assertions. The second is stricter: it must now pass, and also covers the loss of power that the first has given up.
 The stores' conformance test only gains the new field, and asserts both of its values. The mutant that was edited removes the same condition as before.
+
+## A slot that is assigned anew
+
+| Test | Why it changed | What is as strict now |
+| --- | --- | --- |
+| *membership* `no_history_breaks_a_rule_and_every_one_heals` | It allowed a new assignment only after a backfill or an accepted loss. [A superseded drive](../bugs/drive-that-is-put-back-spreads-an-orphan.md) now gets one too, so that it empties the slot. | That is allowed only for a replica that stays, is untrusted and has a superseded drive, and only if both others were trusted or were rebuilt in that entry. Seeds and histories are unchanged. |

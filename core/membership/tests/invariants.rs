@@ -212,8 +212,17 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
                     && (moving.backfilled || events().any(said))
             });
             let kept = old.replicas.contains(&AssignedReplica { node, assignment });
+            // A superseded drive is given its slot anew, so that it empties it, once both others are trusted.
+            let is_whole = |other| {
+                let rebuilds = |event: &Event| matches!(event, Event::Rebuilt { node, slots, .. } if *node == other && slots.contains(&id));
+                before.trusts(other, id) || events().any(rebuilds)
+            };
+            let is_emptied = old.is_old_replica(node)
+                && !after.trusts(node, id)
+                && after.member(node).is_some_and(|it| it.continuity.superseded_drive.is_some())
+                && new.old_replicas().into_iter().all(|other| other == node || is_whole(other));
             assert!(
-                kept || backfilled || (accepts_loss && !after.trusts(node, id)),
+                kept || backfilled || is_emptied || (accepts_loss && !after.trusts(node, id)),
                 "{node} has no data of slot {id}"
             );
 
