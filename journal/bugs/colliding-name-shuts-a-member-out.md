@@ -13,13 +13,15 @@ A new node proposes to supersede the earlier hosts of its id before it joins, an
 
 No token admits such a name, a node that has one speaks for no member, and its revocation is not recorded under the member's id.
 
+That left one order of events: a name is revoked, and only then a node with the same id first joins, with an older credential. Its join is now refused.
+
 ## Cost
 
-None. One order of events is left: a name is revoked, and only then a node with the same id first joins, with an older credential. A new credential cures that. Among 600 names, any collision has a chance of 1 in 24,000.
+Such a node needs another name, or a new credential. Among 600 names, any collision has a chance of 1 in 24,000.
 
 ## Test
 
-`a_name_that_has_a_member_s_id_does_not_shut_that_member_out`
+`a_name_that_has_a_member_s_id_does_not_shut_that_member_out` and `a_node_does_not_join_under_another_name_s_revocation`
 
 ## Attack
 

@@ -17,11 +17,12 @@ An admin's name that has been used needs a token that names it.
 ## Cost
 
 Eight bytes of state for each token and credential, and so a new encoding of the state. A token whose making a forced quorum has given up can be withdrawn only with `--all`.
-The serial is not checked for a node, whose next credential revokes the earlier ones anyway, nor for a gateway that has only had credentials from `credential issue`.
+The serial is not checked for a node, whose next credential revokes the earlier ones anyway.
+A gateway whose credential is from `credential issue` was at first not checked either. Its first connection now adds an entry to the log.
 
 ## Test
 
-`a_withdrawal_or_revocation_with_a_mistyped_serial_says_that_it_has_shut_nobody_out` and `only_a_token_that_names_an_admin_admits_another_host_under_that_name`
+`a_withdrawal_or_revocation_with_a_mistyped_serial_says_that_it_has_shut_nobody_out`, `a_mistyped_serial_is_refused_for_a_gateway_whose_credential_was_issued_by_hand` and `only_a_token_that_names_an_admin_admits_another_host_under_that_name`
 
 ## Attack
 

@@ -86,6 +86,13 @@ impl State {
         self.credentials.node_revocations.through.get(&node).is_some_and(|&through| serial <= through)
     }
 
+    /// Another name that hashes to the same id, and is revoked through this serial.
+    pub(crate) fn revoked_with_id_of(&self, name: &str, serial: u64) -> Option<&str> {
+        let covering = self.revoked().filter(|&(_, through)| serial <= through);
+        let mut names = covering.filter_map(|(subject, _)| subject.strip_prefix(NODE_PREFIX));
+        names.find(|&other| other != name && NodeId::of(other) == NodeId::of(name))
+    }
+
     /// The first position after this state's at which one of the entries may revoke a node. They may be rivals for
     /// the same positions: no mix of them revokes a node any earlier.
     pub fn first_possible_revocation<'a>(

@@ -418,6 +418,19 @@ fn a_gateway_holds_up_wait_for_no_more_than_two_leases_by_silence_and_only_by_na
 }
 
 #[test]
+fn a_node_does_not_join_under_another_name_s_revocation() {
+    let mut cluster = Cluster::new(3, 3);
+    assert_eq!(id("host2056"), id("host104913"));
+    cluster.command(Command::Revoke { subject: "node/host104913".into(), through: 10 }).unwrap();
+
+    let arrival = Arrival { serial: 10, ..cluster.arrival("host2056", "z1") };
+    let refusal = Refusal::NameCollides { name: "host2056".into(), other: "host104913".into() };
+    assert_eq!(cluster.arrive(arrival.clone()), Err(refusal));
+
+    cluster.arrive(Arrival { serial: 11, ..arrival }).unwrap();
+}
+
+#[test]
 fn listed_damage_holds_a_wait_up_for_the_grace_period_and_a_lost_block_is_never_settled() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, index, grace) = (cluster.disk("d1"), ObjectIndex(0), cluster.state.settings().grace);

@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
-use paddock_credentials::Identity;
+use paddock_credentials::{Identity, Role};
 use paddock_event_loop::caller_of;
 use paddock_membership::{Command, Event, ProposalId, Provenance};
 use paddock_net::enrolment::{Enrolling, Request};
@@ -43,11 +43,17 @@ impl NodeDispatcher {
     }
 
     /// Tells the log of a serial above all that it knows, which a revocation might otherwise miss. Only a credential
-    /// that was made from the authority's file can have one.
+    /// that was made from the authority's file can have one. It is told of every serial of a gateway, so that it can
+    /// refuse to revoke a mistyped one.
     fn introduce(&self, identity: &Identity) {
         let (plane, serial) = (&self.shared.plane, identity.serial.0);
-        let Some(view) = plane.views.latest().filter(|view| view.highest_serial() < serial) else { return };
-        let id = ProposalId(self.introductions.hash_one(serial).into());
+        let Some(view) = plane.views.latest() else { return };
+        let is_new_gateway =
+            identity.role == Role::Gateway && !view.has_had_serial(&identity.subject(), serial);
+        if serial <= view.highest_serial() && !is_new_gateway {
+            return;
+        }
+        let id = ProposalId(self.introductions.hash_one((identity.subject(), serial)).into());
         let caller = Some(caller_of(identity));
         let provenance = Provenance { seen: view.position(), era: None, caller };
         drop(plane.submit(id, Event::Command(Command::Introduce, provenance)));

@@ -266,6 +266,23 @@ fn a_withdrawal_or_revocation_with_a_mistyped_serial_says_that_it_has_shut_nobod
 }
 
 #[test]
+fn a_mistyped_serial_is_refused_for_a_gateway_whose_credential_was_issued_by_hand() {
+    let mut site = Site::with_nodes(1);
+    site.run_with(&site.run("token create --role gateway"), &join_gateway("g1"));
+    site.run("credential issue gateway g1 issued.pem --authority n1/authority.pem");
+    let serial = Credential::load(&site.path("issued.pem")).unwrap().identity().serial.0;
+    // The log now knows a higher serial.
+    site.run("token create");
+    fs::rename(site.path("issued.pem"), site.path("g1/gateway.pem")).unwrap();
+    site.start("gateway", "g1");
+    until("g1 runs", || site.run("gateway list --json").matches(r#""running": true"#).count() == 2);
+
+    let revoke = "credential revoke gateway g1 --yes --through";
+    assert!(site.refusal("", &format!("{revoke} {}", serial - 1)).contains("that serial"));
+    site.run(&format!("{revoke} {serial}"));
+}
+
+#[test]
 fn only_a_token_that_names_an_admin_admits_another_host_under_that_name() {
     let site = Site::with_nodes(1);
     site.add_admin("alice");
