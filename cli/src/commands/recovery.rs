@@ -1,9 +1,9 @@
 //! `paddock recovery`: the settings and the progress of bulk moves. Other commands show that progress too.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use paddock_admin_client::Client;
+use paddock_admin_client::{Client, LOST_BLOCKS_PATIENCE};
 use paddock_admin_types::{
     Exception, Intent, Kind, Node, NodeState, Preview, Problem, Settings, SettingsChange, Status,
 };
@@ -102,7 +102,7 @@ pub(super) fn amount(preview: &Preview) -> String {
 }
 
 /// Shows a progress bar until every slot is at its target, with three whole copies. It fails once that has become
-/// impossible without an operator.
+/// impossible without an operator, and at the end if a block has no good copy.
 pub(super) fn follow(client: &Client) -> Outcome<Status> {
     follow_until(client, |_| Ok(true))
 }
@@ -117,7 +117,7 @@ pub(super) fn follow_node(client: &Client, name: &str, goal: Goal) -> Outcome<St
 }
 
 fn follow_until(client: &Client, is_reached: impl Fn(&[Node]) -> Outcome<bool>) -> Outcome<Status> {
-    let bar = progress_bar(0);
+    let (bar, mut finished_at) = (progress_bar(0), None);
     loop {
         let status = client.wait_for(Duration::MAX, |_| true, |_| {})?;
         let nodes = client.nodes()?;
@@ -126,7 +126,14 @@ fn follow_until(client: &Client, is_reached: impl Fn(&[Node]) -> Outcome<bool>) 
         }
         let is_finished = |node: &Node| !node.rebuilding && (node.state != NodeState::Out || node.slots == 0);
         if is_reached(&nodes)? && status.slots.moving == 0 && nodes.iter().all(is_finished) {
-            return Ok(status);
+            let Some(lost) = status.exceptions.iter().find(|it| it.code == Code::BlocksLost.name()) else {
+                return Ok(status);
+            };
+            if finished_at.get_or_insert_with(Instant::now).elapsed() > LOST_BLOCKS_PATIENCE {
+                let problem =
+                    Problem::new(Kind::Failed, "blocks_lost", "the copying has ended, but blocks are lost");
+                return Err(problem.because(&lost.message).next(&lost.next));
+            }
         }
         let total = bar.length().unwrap_or_default().max(status.bytes_to_move);
         bar.set_length(total);

@@ -45,7 +45,7 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A block that has just been overwritten or repaired stays listed for a few seconds.
-const LOST_BLOCKS_PATIENCE: Duration = Duration::from_secs(10);
+pub const LOST_BLOCKS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A client of one cluster. It may be shared between threads.
 #[derive(Clone)]

@@ -268,6 +268,26 @@ fn wait_fails_while_a_block_has_no_good_copy_and_nodes_can_still_be_rebooted() {
 }
 
 #[test]
+fn a_change_to_a_node_that_is_waited_for_fails_if_a_block_has_no_good_copy() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let data = rig.write_noise("probe");
+    rig.settle();
+    for node in rig.nodes() {
+        rig.damage(&node, &[&data[..4096]]);
+    }
+    rig.attempt("scrub");
+    until("status names the block", || rig.run("status").contains("BLOCKS_LOST"));
+
+    let change = rig.attempt("node weight n1 200 --wait");
+    assert_eq!(change.status.code(), Some(1), "{change:?}");
+    assert!(String::from_utf8_lossy(&change.stderr).contains("probe at byte 0"), "{change:?}");
+
+    rig.client("probe").write(0, &NEW).unwrap();
+    until("status is rid of it", || !rig.run("status").contains("BLOCKS_LOST"));
+    rig.run("recovery watch");
+}
+
+#[test]
 fn a_stopped_node_that_may_have_the_last_good_copy_is_given_up_only_by_force() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     let data = rig.write_noise("probe");
