@@ -18,6 +18,8 @@ Being a destination is not enough, or the old VM could come in by its successor'
 
 The error names the host whose bar it is, and `gateway readmit HOST --force` lifts that.
 
+A client without a name still counts as new at another gateway, which is part of [the known issue](clients-at-one-address-cannot-be-told-apart.md#why-there-is-no-fix).
+
 ## Cost
 
 A name that is used again after its VM was replaced needs `readmit --force`, at any host. So does a VM that fails over or migrates away from a dead gateway, and later fails over again: its name is still in the first bar.

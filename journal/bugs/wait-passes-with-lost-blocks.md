@@ -15,6 +15,7 @@ The health did not look at the lists of damaged blocks. And a node's list is dro
 - A slot with a listed block that a running replica may repair counts as degraded, so `wait` and `roll` wait for the repair. A gateway can forge such damage, so that ends when the wait has lasted for the grace period.
 - A cluster with a lost block is never settled, and its health is `degraded`. When all else has settled, and ten seconds have passed, `wait` fails with `blocks_lost` and names the block.
   The slot does not count as degraded, so `roll` and `maintenance begin` go on.
+- The `--wait` of a change to a node, and `recovery watch`, fail likewise once the copying has ended. They did not at first.
 - A node that rejoins checks the blocks that the other replicas list.
 
 ## Cost
@@ -22,12 +23,25 @@ The health did not look at the lists of damaged blocks. And a node's list is dro
 A script that goes on only after `wait` stops while a block is lost, unless it accepts `blocks_lost`. A hostile host can cause that by writing a block of its own disk as damaged, which nothing can tell
 from a loss that a coalesce has carried along. `wait` then ends and names that disk, and succeeds again once the block is overwritten or the disk removed.
 
-The `--wait` of a change to a node waits only for its copying, as before.
+## What remains
+
+A hostile host can so make every wait fail, until its disk is removed or the block overwritten. It can also make `replace-drive` and `node remove` [need `--force`](last-good-copy-is-given-up.md).
+
+A coalesce or flattening is run by the disk's gateway, which copies a lost block as a damaged stamp. Once the old layer is gone, that and a forgery leave the same bytes on every drive. We looked for a safe fix:
+
+| Option | Why not |
+| --- | --- |
+| Leave out damage that a gateway has written. | A real loss would vanish from status, and `wait` succeed, as soon as a snapshot is removed. |
+| Take damaged stamps only during a transfer. | The host still forges them whenever one of its disks has one, or keeps one open. |
+| Have the replica check that it has the same damage in the old layer. | A replica that has missed the block must take the stamp too, or older data would show. It would have to ask the others before each such write, which is a new protocol. |
+
+No wait hangs: it ends after ten seconds and names the disk. `roll` and `maintenance begin` go on.
 
 ## Test
 
 `wait_fails_while_a_block_has_no_good_copy_and_nodes_can_still_be_rebooted`, `listed_damage_holds_a_wait_up_for_the_grace_period_and_a_lost_block_is_never_settled`,
-`a_lost_block_is_named_again_when_a_replica_that_was_out_returns`
+`a_lost_block_is_named_again_when_a_replica_that_was_out_returns`, `a_change_to_a_node_that_is_waited_for_fails_if_a_block_has_no_good_copy`.
+`damage_that_a_gateway_forges_on_every_replica_fails_no_wait` and `damage_that_a_gateway_forges_does_not_make_the_replacement_of_a_drive_need_force` are expected to fail.
 
 ## Attack
 

@@ -131,6 +131,8 @@ mod tests {
     use std::process::{self, Command, Stdio};
     use std::sync::Mutex;
 
+    use paddock_known_issue::expect_failure;
+
     use super::*;
 
     /// One test looks at this process's own sockets, so no other may have any meanwhile.
@@ -198,6 +200,17 @@ mod tests {
             holder.wait().unwrap();
             assert_eq!(answer, Some(is_relay));
         }
+    }
+
+    #[test]
+    fn a_relay_is_recognised_although_its_closed_listener_had_a_port_that_the_kernel_dials_from() {
+        let _alone = SOCKETS.lock();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let _dialed = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (accepted, _) = listener.accept().unwrap();
+        drop(listener);
+        let is_recognised = is_accepted(&[], accepted).unwrap();
+        expect_failure("is missed", || assert!(is_recognised, "the relay is missed"));
     }
 
     #[test]

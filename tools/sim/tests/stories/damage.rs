@@ -157,6 +157,42 @@ fn stays_listed_among_forgeries(
 }
 
 #[test]
+fn damage_that_a_gateway_forges_on_every_replica_fails_no_wait() {
+    let (mut cluster, hostile, own) = monday(Sim::new().nodes(3));
+    let replicas = cluster.replicas(own);
+    forge_damage(&mut cluster, hostile, own, &replicas);
+
+    let waited = cluster.state().settings().grace;
+    let is_settled = cluster.health_after_waiting(replicas[0], waited).is_settled(waited);
+    expect_failure("the wait fails", || assert!(is_settled, "the wait fails"));
+
+    cluster.command(Command::RemoveDisk { disk: own.disk, force: true });
+    cluster.wait_until(|cluster| lost_blocks(cluster).is_empty());
+    assert!(cluster.health_after_waiting(replicas[0], waited).is_settled(waited));
+}
+
+#[test]
+fn damage_that_a_gateway_forges_does_not_make_the_replacement_of_a_drive_need_force() {
+    let (mut cluster, hostile, own) = monday(Sim::new().nodes(3));
+    let [spared, forged @ ..] = cluster.replicas(own);
+    cluster.stop(spared, Ending::Goodbye);
+    forge_damage(&mut cluster, hostile, own, &forged);
+
+    let needs_force = cluster.state().backs_damaged_copies(cluster.id(spared));
+    expect_failure("needs force", || assert!(!needs_force, "it needs force"));
+}
+
+fn forge_damage(cluster: &mut Cluster, hostile: Guest, block: Block, nodes: &[HostId]) {
+    let mut forgery = cluster.forgery(block, "");
+    forgery.version.content = Content::Damaged;
+    for &node in nodes {
+        assert!(cluster.forge(hostile.gateway, node, forgery).is_done());
+        cluster.scrub(node);
+    }
+    cluster.wait_until(|cluster| lost_blocks(cluster) == [("web-1", 0)]);
+}
+
+#[test]
 fn a_coalesce_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
     let (mut cluster, guest, block) = monday(Sim::new().grace(minutes(1)));
     take_snapshot(&mut cluster, block);

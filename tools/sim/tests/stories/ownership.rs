@@ -543,6 +543,20 @@ fn a_second_program_at_a_guest_s_address_does_not_write_its_disk() {
     });
 }
 
+/// The next guest could come from that address too.
+#[test]
+fn a_replaced_guest_without_a_name_stays_out_although_its_proxy_leads_it_to_another_gateway() {
+    let (mut cluster, old, block) = monday_over_tcp();
+    cluster.stop(old.gateway, Ending::Kill);
+    order(&mut cluster, Command::TakeOver { disk: block.disk });
+    let successor = cluster.open(cluster.nodes()[0], block);
+    cluster.write(successor, block, "tuesday");
+    cluster.close(successor);
+
+    let is_let_in = cluster.open_from(1, cluster.gateway(2), "web-1").is_ok();
+    expect_failure("the replaced guest was let in", || assert!(!is_let_in, "the replaced guest was let in"));
+}
+
 /// Of a proxy that it does not recognise, the gateway sees just what it sees of a VM that is killed, and of the next.
 #[test]
 fn a_replaced_guest_stays_out_although_a_proxy_that_its_gateway_cannot_recognise_was_restarted() {
