@@ -357,7 +357,8 @@ The check is at fault, and not the system: it waits ten leases whatever the boun
 | 91714674 | 410024132 (`late-rollbacks`) | A read waited for a hung replica. | After an accepted loss, the full n1 and n5 were [rebuilt without the data](counting-space.md#an-accepted-loss-and-no-room-to-rebuild). n3 had the only copy, and hung at the moment at which their file systems were freed. | No system could have answered. The check was wrong, as above. With it mended, they fetch the data, and the repeated trial passes at that commit. |
 | e61fb9a5 | 400059831 (`slow-resyncs`) | A slow link carried over three times what was missed. | [Summaries overtook a page, which was then asked for again](bugs/overtaken-page-is-asked-for-again.md). | A bug, now fixed. The check is right. |
 | 91714674 | 410000588, 410002475, 410047359 and over 70 more | A slot did not reach its target, a disk never became clean, or a dead node stayed a replica. | A node was destroyed, and the other copies of a block were damaged. The slot [waited for that node](bugs/last-good-copy-is-given-up.md), even after `accept-loss`, and the simulated operator never removed it. | `accept-loss` now ends the wait, and [the operator was mended](changed-tests/simulator.md#after-a-slot-began-to-wait-for-its-last-good-copy). 35 were replayed: each has a destroyed node and damage, and passes now. Only five traces were read. |
-| 91714674 | 410038887 (`busy-operator`) | Two states at one position | n1 and n3 committed entry 63. Then n3's log went back unnoticed, and all lost power. While n1 was down, the operator forced n2 and n3, which began a new era without that entry. | A [stated limit](../docs/promises.md#7-a-bad-drive-tells-no-lies): a quorum forced with an old voter's drive. The busy operator takes that command to be always safe. The check is unchanged, so the seed still fails. |
+| 91714674 | 410044622 and 410064678 (`second-losses`), 410059377 (`founding`) | A dead node was never verified, or a node never finished leaving. | The same wait. In each, a backfill asked both other replicas again and again for a block that they showed as damaged. | With only the two changes to that wait, they keep their faults and end well: 410064678 once the operator removes the node, the others after `accept-loss`. 91 of the 94 seeds that failed at that commit then pass, some checked in part. The other three have their own rows. |
+| 91714674 | 410038887 (`busy-operator`) | Two states at one position | n1 and n3 committed entry 63. Then n3's log went back unnoticed, and all lost power. While n1 was down, the operator forced n2 and n3, each cut off from the other. They elected n3 in a new era without that entry, although n1 had just returned. | A [stated limit](../docs/promises.md#7-a-bad-drive-tells-no-lies): a quorum forced with an old voter's drive. The busy operator takes that command to be always safe. The check is unchanged, so the seed still fails. |
 | 91714674 | 410054432 (`second-losses`) | An `EIO` that no fault explains | A block had no good copy, and was overwritten. All three drives then went back to before that write, so the damage showed again. | The error is right. The check excuses no damage beneath a later write, even one that every drive has lost. It is unchanged. |
 
 1,800 seeds from 430,000,000 on ran with the fixes of 400059831 and of [the wait beside a stale replica](bugs/out-node-beside-a-stale-replica.md): 600 ordinary ones, 400 of `second-losses`, and 200 each of
