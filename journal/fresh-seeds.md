@@ -363,3 +363,9 @@ The check is at fault, and not the system: it waits ten leases whatever the boun
 
 1,800 seeds from 430,000,000 on ran with the fixes of 400059831 and of [the wait beside a stale replica](bugs/out-node-beside-a-stale-replica.md): 600 ordinary ones, 400 of `second-losses`, and 200 each of
 `every-fault`, `absent-orphans`, `slow-resyncs` and `late-rollbacks`. None failed, and 199 were checked only in part.
+
+## At 75304a6d
+
+| Seed | Failure | Cause | Outcome |
+| --- | --- | --- | --- |
+| 440015702 | Two reads waited for a hung replica. | As in 410024132, a full cluster was rebuilt without the data after an accepted loss, and n6 had the only copies. These were beneath snapshots. | No system could have answered. [The check was wrong](changed-tests/simulator.md#after-the-seeds-at-e61fb9a5-and-91714674). With it mended, the seed takes the same course, the others fetch the data, and the repeated trial passes. |

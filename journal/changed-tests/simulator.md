@@ -125,3 +125,4 @@ No workload or seed changed, nor any usual timeout. Nobody has reviewed this yet
 | --- | --- | --- |
 | The wait for the fault phase's requests, before every disk is read through (400074219 of `late-rollbacks`) | It allowed time for pages and moves under the seed's bounds, but none for a guest's slices. | It is extended as the trial beside a hung replica is, by the same code: only to the time that the bounds need for the requests that were pending, and only while the oldest of every disk sends a new piece in each lease. |
 | The trial beside a hung replica (410024132 of `late-rollbacks`) | It demanded a read of data that was on no other drive, after an accepted loss in a full cluster. | Every waiting request must be a read of such a block, as the drives show, in a slot with an accepted loss. The replica then answers again, the others must fetch the data, and the whole trial is made again. A second stall fails the run. |
+| The same trial (440015702 at 75304a6d) | It looked for that block only in the disk's top layer, and missed one beneath a snapshot. | It looks in the highest layer in which any replica's drive has the block, so a copy that a later write hides excuses nothing. The rest is as above. |
