@@ -25,3 +25,4 @@ None.
 
 With the real program, but without systemd, a tester joined a gateway in a node's folder. The node's socket was refused, and another was accepted.
 At 6634b685 it missed the same socket behind a symbolic link or `..`. It now resolves both folders.
+At 75304a6d the real program refused both.

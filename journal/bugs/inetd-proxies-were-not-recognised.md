@@ -23,4 +23,6 @@ A program whose standard input is an accepted socket counts as a proxy, at [the 
 
 ## Attack
 
-Not yet.
+On real processes at 75304a6d, a tester killed `socat` under inetd and `socat` that had dialed first, on TCP and on Unix sockets, and each disk was held.
+With an accepted socket as their input, `nbdcopy`, `nbdinfo`, `qemu-img` and `fio` still released their disks.
+A `socat` under inetd that got its input through a pipe was not recognised, since the connection was only its output, and the tester reported that.

@@ -32,4 +32,6 @@ A live reader whose proxy stays away while about 80 more are killed is still bar
 
 ## Attack
 
-Not yet.
+On real processes at 75304a6d, a tester's scripts for the three cases passed.
+Then 120 QEMUs, half of them named, lost their proxy and then their disk, by a migration, a cancel, a removal or a roll-back, while their gateway ran, was paused or was killed: none got back in, and a new guest could use the host wherever all had names.
+In three random runs of named clients beside migrations and faults of gateways, no writer found its disk changed.

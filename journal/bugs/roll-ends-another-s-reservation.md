@@ -27,3 +27,4 @@ A new encoding of the state, and a new field of a node in the admin API. If a ro
 On real processes at 6634b685, a roll whose own reservation had run out was refused by somebody else's, and left it alone.
 But one that was interrupted while it still asked for its reservation later took over another's, ended it, and went on with the other zones. That is mended.
 The tester's script times its Ctrl-C by the progress file, and so can no longer stage this. The second test above writes the file that such a roll left.
+At 75304a6d another tester interrupted 36 real rolls around their first reservation, and none took over or ended another's. Those that had not yet noted their own were refused until it was ended by hand.

@@ -28,3 +28,4 @@ Correcting a roll's command reboots its finished nodes again. The JSON output ha
 
 On real processes at 6634b685, a roll with `--restart` or with another command reached every node.
 But after a roll that had failed in its first wave, a later one with the same command skipped that wave's nodes, named none of them, and counted them as rebooted. That is mended.
+On real processes at 75304a6d, that roll named the two nodes as skipped, and did not count them.

@@ -22,4 +22,5 @@ A running pass that is begun anew keeps its count of damage. One that has ended 
 
 ## Attack
 
-Not yet.
+On real processes at 75304a6d, a scrub reported all 32 damaged blocks when one or six others overlapped it, and when two followed it while its command was suspended.
+If the node also restarted before those two, the suspended command said that it had found no damage, although the blocks had needed repair. The tester reported that.

@@ -23,4 +23,6 @@ Heartbeats have one more field. Status shows a degraded slot for a second or two
 
 ## Attack
 
-Not yet.
+On six real nodes at 75304a6d, `wait` failed just after an `EIO` from a disk, a snapshot, a clone or a partial write, and a guest that kept trying did not hold up a roll.
+But if one replica restarted before the block was listed, status showed only `WRITES_MISSED`, and `wait` succeeded after the grace period; if all three did, it succeeded at once.
+The next read brought `BLOCKS_LOST`, and the tester reported that.
