@@ -43,4 +43,5 @@ To keep both, a store would have to lower single stamps after hearing both other
 
 ## Attack
 
-Not yet.
+A tester put such a drive back on real processes: with 63 lost blocks, under a removed snapshot, beside an absent, `Out` or emptied replica, and with a kill at each of its first writes. No orphan spread, except with full lists. The third case was only read.
+But at 75304a6d the last good copy was deleted in two ways: when the drive failed a single read of it, which the fix had newly made fatal, and when one of the others was still stale rather than damaged.

@@ -29,3 +29,5 @@ A tester ran it on real processes: on clones, beside a coalesce and a flattening
 Reading left one doubt: a coalesce might copy that version to B and prune it between the two reads. Eleven runs that held the first read open did not show it, probably because a waiting read asks B again.
 A story then did, and read stale data. So the second read now needs every replica, since the excluded one prunes nothing.
 Test: `undoing_an_orphan_write_restores_a_sealed_block_that_a_coalesce_prunes_between_the_two_reads`, with a mutant.
+
+Another tester read that change, and reran the held read twice and three of the other cases on real processes. No answer was wrong, and none hung. Those runs had passed before too, so only the story shows the race.

@@ -110,19 +110,27 @@ Checked by a tester who did not write 34be9991, by reading: no seed or mutant wa
 
 ## After a slot began to wait for its last good copy
 
-No limit, timing, workload or seed changed. Nobody has reviewed this yet.
+No limit, timing, workload or seed changed.
 
 | Check | Why it was wrong | What is as strict now |
 | --- | --- | --- |
 | The operator's last resorts (549, 635, 863, 890 and 1126 of `second-losses`) | A slot [waits for a node that is `Out`](../bugs/last-good-copy-is-given-up.md) while both other replicas have lost a block. The node was destroyed, and the operator never removed it, as the manual says to. | The operator removes it, but only if it is gone for good, and both other drives really have the same bad block in one of its slots. Any other wait still fails the run. |
 | The same, with [the wider wait](../bugs/out-node-beside-a-stale-replica.md) | A slot now also waits if one drive has the newest version damaged, and the other an older one. | The operator removes the dead node if neither other drive has a good copy of the newest version that they hold. Two bad copies are one such case. This was changed with the fix, before any seed failed. |
 
+Checked by a tester who wrote neither change, by reading: no seed was run. The operator was wrong, since the manual calls for that removal. The condition comes from the drives, and the node's own drive is destroyed, so no check of data is weakened.
+The check of liveness is a little weaker than the table says. The operator removes the whole node as soon as one slot has such a block, so a wrong wait for it in another slot would end too.
+
 ## After the seeds at e61fb9a5 and 91714674
 
-No workload or seed changed, nor any usual timeout. Nobody has reviewed this yet.
+No workload or seed changed, nor any usual timeout.
 
 | Check | Why it was wrong | What is as strict now |
 | --- | --- | --- |
 | The wait for the fault phase's requests, before every disk is read through (400074219 of `late-rollbacks`) | It allowed time for pages and moves under the seed's bounds, but none for a guest's slices. | It is extended as the trial beside a hung replica is, by the same code: only to the time that the bounds need for the requests that were pending, and only while the oldest of every disk sends a new piece in each lease. |
 | The trial beside a hung replica (410024132 of `late-rollbacks`) | It demanded a read of data that was on no other drive, after an accepted loss in a full cluster. | Every waiting request must be a read of such a block, as the drives show, in a slot with an accepted loss. The replica then answers again, the others must fetch the data, and the whole trial is made again. A second stall fails the run. |
 | The same trial (440015702 at 75304a6d) | It looked for that block only in the disk's top layer, and missed one beneath a snapshot. | It looks in the highest layer in which any replica's drive has the block, so a copy that a later write hides excuses nothing. The rest is as above. |
+
+Checked by a tester who did not write 5f1874e5, by reading: no seed was run. Both checks were wrong, and both replacements are as strict.
+
+- **The wait.** It failed steady progress that the seed's own bounds had slowed. The new deadline is fixed before the wait begins, and a disk that stands still for a lease, or cannot be opened, still fails the run.
+- **The hung replica.** No system can read data that only a hung drive has. The excuse rests on the drives and on the simulator's own record of accepted losses. It covers no write, and the whole trial must then pass without it.
