@@ -134,3 +134,4 @@ Checked by a tester who did not write 5f1874e5, by reading: no seed was run. Bot
 
 - **The wait.** It failed steady progress that the seed's own bounds had slowed. The new deadline is fixed before the wait begins, and a disk that stands still for a lease, or cannot be opened, still fails the run.
 - **The hung replica.** No system can read data that only a hung drive has. The excuse rests on the drives and on the simulator's own record of accepted losses. It covers no write, and the whole trial must then pass without it.
+  The same holds beneath a snapshot (d61bbf53), which was read too. That change goes by the order of the layers and not by stamps, which may differ under a reopened layer, but the second trial still has no excuse.
