@@ -10,7 +10,7 @@ The command replaced any file.
 
 ## Fix
 
-It replaces only a credential of the same name and cluster.
+It replaces only a credential of the same role, name and cluster.
 
 ## Cost
 
@@ -25,3 +25,4 @@ A damaged credential must be removed before it is issued again in the same place
 With the real program, a tester issued a credential over the authority's file, a symbolic and a hard link to it, another subject's credential and a configuration. Each was refused.
 At 6634b685 it still overwrote another cluster's credential of the same name, such as its first admin's. That is mended.
 At 75304a6d the real program refused that, but overwrote a credential of the same name and another role, after which its node did not start. The tester reported that.
+A second tester found that it replaced a credential of another role with the same name, which is mended too.

@@ -9,3 +9,4 @@ None of these failed. Each [passed although its mutant had broken the code](../m
 | `closing_the_last_client_releases_a_disk_and_bars_nobody` | It runs a second time, with clients whose processes go on. |
 | `two_connections_to_a_disk_on_a_host_with_several_workers_see_each_others_writes` | A fourth connection writes at the end. |
 | `a_reverted_node_that_is_killed_before_it_finds_out_is_not_trusted`, `a_discard_over_a_snapshot_waits_for_space_when_the_overflow_area_is_used_up`, `voters_that_miss_a_node_in_turn_do_not_report_it_gone_while_its_lease_runs` | Each one's body has moved into a function that it shares with a new story. Its own run is the same. |
+| `right_although_a_drive_comes_back_with_an_orphan_write_that_an_earlier_rollback_had_hidden` | The voters also lose their notes of what they had heard. Those now outlast a kill, and gave the later drive away. |

@@ -272,12 +272,13 @@ fn known_serials(context: &Context, authority: &Authority, subject: &str) -> Opt
 
 /// The file could otherwise be the authority's, which is the cluster's only signing key.
 fn check_replaceable(file: &Path, new: &Credential) -> Outcome {
-    let is_earlier =
-        |old: Credential| old.cluster() == new.cluster() && old.identity().name == new.identity().name;
+    let is_earlier = |old: Credential| {
+        old.cluster() == new.cluster() && old.identity().subject() == new.identity().subject()
+    };
     if !file.exists() || Credential::load(file).is_ok_and(is_earlier) {
         return Ok(());
     }
-    let message = format!("{} exists, and is no credential of that name and cluster", file.display());
+    let message = format!("{} exists, and is no credential of that role, name and cluster", file.display());
     Err(Problem::new(Kind::Conflict, "file_exists", message).next("name a new file"))
 }
 

@@ -148,7 +148,8 @@ fn a_data_folder_that_is_in_use_or_another_s_is_refused_untouched() {
 #[test]
 fn a_gateway_s_credential_does_not_start_a_node() {
     let site = Site::founded();
-    site.run("credential issue gateway n1 n1/node.pem --authority n1/authority.pem");
+    site.run("credential issue gateway n1 gateway.pem --authority n1/authority.pem");
+    fs::rename(site.path("gateway.pem"), site.path("n1/node.pem")).unwrap();
 
     assert!(site.refusal("", "node run n1/node.toml").contains("this one is for gateway n1"));
 }

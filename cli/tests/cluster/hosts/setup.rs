@@ -181,6 +181,7 @@ fn a_credential_is_not_issued_over_the_authority_or_another_subject_s_file() {
         site.refusal("", &format!("credential issue admin alice {file} --authority n1/authority.pem"));
         assert_eq!(fs::read(site.path(file)).unwrap(), before);
     }
+    site.refusal("", "credential issue gateway n1 n1/node.pem --authority n1/authority.pem");
     let other = Site::founded();
     let foreign = other.path("n1/admin.pem");
     site.refusal(

@@ -1,0 +1,5 @@
+# Changed tests: credentials that are issued in place
+
+| Test | Why it changed | What is as strict now |
+| --- | --- | --- |
+| `a_gateway_s_credential_does_not_start_a_node` | Its set-up issued a gateway's credential over a node's, which [is now refused](../bugs/issue-overwrites-the-authority.md). | It issues the credential beside that file, and renames it. The assertion is the same. |
