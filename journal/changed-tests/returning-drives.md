@@ -16,4 +16,4 @@ The stores' conformance test only gains the new field, and asserts both of its v
 | *membership* `no_history_breaks_a_rule_and_every_one_heals` | It allowed a new assignment only after a backfill or an accepted loss. [A superseded drive](../bugs/drive-that-is-put-back-spreads-an-orphan.md) now gets one too, so that it empties the slot. | That is allowed only for a replica that stays, is untrusted and has a superseded drive, and only if both others were trusted or were rebuilt in that entry. Seeds and histories are unchanged. |
 
 Checked by a tester who did not write the change, by reading. The test was wrong, since the new assignment is the fix. Its replacement is a little weaker than it need be: it asks that the replica is untrusted only after the entry,
-and a node's record of a superseded drive is never cleared. So emptying a trusted copy of such a node would pass, beside two trusted ones. It should also require that the copy was untrusted before, or that its node rejoined in that entry.
+and a node's record of a superseded drive is never cleared. So emptying a trusted copy of such a node would pass, beside two trusted ones. It should also require that the copy was untrusted before, or that its node rejoined in that entry. It now does.

@@ -217,7 +217,9 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
                 let rebuilds = |event: &Event| matches!(event, Event::Rebuilt { node, slots, .. } if *node == other && slots.contains(&id));
                 before.trusts(other, id) || events().any(rebuilds)
             };
+            let arrives = |event: &Event| matches!(event, Event::Arrive(it) if NodeId::of(&it.name) == node);
             let is_emptied = old.is_old_replica(node)
+                && (!before.trusts(node, id) || events().any(arrives))
                 && !after.trusts(node, id)
                 && after.member(node).is_some_and(|it| it.continuity.superseded_drive.is_some())
                 && new.old_replicas().into_iter().all(|other| other == node || is_whole(other));
