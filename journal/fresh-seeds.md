@@ -366,6 +366,8 @@ The check is at fault, and not the system: it waits ten leases whatever the boun
 
 ## At 75304a6d
 
+Of the first 35,100 seeds from 440,000,000 on, 23,100 were ordinary. 1,767 were checked only in part, four lost a write from both drives, and one failed.
+
 | Seed | Failure | Cause | Outcome |
 | --- | --- | --- | --- |
 | 440015702 | Two reads waited for a hung replica. | As in 410024132, a full cluster was rebuilt without the data after an accepted loss, and n6 had the only copies. These were beneath snapshots. | No system could have answered. [The check was wrong](changed-tests/simulator.md#after-the-seeds-at-e61fb9a5-and-91714674). With it mended, the seed takes the same course, the others fetch the data, and the repeated trial passes. |
