@@ -71,6 +71,13 @@ A client that does not read its replies [delays its gateway's stop](bugs/stop-cu
 A node whose device is blank only at its start [needs `replace-drive --erase`](bugs/start-formats-a-foreign-device.md).
 A resumed roll [waits for a node that does not answer](bugs/roll-commands-a-node-twice.md), and does not repeat its command.
 
+## The operator's commands
+
+- A copy [names its cluster](bugs/import-overwrites-another-cluster-s-disk.md), and so needs a gateway that knows that form of name.
+- A roll with a corrected command [reboots its finished nodes again](bugs/roll-skips-nodes-in-silence.md). One that is killed as it gets a reservation [leaves that to the operator](bugs/roll-ends-another-s-reservation.md).
+- The state keeps [the serial of every token](bugs/mistyped-serial-reports-success.md).
+- When a full list of damage gets room, its node [reads the versions of all its objects](bugs/lost-blocks-beyond-the-list-are-forgotten.md).
+
 ## Formats
 
 Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 6, and earlier ones are refused. Nodes need new credentials, which carry the key
