@@ -31,7 +31,11 @@ pub(crate) struct Args {
 impl Args {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
-        let nodes = self.choose(client.nodes()?)?;
+        let mut nodes = self.choose(client.nodes()?)?;
+        // The list may still name a process that has just been replaced.
+        for node in &mut nodes {
+            node.session = client.boot_of(node)?.session;
+        }
         let waiting = spinner("scrubbing");
         let mut scrubs: Vec<Scrub> =
             nodes.iter().map(|node| client.start_scrub(node)).collect::<Outcome<_>>()?;
@@ -101,10 +105,11 @@ impl Args {
     }
 }
 
-/// A process that was not asked for the scrub knows nothing of what its predecessor has read or found.
+/// A new process knows nothing of what its predecessor has read or found.
 fn update(client: &Client, node: &Node, scrub: &mut Scrub) -> Outcome {
     let latest = client.scrub(node)?;
-    if !latest.requested {
+    // Somebody else may have asked the new process for a scrub.
+    if !latest.running && client.boot_of(node)?.session != node.session {
         return Err(Problem::new(
             Kind::Failed,
             "scrub_interrupted",

@@ -151,6 +151,19 @@ fn scrub_finds_flipped_bytes_and_repairs_them() {
 
 #[test]
 fn scrub_gives_no_all_clear_for_a_node_that_restarts_before_it_has_ended() {
+    let (has_succeeded, said) = scrub_across_a_restart(|_| {});
+    // It may have had to ask for the scrub again, and then has a true result.
+    assert!(!has_succeeded || said.contains("checked 64 MiB"), "{said}");
+}
+
+#[test]
+fn scrub_does_not_report_the_result_of_another_that_followed_a_restart() {
+    let (has_succeeded, said) = scrub_across_a_restart(|rig| _ = rig.run("scrub n1"));
+    assert!(!has_succeeded, "{said}");
+}
+
+/// Whether a command succeeds that is paused while its node restarts, and what it says.
+fn scrub_across_a_restart(after_restart: impl FnOnce(&Rig)) -> (bool, String) {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     rig.run("disk create probe 64M");
     let mut probe = rig.client("probe");
@@ -173,12 +186,11 @@ fn scrub_gives_no_all_clear_for_a_node_that_restarts_before_it_has_ended() {
     rig.kill(&["n1"]).unwrap();
     rig.start(&["n1"]).unwrap();
     rig.settle();
+    after_restart(&rig);
     let command = caught.unwrap();
     command.resume();
 
-    // It may have had to ask for the scrub again, and then has a true result.
-    let (status, said) = (command.finish(), fs::read_to_string(said).unwrap());
-    assert!(!status.success() || said.contains("checked 64 MiB"), "{said}");
+    (command.finish().success(), fs::read_to_string(said).unwrap())
 }
 
 #[test]
