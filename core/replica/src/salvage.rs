@@ -1,10 +1,13 @@
 //! Saves the last good copies from the slots that a replaced drive must empty (rejoin rule).
 //!
 //! Such a slot may have an orphan write. So a block is kept only if another replica lists its very stamp as damaged.
+//! While the drive fails to read such a block, nothing is emptied, and the rejoin waits.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_membership::BlockId;
-use paddock_store_api::{BlockStore, Done, Op};
-use paddock_types::{BlockRange, Blocks, ObjectId, ReserveAccess, SlotId, Stamp};
+use paddock_store_api::{BlockStore, Done, Op, OpError};
+use paddock_types::{BlockRange, Blocks, ReserveAccess, SlotId, Stamp, Time};
 
 use crate::context::{Context, StoreResult, read_one_layer};
 use crate::job::Job;
@@ -13,34 +16,64 @@ use crate::job::Job;
 pub(crate) struct Salvage {
     pub forfeited: Vec<SlotId>,
     reads_left: usize,
-    saved: Vec<(ObjectId, Blocks)>,
+    saved: BTreeMap<(BlockId, Stamp), Blocks>,
+    /// Set if the drive has failed a read of this round.
+    retry_at: Option<Time>,
 }
 
 impl Salvage {
-    /// Reads the wanted blocks of these slots.
     pub(crate) fn begin(cx: &mut Context<impl BlockStore>, forfeited: &[SlotId]) -> Self {
-        let is_held = |&&slot: &&SlotId| cx.store.assignment(slot) == cx.assignment(slot);
-        let slots = forfeited.iter().filter(is_held);
-        let wanted = Vec::from_iter(slots.flat_map(|&slot| cx.view.wanted_versions(cx.me, slot)));
-        for &(BlockId { object, block }, stamp) in &wanted {
-            let read = read_one_layer(object, BlockRange { start: block, end: block + 1 }, true);
-            cx.submit(Job::Salvage(object, stamp), read);
-        }
-        Self { forfeited: forfeited.to_vec(), reads_left: wanted.len(), saved: Vec::new() }
+        let mut salvage =
+            Self { forfeited: forfeited.to_vec(), reads_left: 0, saved: BTreeMap::new(), retry_at: None };
+        salvage.begin_round(cx);
+        salvage
     }
 
-    pub(crate) fn store_done(&mut self, object: ObjectId, stamp: Stamp, result: StoreResult) {
-        self.reads_left -= 1;
-        if let Ok(Done::Blocks(block)) = result
-            && block.highest_stamp() == stamp
-            && !block.has_damage()
-        {
-            self.saved.push((object, block));
+    /// Reads the blocks that are wanted now, and not saved yet.
+    pub(crate) fn begin_round(&mut self, cx: &mut Context<impl BlockStore>) {
+        let is_held = |&&slot: &&SlotId| cx.store.assignment(slot) == cx.assignment(slot);
+        let slots = self.forfeited.iter().filter(is_held);
+        let mut wanted = BTreeSet::from_iter(slots.flat_map(|&slot| cx.view.wanted_versions(cx.me, slot)));
+        self.saved.retain(|version, _| wanted.remove(version));
+        (self.reads_left, self.retry_at) = (wanted.len(), None);
+        for (id @ BlockId { object, block }, stamp) in wanted {
+            let read = read_one_layer(object, BlockRange { start: block, end: block + 1 }, true);
+            cx.submit(Job::Salvage(id, stamp), read);
         }
+    }
+
+    pub(crate) fn store_done(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        id: BlockId,
+        stamp: Stamp,
+        result: StoreResult,
+    ) {
+        self.reads_left -= 1;
+        let is_unreadable = match result {
+            Ok(Done::Blocks(block)) if block.highest_stamp() == stamp => {
+                let is_unreadable = block.has_unreadable;
+                if !block.has_damage() {
+                    self.saved.insert((id, stamp), block);
+                }
+                is_unreadable
+            }
+            Ok(_) => false,
+            Err(error) => error != OpError::LostStamps,
+        };
+        if is_unreadable && self.retry_at.is_none() {
+            tracing::warn!(?id, "the drive fails to read what may be a last good copy, so the rejoin waits");
+            self.retry_at = Some(cx.now + cx.tuning.resend_interval);
+        }
+    }
+
+    /// When the next round is due.
+    pub(crate) fn deadline(&self) -> Time {
+        self.retry_at.filter(|_| self.reads_left == 0).unwrap_or(Time::NEVER)
     }
 
     pub(crate) fn is_done(&self) -> bool {
-        self.reads_left == 0
+        self.reads_left == 0 && self.retry_at.is_none()
     }
 
     /// Empties the slots, and writes the saved blocks back.
@@ -50,7 +83,7 @@ impl Salvage {
                 cx.submit(Job::Ignored, Op::DropSlot { slot, assignment });
             }
         }
-        for (object, blocks) in self.saved {
+        for ((BlockId { object, .. }, _), blocks) in self.saved {
             if let Some(assignment) = cx.assignment(object.slot) {
                 cx.ensure_assignment(object.slot, assignment);
                 let reserve_access = ReserveAccess::WholeReserve;

@@ -254,6 +254,32 @@ fn no_wait_succeeds_between_a_failed_read_and_the_listing_of_its_block() {
 }
 
 #[test]
+fn a_lost_block_is_named_although_a_replica_restarts_before_it_is_listed() {
+    assert!(is_named_after_restarts(1));
+}
+
+#[test]
+fn a_lost_block_is_named_although_every_replica_restarts_before_it_is_listed() {
+    let is_named = is_named_after_restarts(3);
+    expect_failure("is not named", || assert!(is_named, "the block is not named"));
+}
+
+/// That many replicas restart just after a read of a lost block has failed.
+fn is_named_after_restarts(restarts: usize) -> bool {
+    let (mut cluster, guest, block) =
+        monday(Sim::new().tune(|tunings| tunings.replica.resend_interval = Duration::from_secs(10)));
+    corrupt_everywhere(&mut cluster, block);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    let restarted = &cluster.replicas(block)[..restarts];
+    cluster.stop_all(restarted, Ending::Goodbye);
+    restarted.iter().for_each(|&node| cluster.launch(node));
+    cluster.wait_until(|cluster| restarted.iter().all(|&node| cluster.takes_requests(node)));
+    assert_eq!(cluster.state().damage_in_slots_of(cluster.id(restarted[0])).count(), 0);
+
+    cluster.comes_within(minutes(1), |cluster| lost_blocks(cluster) == [("web-1", 0)])
+}
+
+#[test]
 fn a_lost_block_is_named_again_when_a_replica_that_was_out_returns() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(3).grace(minutes(1)));
     corrupt_everywhere(&mut cluster, block);
@@ -323,6 +349,43 @@ fn a_replaced_drive_keeps_the_last_good_copy_although_it_loses_power_as_it_is_pu
         assert_eq!(cluster.read_from(&cluster.replicas(block)[..2], guest, block), "monday");
     }
     assert!(reads.iter().all(Result::is_ok), "{reads:?}");
+}
+
+#[test]
+fn a_replaced_drive_keeps_the_last_good_copy_although_it_fails_to_read_it_as_it_is_put_back() {
+    for fail_reads in [Cluster::fail_reads_of, Cluster::fail_reads_of_stamp] {
+        let (mut cluster, guest, block, failing) = put_back_a_failing_drive(fail_reads);
+
+        cluster.restore_reads(failing);
+        cluster.settle();
+
+        assert_eq!(try_read(&mut cluster, guest, block.plus(1)), Ok("neighbour"));
+        assert_eq!(cluster.read_from(&cluster.replicas(block)[..2], guest, block), "monday");
+    }
+}
+
+#[test]
+fn a_replaced_drive_that_cannot_read_a_last_good_copy_waits_until_the_block_is_overwritten() {
+    let (mut cluster, guest, block, failing) = put_back_a_failing_drive(Cluster::fail_reads_of);
+    assert!(!cluster.takes_requests(failing));
+
+    cluster.write(guest, block.plus(1), "wednesday");
+    cluster.wait_until(|cluster| cluster.takes_requests(failing));
+    cluster.restore_reads(failing);
+    cluster.settle();
+
+    assert_eq!(try_read(&mut cluster, guest, block.plus(2)), Ok("neighbour"));
+}
+
+/// It has the last good copies of the next two blocks, and fails to read the first of them.
+fn put_back_a_failing_drive(fail_reads: fn(&mut Cluster, HostId, Block)) -> (Cluster, Guest, Block, HostId) {
+    let (mut cluster, guest, block, failing, old_drive) = replace_a_drive_with_an_orphan_write();
+    lose_blocks(&mut cluster, &[block.plus(1), block.plus(2)]);
+    cluster.restore(failing, old_drive);
+    fail_reads(&mut cluster, failing, block.plus(1));
+    cluster.launch(failing);
+    cluster.run_for(minutes(1));
+    (cluster, guest, block, failing)
 }
 
 /// More than fit a node's list of damage.
