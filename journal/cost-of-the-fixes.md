@@ -57,6 +57,8 @@ A query that is lost is [repeated one round trip later](bugs/overtaken-page-is-a
 
 A slot with a block that is damaged on two replicas [waits for the third](bugs/last-good-copy-is-given-up.md), even once that is `Out`, until the operator removes it.
 So does one whose newest version [only one of them has](bugs/out-node-beside-a-stale-replica.md), damaged.
+A backfill [reads its own stamps once more](bugs/snapshot-ends-the-wait-for-a-last-copy.md#cost) for each source.
+A drive that is put back beside an untrusted replica [keeps a whole slot, with any orphan write](bugs/put-back-drive-beside-a-stale-replica.md#cost), for one damaged copy.
 A replaced drive that is put back [saves only the blocks that are listed as damaged](bugs/drive-that-is-put-back-spreads-an-orphan.md), and the lists carry stamps. If others must be verified against it, `accept-loss` cuts their guests off.
 Its node [serves nothing](bugs/one-failed-read-costs-the-last-good-copy.md#cost) while the drive fails to read one of those blocks.
 `wait`, like the `--wait` of a change to a node, [fails while a block is lost](bugs/wait-passes-with-lost-blocks.md). It and `roll` wait for the repair of other damage, for up to the grace period.

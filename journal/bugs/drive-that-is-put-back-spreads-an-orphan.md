@@ -22,7 +22,7 @@ Such a *superseded* drive empties its slots. In these cases it kept the whole sl
 ## What remains
 
 The drive still keeps the whole slot if every other running replica has a full list, which takes 64 damaged blocks on each. A hostile host can fill the lists.
-It also does in the second case, if it may have the last good copy of a block then.
+It also does in the second case, if another replica lists a damaged block of the slot then, [whatever the third lists](put-back-drive-beside-a-stale-replica.md#cost).
 
 Keeping only the listed blocks there too would delete the last good copy of every block that did not fit, which is what the drive was put back for.
 To keep both, a store would have to lower single stamps after hearing both other replicas, [which we have rejected](../fresh-seeds.md#wrong-answers), or the lists would need no bound.
@@ -44,4 +44,4 @@ To keep both, a store would have to lower single stamps after hearing both other
 ## Attack
 
 A tester put such a drive back on real processes: with 63 lost blocks, under a removed snapshot, beside an absent, `Out` or emptied replica, and with a kill at each of its first writes. No orphan spread, except with full lists. The third case was only read.
-But at 75304a6d the last good copy was deleted in two ways: when the drive failed a single read of it, which the fix had newly made fatal, and when one of the others was still stale rather than damaged.
+But at 75304a6d the last good copy was deleted in two ways: when the drive failed a single read of it, which the fix had newly made fatal, and when one of the others was still stale rather than damaged. The second is [fixed](put-back-drive-beside-a-stale-replica.md).

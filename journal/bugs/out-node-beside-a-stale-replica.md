@@ -24,4 +24,4 @@ A damaged orphan write looks the same, so its slot also counts two copies until 
 ## Attack
 
 On real processes the slot waited through reads, restarts, a loss of power and a gateway's crash. After `node remove --force` the block read as `EIO`, and not as the older data.
-But at 75304a6d, taking or removing a snapshot during the wait ended it, and the last good copy was deleted. By reading, the reconciliation gives the incoming replica the damaged stamp, so that its backfill sees no newer one.
+But at 75304a6d, taking or removing a snapshot during the wait ended it, and the last good copy was deleted. By reading, the reconciliation gives the incoming replica the damaged stamp, so that its backfill sees no newer one. That is [fixed](snapshot-ends-the-wait-for-a-last-copy.md).

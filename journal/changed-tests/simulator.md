@@ -135,3 +135,8 @@ Checked by a tester who did not write 5f1874e5, by reading: no seed was run. Bot
 - **The wait.** It failed steady progress that the seed's own bounds had slowed. The new deadline is fixed before the wait begins, and a disk that stands still for a lease, or cannot be opened, still fails the run.
 - **The hung replica.** No system can read data that only a hung drive has. The excuse rests on the drives and on the simulator's own record of accepted losses. It covers no write, and the whole trial must then pass without it.
   The same holds beneath a snapshot (d61bbf53), which was read too. That change goes by the order of the layers and not by stamps, which may differ under a reopened layer, but the second trial still has no excuse.
+
+## A drive that is put back beside a damaged replica
+
+`a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it` is new, and expected to fail. Its first draft expected that of its own last assertion, but the check of
+promise 6 fails before that. It now expects that check's failure, as the story with full lists does. Nobody has reviewed this yet.

@@ -60,18 +60,14 @@ impl State {
                 .any(|(&other, it)| it.len() == BlockId::MAX_LISTED && may_share_slots(other))
     }
 
-    /// The versions that are damaged on another replica of the slot, and that no running one is known to have. Any
-    /// check sees their stamps, so a copy of one is no orphan write that was ruled out.
+    /// The versions that are damaged on another replica of the slot. The third may list nothing only because it has
+    /// missed the write. Any check sees their stamps, so a copy of one is no orphan write that was ruled out.
     pub fn wanted_versions(&self, node: NodeId, slot: SlotId) -> BTreeSet<(BlockId, Stamp)> {
-        let may_lack = |other, block: &BlockId| {
-            self.damage_on(other).contains(block) || self.has_full_list(other) || !self.is_present(other)
-        };
         let is_wanted = |lister, block: &BlockId| {
             let layer = block.object.layer;
             block.object.slot == slot
                 && self.excluded_copy(layer, slot).is_none_or(|copy| copy.node != lister)
                 && self.left_out(layer, slot) != Some(lister)
-                && self.other_replicas(node, slot).all(|other| may_lack(other, block))
         };
         let listed_by = |it| self.stamped_damage_on(it).filter(move |(block, _)| is_wanted(it, block));
         self.other_replicas(node, slot).flat_map(listed_by).collect()

@@ -85,6 +85,12 @@ pub(crate) fn missing(ours: &Blocks, theirs: &Blocks, page_blocks: u16) -> Missi
     Missing { to_fetch, without_data }
 }
 
+/// Whether a block is damaged in both copies.
+pub(crate) fn share_damage(ours: &Blocks, theirs: &Blocks) -> bool {
+    iter::zip(ours.versions(), theirs.versions())
+        .any(|(ours, theirs)| ours.content == Content::Damaged && theirs.content == Content::Damaged)
+}
+
 /// Those of the source's versions that have the data of a block which is damaged here, under the same stamp.
 pub(crate) fn good_copies_of_damage(ours: &Blocks, theirs: &Blocks) -> Blocks {
     let mut good = BlocksBuilder::new(theirs.start);

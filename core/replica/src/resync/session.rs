@@ -36,7 +36,9 @@ pub(super) struct Session {
     queries: Vec<Query>,
     /// Queries whose answers have not been processed, and operations that the store has not finished.
     pub in_flight: usize,
-    /// The source has a damaged block with a higher stamp than the local copy's.
+    /// Where a backfill goes on with [`Self::find_local_damage`].
+    unsearched: Option<ObjectId>,
+    /// See [`Task::damaged`](super::task::Task::damaged).
     pub saw_damage: bool,
     pub saw_acknowledged_damage: bool,
     /// The source's drive may have failed to read such a block, or its copy may be unusable for now.
@@ -80,6 +82,7 @@ impl Session {
             assignment,
             queries,
             in_flight: 0,
+            unsearched: (reason == Reason::Backfill).then(|| *scope.objects().start()),
             saw_damage: false,
             saw_acknowledged_damage: false,
             saw_unreadable: false,
@@ -174,6 +177,7 @@ impl Session {
             }
             _ => return Err(Failure::Source),
         }
+        self.find_local_damage(cx);
         Ok(())
     }
 
@@ -208,6 +212,10 @@ impl Session {
                 if self.is_stamps_only {
                     return self.store(cx, object, theirs);
                 }
+                if self.reason == Reason::Backfill && compare::share_damage(&ours, &theirs) {
+                    self.saw_damage = true;
+                    self.saw_unreadable |= theirs.has_unreadable;
+                }
                 let missing = compare::missing(&ours, &theirs, cx.tuning.page_blocks);
                 let fetches = missing.to_fetch.into_iter().rev();
                 self.queries.extend(fetches.map(|range| Query::Blocks { object, range, with_data: true }));
@@ -218,10 +226,31 @@ impl Session {
             (Step::Confirm { object, theirs }, Done::Blocks(verdicts)) => {
                 self.write(cx, object, compare::confirmed(&theirs, &verdicts))?
             }
+            (Step::FindDamage { object }, Done::Blocks(ours)) => {
+                if ours.has_damage() {
+                    self.queries.push(Query::Blocks { object, range: ours.range(), with_data: false });
+                }
+            }
             (Step::Store { .. }, _) => {}
             (step, done) => unreachable!("the store answered {step:?} with {done:?}"),
         }
+        self.find_local_damage(cx);
         Ok(())
+    }
+
+    /// A gateway can write a damaged stamp to an incoming replica, as a reconciliation does. Equal digests then hide the
+    /// source's damage, and the handover could delete the last good copy. So a backfill ends by reading its own versions,
+    /// one object at a time, and compares those objects that have damage.
+    fn find_local_damage(&mut self, cx: &mut Context<impl BlockStore>) {
+        let last = *self.scope.objects().end();
+        let Some(first) = self.unsearched.filter(|&first| self.is_complete() && first <= last) else {
+            return;
+        };
+        let next = cx.store.objects(first..=last).find(|(object, _)| cx.view.layer(object.layer).is_some());
+        if let Some((object, _)) = next {
+            self.unsearched = after(object);
+            self.submit(cx, Step::FindDamage { object }, read_one_layer(object, BlockRange::OBJECT, false));
+        }
     }
 
     /// After an accepted loss nothing is asked, because the source may be unable to read the same blocks.

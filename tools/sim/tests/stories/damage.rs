@@ -463,6 +463,82 @@ fn the_last_good_copy_outlasts_its_node_s_grace_beside_a_replica_that_missed_the
 }
 
 #[test]
+fn a_snapshot_does_not_end_the_wait_for_the_last_good_copy() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    let sound = leave_last_good_copy_beside_a_stale_replica(&mut cluster, guest, block);
+    cluster.wait_until(|cluster| cluster.member(sound).state == MemberState::Out);
+    cluster.run_for(minutes(1));
+
+    // Its reconciliation writes the damaged stamp to the incoming replica.
+    take_snapshot(&mut cluster, block);
+    cluster.run_for(minutes(1));
+    assert!(cluster.replicas(block).contains(&sound), "the slot was handed over");
+    cluster.start(sound);
+    cluster.settle();
+
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("tuesday"));
+}
+
+#[test]
+fn a_damaged_stamp_on_the_incoming_replica_does_not_end_the_wait_for_a_drive_that_fails_to_read() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(4));
+    cluster.settle();
+    let [outgoing, rotten, stale] = cluster.replicas(block);
+    cluster.stop(stale, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    corrupt(&mut cluster, &[rotten], block, |cluster| {
+        cluster.stop(outgoing, Ending::Kill);
+        cluster.start(outgoing);
+        cluster.fail_reads_of(outgoing, block);
+    });
+    cluster.start(stale);
+    set_intent(&mut cluster, outgoing, Intent::Drain);
+    cluster.run_for(minutes(1));
+    let incoming = cluster.state().slot(cluster.slot_id(block)).unwrap().moving.unwrap().incoming_replica;
+    let incoming = cluster.nodes().into_iter().find(|&it| cluster.id(it) == incoming).unwrap();
+    let mut damaged = cluster.forgery(block, "");
+    damaged.version.content = Content::Damaged;
+    damaged.version.stamp = cluster.state().stamped_damage_on(cluster.id(rotten)).next().unwrap().1;
+    assert!(cluster.forge(guest.gateway, incoming, damaged).is_done());
+    cluster.run_for(minutes(1));
+    assert!(cluster.replicas(block).contains(&outgoing), "the slot was handed over");
+
+    cluster.restore_reads(outgoing);
+
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&outgoing));
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("tuesday"));
+}
+
+#[test]
+fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_beside_a_replica_that_missed_the_write() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, rotten, stale] = cluster.replicas(block);
+    let sound = leave_last_good_copy_beside_a_stale_replica(&mut cluster, guest, block);
+    let old_drive = cluster.back_up(sound);
+    cluster.wipe(sound);
+    cluster.start(sound);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(sound), cluster.slot_id(block)));
+    cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(rotten)).is_empty());
+    cluster.stop(sound, Ending::Goodbye);
+    assert_eq!(cluster.copy_on(stale, block), Some("monday"));
+
+    put_back(&mut cluster, sound, old_drive);
+
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("tuesday"));
+}
+
+/// The first replica, which is returned, stops with "tuesday". The second's copy rots, and the third has missed it.
+fn leave_last_good_copy_beside_a_stale_replica(cluster: &mut Cluster, guest: Guest, block: Block) -> HostId {
+    cluster.settle();
+    let [sound, rotten, stale] = cluster.replicas(block);
+    cluster.stop(stale, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    corrupt(cluster, &[rotten], block, |cluster| cluster.stop(sound, Ending::Goodbye));
+    cluster.start(stale);
+    sound
+}
+
+#[test]
 fn a_move_that_waits_for_the_last_good_copy_ends_once_its_node_is_removed() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
     let sound = leave_last_good_copy_on_a_stopped_node(&mut cluster, block);

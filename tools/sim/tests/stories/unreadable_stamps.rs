@@ -92,7 +92,22 @@ fn stamps_that_no_drive_could_read_for_a_minute_are_not_lost() {
 /// The drive is kept, since only one other replica is trusted. That ends without an operator.
 #[test]
 fn a_drive_that_is_put_back_while_another_cannot_read_its_stamps_brings_no_orphan_write_with_it() {
-    let (mut cluster, dead, block, [replica, failing, _]) = two_blocks_on_the_drives();
+    assert_eq!(read_after_putting_back_an_orphan_write(|_, _, _| {}), "monday");
+}
+
+#[test]
+fn a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it() {
+    let damage = |cluster: &mut Cluster, third, block: Block| {
+        cluster.corrupt_block_unnoticed(third, block.plus(1));
+        cluster.scrub(third);
+        cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(third)).is_empty());
+    };
+    expect_failure("promise 6", || assert_eq!(read_after_putting_back_an_orphan_write(damage), "monday"));
+}
+
+/// `meanwhile` is given the third replica, while the second cannot read its stamps.
+fn read_after_putting_back_an_orphan_write(meanwhile: fn(&mut Cluster, HostId, Block)) -> &'static str {
+    let (mut cluster, dead, block, [replica, failing, third]) = two_blocks_on_the_drives();
     cluster.write(dead, block, "monday");
     cluster.settle();
     orphan_tuesday(&mut cluster, dead, block, &[replica]);
@@ -109,11 +124,42 @@ fn a_drive_that_is_put_back_while_another_cannot_read_its_stamps_brings_no_orpha
 
     cluster.restore(replica, first_drive);
     find_unreadable(&mut cluster, &[failing], block);
+    meanwhile(&mut cluster, third, block);
     cluster.start(replica);
     cluster.restore_reads(failing);
     cluster.settle();
 
-    assert_eq!(cluster.read_from(&[replica, failing], guest, block), "monday");
+    cluster.read_from(&[replica, failing], guest, block)
+}
+
+#[test]
+fn a_drive_that_is_put_back_while_a_stale_replica_cannot_read_its_stamps_keeps_the_last_good_copy() {
+    let (mut cluster, guest, block, [sound, rotten, stale]) = two_blocks_on_the_drives();
+    cluster.stop(stale, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    cluster.stop(sound, Ending::Goodbye);
+    cluster.stop(rotten, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(rotten, block);
+    let first_drive = cluster.back_up(sound);
+    cluster.wipe(sound);
+    [rotten, stale].into_iter().for_each(|node| cluster.launch(node));
+    cluster.run_for(minutes(1));
+    cluster.start(sound);
+    cluster.wait_until(|cluster| is_trusted(cluster, sound, block));
+    cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(rotten)).is_empty());
+    cluster.stop(sound, Ending::Goodbye);
+    assert_eq!(cluster.copy_on(stale, block), Some("monday"));
+    cluster.stop(stale, Ending::Kill);
+    cluster.start(stale);
+
+    cluster.restore(sound, first_drive);
+    find_unreadable(&mut cluster, &[stale], block);
+    cluster.start(sound);
+    cluster.restore_reads(stale);
+    cluster.settle();
+
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
 #[test]

@@ -1,0 +1,30 @@
+# A drive that is put back deletes the last good copy beside a stale replica
+
+## How it showed
+
+C missed a write, B's copy rotted, and A's drive, with the only good copy, was replaced. The old drive was put back before C had copied the damaged stamp. It emptied the slot and saved nothing.
+Found by a tester who attacked [an earlier fix](drive-that-is-put-back-spreads-an-orphan.md). The developer found the same loss where C was untrusted when the drive came back.
+
+## Cause
+
+A running replica that did not list the block as damaged was taken to have a good copy. C had only older data.
+
+## Fix
+
+The drive saves every version that another replica lists as damaged, whatever the third lists.
+
+## Cost
+
+Nothing in the state tells a stale replica from a sound one, so one damaged copy now has the effects that two had:
+
+- A drive that is put back while another replica is untrusted keeps the whole slot, and so [any orphan write](drive-that-is-put-back-spreads-an-orphan.md#what-remains). That widens a known issue. We take the loss of a confirmed write to be worse.
+- The saved block is checked by its stamp alone. If a hostile gateway gave the old drive other data under that stamp, it can now come back beside a good copy. This is from reading, and was not staged.
+
+## Test
+
+`a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_beside_a_replica_that_missed_the_write`, `a_drive_that_is_put_back_while_a_stale_replica_cannot_read_its_stamps_keeps_the_last_good_copy`.
+`a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it` is expected to fail.
+
+## Attack
+
+Not yet.
