@@ -1,10 +1,27 @@
 # The mutants that survived
 
-[The mutants](../docs/simulator.md#mutants) were applied one at a time, in the test profile, and each one's own story was run. No seeds were run.
+[The mutants](../docs/simulator.md#mutants) were applied one at a time, in the test profile, and each one's own story was run. No seeds were run. There were two runs.
+
+## The last run
+
+All 392 were tried at a1078199. Seven survived, and **all of those are caught now.** None showed a bug, and no core has changed. Two mutants were added, which makes 394.
+After these changes we tried only the nine that are named here, and the three others that share the last five survivors' stories.
+
+| Mutant | Why it survived | Now |
+| --- | --- | --- |
+| `voters_keep_only_the_latest_watermark` | A voter reads that watermark in a second place. | The mutant breaks it where it is computed. |
+| `boot_not_logged` | The voters' notes of what they have heard outlast a kill, and gave the drive away. | The story deletes the notes. |
+| `old_drive_beside_exclusion_unnoticed`, `forced_quorum_hides_old_drive` | The notes outlast a loss of power too, and gave both old drives away. | The stories delete the notes. Each mutant then loses an acknowledged write. |
+| `hidden_copy_makes_an_orphan` | A read that undoes an orphan write also reads the layers beneath, and so finds the hidden copy. | We found no wrong answer that only the first guard prevents. It does save writing the sealed block again, which the story checks. `hidden_copy_is_undone_to_an_older_one` removes both guards, and reads old data. |
+| `left_out_copy_unchecked` | A store repairs a block only with the data that it had. So the other data no longer spread to the two replicas that the story looked at, but a read still returned it. | The story looks at the third replica too. |
+| `repair_takes_unconfirmed_copy` | The same guard in the store refuses each copy that a checksum refutes. | The mutant takes a copy that no checksum can confirm, which the store cannot refuse, and names the story of that case. `repair_takes_refuted_copy` is its old edit, without the store's guard too. |
+
+## The run before
+
 Of 355, 291 were tried at 954372a8, and the other 64 at 81323db2, whose cores are the same. Sixteen survived, and one no longer compiled. **All of those are caught now.**
 None showed a bug, and no mechanism was deleted.
 
-## A later fix guarded the story's case a second time
+### A later fix guarded the story's case a second time
 
 Each of these now has a story in which only the broken mechanism stands in the way.
 
@@ -21,7 +38,7 @@ Each of these now has a story in which only the broken mechanism stands in the w
 | `discard_fails_without_overflow_area` | The first write after a snapshot waits for the store's record. | A later discard, in an object that has no table yet. |
 | `last_close_keeps_disk` | A gateway notices that the client's process has ended. | The process goes on. |
 
-## The story no longer reached its case
+### The story no longer reached its case
 
 | Mutant | Why | Now |
 | --- | --- | --- |
@@ -31,7 +48,7 @@ Each of these now has a story in which only the broken mechanism stands in the w
 | `disk_changes_worker` | The only two connections that wrote shared a worker even so. | A third one writes. |
 | `hang_up_proves_stop` | No closed link enters the voter-recovery rule any more. | It still ends a rejoining voter's wait for watermarks, and a new story shows that. |
 
-## The mutant no longer fitted
+### The mutant no longer fitted
 
 - `unclean_read_skips_incoming_replica` broke a function that no longer decides about restamps, and now breaks the one that does. Its old edit is kept as `transfer_skips_incoming_replica`, with a new story.
 - `corrupt_copy_undone_after_drive_rollback` called a function that is gone.

@@ -459,7 +459,9 @@ fn a_damaged_sealed_block_is_not_undone_because_an_excluded_orphan_write_hides_i
     cluster.start(first);
     cluster.run_for(minutes(1));
 
+    let before = cluster.version_at(behind, block);
     assert_eq!(cluster.read(new, block), "sunday");
+    assert_eq!(cluster.version_at(behind, block), before, "the read has undone a sealed block");
 }
 
 /// Leaves "tuesday" on the replica `lucky`, which is then excluded, and a corrupt "wednesday" on `first`. Returns the
@@ -676,6 +678,7 @@ fn a_write_that_only_the_excluded_replica_still_has_is_not_ruled_out() {
             cluster.wipe(first);
         }
         for host in cluster.nodes().into_iter().chain([new.gateway]) {
+            cluster.lose_what_was_heard(host);
             cluster.launch(host);
         }
         cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
@@ -743,6 +746,7 @@ fn a_forced_quorum_does_not_hide_drives_that_have_gone_back_to_before_an_exclusi
         cluster.lose_log(node);
     }
     for host in cluster.nodes().into_iter().chain([new.gateway]) {
+        cluster.lose_what_was_heard(host);
         cluster.launch(host);
     }
     cluster.run_for(minutes(1));

@@ -536,7 +536,8 @@ fn stays_damaged(are_replaced: bool) {
     finish_transfers(&mut scene.cluster);
 
     scene.cluster.run_for(minutes(1));
-    for node in scene.others {
+    // No store repairs a block with other data, but a read would take that from any replica that still had it.
+    for node in scene.others.into_iter().chain([scene.hider]) {
         assert_eq!(scene.cluster.copy_on(node, scene.block), None, "the snapshot has changed");
     }
 }
