@@ -13,5 +13,6 @@ By a tester who did not write these changes, from reading. The simulator was not
   So a source that wrongly dropped its running guest's place, and made it read-only, would be excused. It should also require that the refused client was not the source's last writer, and that the destination's claim still protects the disk.
   The first is now required, by the model's own record. The second is not: a connection stays read-only although the destination's hold expires after it was admitted.
   Another tester read that change (21e5dcfe). It only narrows the excuse, by the simulator's own record of acknowledged writes. A guest that has yet to write is still excused.
+  A third agrees. The check is still a little weaker than the one that was wrong, in those two cases. Either could hide a needless `ReadOnly`, and neither a wrong read or a lost write.
 - **The story was wrongly failed, and is as strict about the bug.** `History::begin_write` voids any write of a generation below the last reader's, although this one began after the read had ended. The story still requires `ReadOnly`, the old data at both hosts, and a write by the moved guest.
   What it no longer does passed on real processes: after a restart of the source's gateway and the reader's read, the moved guest wrote that block and read it back, and the reader then got an error.

@@ -17,3 +17,4 @@ The stores' conformance test only gains the new field, and asserts both of its v
 
 Checked by a tester who did not write the change, by reading. The test was wrong, since the new assignment is the fix. Its replacement is a little weaker than it need be: it asks that the replica is untrusted only after the entry,
 and a node's record of a superseded drive is never cleared. So emptying a trusted copy of such a node would pass, beside two trusted ones. It should also require that the copy was untrusted before, or that its node rejoined in that entry. It now does.
+A second reviewer read that change (acd11972). It only adds that condition, so the test is as strict as was asked.

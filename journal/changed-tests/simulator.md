@@ -139,4 +139,6 @@ Checked by a tester who did not write 5f1874e5, by reading: no seed was run. Bot
 ## A drive that is put back beside a damaged replica
 
 `a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it` is new, and expected to fail. Its first draft expected that of its own last assertion, but the check of
-promise 6 fails before that. It now expects that check's failure, as the story with full lists does. Nobody has reviewed this yet.
+promise 6 fails before that. It now expects that check's failure, as the story with full lists does.
+
+Checked by a reviewer who did not write 555ff7bf, by reading. The draft was wrong: it named a later symptom of the same wrong read. Any failure other than one of promise 6 still fails the story, and the older story that shares its body keeps its steps and its assertion.
