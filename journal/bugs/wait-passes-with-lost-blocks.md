@@ -23,6 +23,8 @@ The health did not look at the lists of damaged blocks. And a node's list is dro
 A script that goes on only after `wait` stops while a block is lost, unless it accepts `blocks_lost`. A hostile host can cause that by writing a block of its own disk as damaged, which nothing can tell
 from a loss that a coalesce has carried along. `wait` then ends and names that disk, and succeeds again once the block is overwritten or the disk removed.
 
+A tester found that a drain's `--wait` still succeeded if it had moved the lost block, since the new replica had yet to list it. So at its end such a wait now goes on for up to 30 s while status shows `WRITES_MISSED`, whatever the reason for that.
+
 ## What remains
 
 A hostile host can so make every wait fail, until its disk is removed or the block overwritten. It can also make `replace-drive` and `node remove` [need `--force`](last-good-copy-is-given-up.md).
@@ -40,7 +42,8 @@ No wait hangs: it ends after ten seconds and names the disk. `roll` and `mainten
 ## Test
 
 `wait_fails_while_a_block_has_no_good_copy_and_nodes_can_still_be_rebooted`, `listed_damage_holds_a_wait_up_for_the_grace_period_and_a_lost_block_is_never_settled`,
-`a_lost_block_is_named_again_when_a_replica_that_was_out_returns`, `a_change_to_a_node_that_is_waited_for_fails_if_a_block_has_no_good_copy`.
+`a_lost_block_is_named_again_when_a_replica_that_was_out_returns`, `a_change_to_a_node_that_is_waited_for_fails_if_a_block_has_no_good_copy`,
+`a_drain_that_is_waited_for_fails_if_it_has_moved_a_block_with_no_good_copy`.
 `damage_that_a_gateway_forges_on_every_replica_fails_no_wait` and `damage_that_a_gateway_forges_does_not_make_the_replacement_of_a_drive_need_force` are expected to fail.
 
 ## Attack

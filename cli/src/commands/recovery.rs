@@ -14,6 +14,9 @@ use crate::format::{parse_size, size};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A lost block shows as `WRITES_MISSED` until every replica has listed it, which a new one does only after a delay.
+const LISTING_PATIENCE: Duration = Duration::from_secs(30);
+
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
 Examples:
@@ -126,13 +129,18 @@ fn follow_until(client: &Client, is_reached: impl Fn(&[Node]) -> Outcome<bool>) 
         }
         let is_finished = |node: &Node| !node.rebuilding && (node.state != NodeState::Out || node.slots == 0);
         if is_reached(&nodes)? && status.slots.moving == 0 && nodes.iter().all(is_finished) {
-            let Some(lost) = status.exceptions.iter().find(|it| it.code == Code::BlocksLost.name()) else {
-                return Ok(status);
-            };
-            if finished_at.get_or_insert_with(Instant::now).elapsed() > LOST_BLOCKS_PATIENCE {
-                let problem =
-                    Problem::new(Kind::Failed, "blocks_lost", "the copying has ended, but blocks are lost");
-                return Err(problem.because(&lost.message).next(&lost.next));
+            let shown = |code: Code| status.exceptions.iter().find(|it| it.code == code.name());
+            let waited = finished_at.get_or_insert_with(Instant::now).elapsed();
+            match shown(Code::BlocksLost) {
+                Some(lost) if waited > LOST_BLOCKS_PATIENCE => {
+                    let message = "the copying has ended, but blocks are lost";
+                    return Err(Problem::new(Kind::Failed, "blocks_lost", message)
+                        .because(&lost.message)
+                        .next(&lost.next));
+                }
+                Some(_) => {}
+                None if shown(Code::WritesMissed).is_some() && waited < LISTING_PATIENCE => {}
+                None => return Ok(status),
             }
         }
         let total = bar.length().unwrap_or_default().max(status.bytes_to_move);

@@ -300,6 +300,24 @@ fn a_change_to_a_node_that_is_waited_for_fails_if_a_block_has_no_good_copy() {
 }
 
 #[test]
+fn a_drain_that_is_waited_for_fails_if_it_has_moved_a_block_with_no_good_copy() {
+    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    let data = rig.write_noise("probe");
+    rig.settle();
+    let replicas = rig.replicas("probe", 0);
+    for node in &replicas {
+        rig.damage(node, &[&data[..4096]]);
+    }
+    rig.attempt("scrub");
+    until("status names the block", || rig.run("status").contains("BLOCKS_LOST"));
+
+    let drain = rig.attempt(&format!("node drain {} --wait", replicas[0]));
+
+    assert!(String::from_utf8_lossy(&drain.stderr).contains("probe at byte 0"), "{drain:?}");
+    assert_eq!(drain.status.code(), Some(1));
+}
+
+#[test]
 fn a_stopped_node_that_may_have_the_last_good_copy_is_given_up_only_by_force() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     let data = rig.write_noise("probe");
