@@ -27,3 +27,4 @@ Such a node needs another name, or a new credential. Among 600 names, any collis
 
 On real processes, a tester brought the colliding name in with a token, with a credential from `credential issue`, and as a gateway, and revoked it each time. Both nodes were refused.
 The member kept running and voting, and a guest went on writing with another node down.
+On real processes, a node that first started under the other name's revocation stayed out, and joined with a new credential. But it logged only that no contact had answered, and not the refusal.

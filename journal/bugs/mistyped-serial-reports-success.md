@@ -28,3 +28,4 @@ A gateway whose credential is from `credential issue` was at first not checked e
 
 On real processes, a tester withdrew tokens by serials that were off by one, after a restart of all nodes, and revoked an admin by a serial that had lost a digit. Each was refused, and so was a second admin under the founder's name.
 The revocation that `credential replace` prints was accepted for admins, gateways and nodes, also where a gateway's or an admin's credential had been renewed or issued from the authority's file.
+On real processes, a serial one too low was refused for a gateway with a credential from `credential issue`, after restarts of the gateway and of every node. One too high was accepted, and shut the gateway out.

@@ -24,4 +24,5 @@ A drive that never reads such a block keeps its node from serving, and from repa
 
 ## Attack
 
-Not yet.
+On real processes, while the drive failed its reads, a tester killed, stopped and drained its node, restarted the other two, and let one go `Out`. The blocks came back each time with no orphan write, and overwriting them ended the wait.
+But at 97d92ebb they were lost if the waiting node was itself away beyond the grace period, as it may be while an image is made: its slot was handed over. The tester reported that, and that a snapshot of such a disk can stay pending during the wait.

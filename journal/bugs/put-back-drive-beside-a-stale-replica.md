@@ -27,4 +27,5 @@ Nothing in the state tells a stale replica from a sound one, so one damaged copy
 
 ## Attack
 
-Not yet.
+On real processes the drive now saved one block, or 60, beside a stale replica. The case of an untrusted replica was only read.
+But at 97d92ebb it saved only 64 of 100, if it came back before the stale replica had listed them: one full list does not keep the slot. The tester reported that.

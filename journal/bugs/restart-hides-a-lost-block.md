@@ -28,4 +28,4 @@ One read of each listed object's stamps, on each replica, when a list changes.
 
 ## Attack
 
-Not yet.
+On real processes, a tester killed or stopped one replica just after the failed read, and also killed two. Each time `wait` failed with `blocks_lost`.

@@ -22,4 +22,5 @@ At least two more requests for each node.
 
 ## Attack
 
-Not yet.
+On real processes, a tester killed the node during a scrub, with and without later scrubs, and the command failed both times.
+With the node paused, cut off or scrubbed twice at once, it reported all 32 damaged blocks.

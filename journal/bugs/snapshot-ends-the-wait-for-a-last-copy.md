@@ -26,4 +26,5 @@ A move whose incoming replica restarts may wait again for a lost block. The oper
 
 ## Attack
 
-Not yet.
+On real processes the slot now waited through taking and removing a snapshot, a flattening, a drain, a gateway's crash and a restart of every other node, and the block read right once A was back.
+Drains of slots with up to 100 lost blocks still ended, under writes and snapshots. The wait for a drive that fails to read was not staged with a snapshot.
