@@ -18,6 +18,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
 - [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
+- [Two voters with old drives at once undo events (open)](two-old-voters-undo-events.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
 

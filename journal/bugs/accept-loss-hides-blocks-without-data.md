@@ -21,6 +21,7 @@ The loss that the API shows has one more field, `damaged_slots`. A node lists at
 ## Test
 
 `a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block`
+`accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left` is expected to fail. The two full replicas have lost power there, and the warning is still missing a minute later.
 
 ## Attack
 

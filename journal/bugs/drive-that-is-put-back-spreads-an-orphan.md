@@ -40,6 +40,7 @@ To keep both, a store would have to lower single stamps after hearing both other
 `a_replaced_drive_keeps_the_last_good_copy_although_it_loses_power_as_it_is_put_back`, `a_drive_that_is_put_back_while_another_cannot_read_its_stamps_brings_no_orphan_write_with_it`,
 `a_superseded_drive_that_is_kept_as_a_verifier_shows_its_orphan_write_to_no_running_guest`.
 `a_replaced_drive_brings_no_orphan_write_back_although_the_lists_of_damage_are_full` is expected to fail.
+So is `a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_of_a_block_whose_damage_nobody_has_found`.
 
 ## Attack
 

@@ -28,6 +28,7 @@ A voter's status report is up to 40 bytes longer. The command also says "not saf
 
 `the_status_before_a_forced_quorum_shows_that_other_voters_may_have_gone_on`, `forcing_a_quorum_is_called_unsafe_if_a_change_of_voters_was_under_way` and
 `forcing_a_quorum_is_never_called_safe_and_is_called_unsafe_unless_the_whole_logs_meet_every_majority`.
+The loss itself remains: `a_quorum_that_is_forced_through_an_old_drive_loses_no_disk` is expected to fail.
 
 ## Attack
 

@@ -23,7 +23,7 @@ A drive loses a checksum in no other way but with a rejoin or a handover. Those 
 
 If no good copy is left to check, a reconciliation now waits for even one unreadable copy.
 
-A move is not covered in one case, which was only read. Both copies must be corrupt, while each is on its way to another replica: one to the third, and one to the incoming one.
+A move is not covered in one case, which a story shows. Both copies must be corrupt, while each is on its way to another replica: one to the third, and one to the incoming one.
 
 ## Cost
 
@@ -34,6 +34,7 @@ While a block has no good copy and one drive fails to read its own, other hosts 
 ## Test
 
 *sim* `other_data_that_is_on_its_way_to_a_replica_is_not_hidden_by_a_repair_of_its_source` and `other_data_that_is_on_its_way_to_a_replica_is_not_hidden_by_the_lack_of_a_good_copy`, each with a mutant; *store* `a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it`.
+`a_reconciled_snapshot_has_one_content_although_two_copies_rot_during_a_move` is expected to fail.
 
 ## Attack
 

@@ -19,7 +19,8 @@ A node whose own device has lost exactly its start no longer rebuilds by itself.
 
 ## Test
 
-`as_root_a_node_formats_no_device_that_begins_with_zeroes_and_has_a_signature_further_on`
+`as_root_a_node_formats_no_device_that_begins_with_zeroes_and_has_a_signature_further_on` passes.
+`as_root_a_node_formats_no_other_drive_that_is_blank_only_at_its_ends` is expected to fail.
 
 ## Attack
 

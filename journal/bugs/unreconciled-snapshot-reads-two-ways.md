@@ -28,6 +28,7 @@ At first that [waited for all three replicas](snapshot-cannot-be-read-while-a-re
 
 *sim* `a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_another_host_s_clone`;
 *cluster* `the_export_of_a_snapshot_waits_until_its_replicas_have_been_compared_unless_told_not_to`
+The disk itself still can read two ways: `a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host` is expected to fail.
 
 ## Attack
 

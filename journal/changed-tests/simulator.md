@@ -142,3 +142,11 @@ Checked by a tester who did not write 5f1874e5, by reading: no seed was run. Bot
 promise 6 fails before that. It now expects that check's failure, as the story with full lists does.
 
 Checked by a reviewer who did not write 555ff7bf, by reading. The draft was wrong: it named a later symptom of the same wrong read. Any failure other than one of promise 6 still fails the story, and the older story that shares its body keeps its steps and its assertion.
+
+## Two new stories of known issues
+
+Both are expected to fail, and their first drafts did not reach their cases. Nobody has reviewed this yet.
+
+- `a_reconciled_snapshot_has_one_content_although_two_copies_rot_during_a_move` gave two fetches 300 ms to begin. It now waits for them.
+- `a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host` took the disk over, which settles the block, and forged a block that had an acknowledged write, which the check of promise 2 refuses.
+  The host now releases the disk, and forges an unwritten block. The check of promise 6 sees the second answer before the story's own assertion does, so the story expects that.

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 
+use paddock_known_issue::expect_failure;
 use serde_json::Value;
 
 use super::{Site, free_address, node_arguments};
@@ -68,6 +69,24 @@ fn as_root_a_node_formats_no_device_that_begins_with_zeroes_and_has_a_signature_
 
     site.start("node", "n3");
     until("n3 has joined", || site.status().nodes.up == 3);
+}
+
+#[test]
+fn as_root_a_node_formats_no_other_drive_that_is_blank_only_at_its_ends() {
+    let mut site = Site::with_nodes(2);
+    let device = LoopDevice::new(&site.path(""));
+    let token = site.run("token create");
+    let arguments = node_arguments("n3", free_address());
+    site.run_with(&token, &format!("join node {arguments} --device {}", device.path));
+    let drive = fs::File::options().write(true).open(&device.path).unwrap();
+    drive.write_all_at(b"somebody else's data", 512 << 20).unwrap();
+    drive.sync_all().unwrap();
+
+    site.start("node", "n3");
+    let has_refused = || site.log("n3").contains("not a Paddock store");
+    until("it has joined or refused", || has_refused() || site.status().nodes.up == 3);
+
+    expect_failure("has formatted the drive", || assert!(has_refused(), "it has formatted the drive"));
 }
 
 #[test]

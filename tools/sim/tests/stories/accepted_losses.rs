@@ -2,6 +2,7 @@
 //! without an error (no-silent-loss rule).
 
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Code, Command, Event, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Traffic};
 
@@ -24,6 +25,21 @@ fn awaits_the_operator(cluster: &mut Cluster, block: Block) {
     cluster.run_for(minutes(1));
     assert!(!cluster.has_ended(read), "nobody has accepted this loss");
     assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+}
+
+#[test]
+fn a_write_outlasts_the_loss_of_both_drives_that_acknowledged_it() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [behind, wiped @ ..] = cluster.replicas(block);
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    replace_drives(&mut cluster, &wiped);
+    cluster.start(behind);
+    cluster.accept_loss();
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let word = cluster.read(guest, block);
+    expect_failure("the write is lost", || assert_eq!(word, "tuesday", "the write is lost"));
 }
 
 #[test]

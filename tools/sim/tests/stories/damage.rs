@@ -231,6 +231,85 @@ fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_and_repairs_the_ot
 }
 
 #[test]
+fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_of_a_block_whose_damage_nobody_has_found() {
+    let (mut cluster, guest, block, sound, old_drive) = replace_a_drive_with_an_orphan_write();
+    let [_, rotten @ ..] = cluster.replicas(block);
+    for node in rotten {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(node, block.plus(1));
+        cluster.start(node);
+    }
+    cluster.settle();
+    assert!(lost_blocks(&cluster).is_empty());
+
+    put_back(&mut cluster, sound, old_drive);
+
+    let answer = try_read(&mut cluster, guest, block.plus(1));
+    expect_failure("Damaged", || assert_eq!(answer, Ok("neighbour")));
+}
+
+#[test]
+fn a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host() {
+    let (mut cluster, hostile, first) = monday(seven_nodes());
+    let block = first.plus(1);
+    for (node, word) in cluster.replicas(block).into_iter().zip(["tuesday", "wednesday", "thursday"]) {
+        assert!(cluster.forge(hostile.gateway, node, cluster.forgery(block, word)).is_done());
+    }
+    cluster.allow_forgeries(block);
+    // After a take-over, the consistency check would settle the block.
+    cluster.close(hostile);
+    cluster.wait_until(|cluster| cluster.disk(block).attached_to().is_none());
+    let guest = cluster.open(cluster.gateway(2), block);
+
+    expect_failure("promise 6", || {
+        let words = cluster
+            .replicas(block)
+            .map(|silent| cluster.read_from(&cluster.nodes_but(&[silent]), guest, block));
+        assert_eq!(words, [words[0]; 3]);
+    });
+}
+
+#[test]
+fn a_drive_that_is_put_back_beside_a_damaged_copy_brings_no_other_data_into_a_reconciled_snapshot() {
+    let (mut cluster, block) = give_the_first_replica_other_data();
+    let replicas @ [replaced, rotten, _] = cluster.replicas(block);
+    let old_drive = cluster.back_up(replaced);
+    cluster.wipe(replaced);
+    cluster.start(replaced);
+    cluster.settle();
+    let layer = cluster.disk(block).top;
+    take_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block).1), ["tuesday"; 3]);
+
+    corrupt(&mut cluster, &[rotten], block, |cluster| {
+        cluster.stop(replaced, Ending::Goodbye);
+        cluster.scrub(rotten);
+        cluster.wait_until(|cluster| cluster.state().damage_in_slots_of(cluster.id(replaced)).count() > 0);
+        cluster.restore(replaced, old_drive);
+        cluster.start(replaced);
+    });
+    cluster.run_for(minutes(1));
+
+    let copies = replicas.map(|node| cluster.layer_at(node, layer, block).1);
+    assert_eq!(copies[2], "tuesday");
+    expect_failure("has come back", || assert!(!copies.contains(&"forged"), "the other data has come back"));
+}
+
+/// Under one stamp, a gateway gives the first replica "forged", and the other two "tuesday".
+fn give_the_first_replica_other_data() -> (Cluster, Block) {
+    let (mut cluster, hostile, block) = monday(seven_nodes());
+    let [first, others @ ..] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&others, hostile, block, "tuesday");
+    let mut forgery = cluster.forgery(block, "forged");
+    forgery.version = cluster.version_at(others[0], block);
+    assert!(cluster.forge(hostile.gateway, first, forgery).is_done());
+    cluster.lose(resyncs);
+    (cluster, block)
+}
+
+#[test]
 fn no_wait_succeeds_between_a_failed_read_and_the_listing_of_its_block() {
     let (mut cluster, guest, block) =
         monday(Sim::new().nodes(3).tune(|tunings| tunings.replica.resend_interval = Duration::from_secs(10)));

@@ -546,6 +546,25 @@ fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_over
 }
 
 #[test]
+fn accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left() {
+    let (mut cluster, erased, replicas @ [last, ..]) = with_the_data_on_one_replica();
+    let slot = cluster.slot_id(erased);
+    cluster.wipe(last);
+    cluster.stop_all(&replicas[1..], Ending::PowerLoss);
+    replicas.into_iter().for_each(|node| cluster.launch(node));
+    cluster.wait_until(|cluster| cluster.state().is_lost(slot));
+    cluster.run_for(minutes(1));
+    let plan = cluster.state().plan_loss(&[]).unwrap();
+    let is_warned = plan.damaged_slots.contains(&slot) || plan.lost_slots.contains(&slot);
+
+    cluster.accept_loss();
+    let guest = cluster.open(cluster.gateway(2), erased);
+    let read = cluster.begin_read(guest, erased);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+    expect_failure("gives no warning", || assert!(is_warned, "the command gives no warning"));
+}
+
+#[test]
 fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_only_data() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
     for number in 1..=100 {

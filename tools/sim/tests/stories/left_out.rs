@@ -905,6 +905,54 @@ fn other_data_that_is_on_its_way_to_a_replica_is_not_hidden_by_the_lack_of_a_goo
     });
 }
 
+/// Two replicas have different data under one stamp. Both copies rot while one is on its way to the third replica,
+/// and the other to the incoming one.
+#[test]
+fn a_reconciled_snapshot_has_one_content_although_two_copies_rot_during_a_move() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let replicas @ [source, other, behind] = cluster.replicas(block);
+    let spares = cluster.nodes_but(&replicas);
+    let resyncs = cluster.intercept(Traffic::Resyncs, &[behind], &[source, other]);
+    for (node, word) in [(source, "forged"), (other, "tuesday")] {
+        assert!(cluster.forge(guest.gateway, node, cluster.forgery(block, word)).is_done());
+    }
+    let reconciliation = hold_transfers(&mut cluster);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    for node in [source, other] {
+        restart(&mut cluster, node);
+    }
+    cluster.stop(behind, Ending::Goodbye);
+    let mut later = vec![
+        cluster.intercept(Traffic::Resyncs, &[other], &[behind]),
+        cluster.intercept(Traffic::Resyncs, &[source, behind], &spares),
+    ];
+    let fetches = [
+        cluster.intercept(Traffic::ResyncData, &[source], &[behind]),
+        cluster.intercept(Traffic::ResyncData, &[other], &spares),
+    ];
+    cluster.lose(resyncs);
+    cluster.start(behind);
+    set_intent(&mut cluster, other, Intent::Drain);
+    cluster.wait_until(|cluster| cluster.incoming_replica(block).is_some());
+    cluster.wait_until(|cluster| fetches.iter().all(|&it| cluster.has_intercepted(it)));
+    later.push(cluster.intercept_all(Traffic::Resyncs));
+    for node in [source, other] {
+        cluster.corrupt_block_unnoticed(node, block);
+        cluster.scrub(node);
+    }
+
+    cluster.release(reconciliation);
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    fetches.into_iter().for_each(|it| cluster.release(it));
+    cluster.run_for(MOMENT);
+    later.into_iter().for_each(|it| cluster.release(it));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&other));
+    cluster.run_for(minutes(1));
+
+    let copies = cluster.replicas(block).map(|node| cluster.layer_at(node, layer, block).1);
+    expect_failure("the copies differ", || assert_eq!(copies, [copies[0]; 3], "the copies differ"));
+}
+
 /// Two replicas have different data under one stamp. Their drives `fail` while the third is fetching the first one's.
 fn reconcile_while_other_data_is_on_its_way(fail: impl Fn(&mut Cluster, [HostId; 2], Block)) {
     let (mut cluster, guest, block) = monday(seven_nodes());
