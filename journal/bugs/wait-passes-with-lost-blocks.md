@@ -51,3 +51,4 @@ No wait hangs: it ends after ten seconds and names the disk. `roll` and `mainten
 On six real nodes, a tester lost one block, or 200, and then drained or wiped each replica in turn, let one go `Out`, killed all nodes, rolled, coalesced and flattened. `wait` failed after each of those, and succeeded once the last block was overwritten.
 But a node lists damage only after a delay, so at 6634b685 a `wait` that began just after a guest's first `EIO` succeeded. Three seconds later it failed. The tester reported that.
 At 97d92ebb, on real processes, `node drain --wait` failed as it should for a node without the lost block. But it succeeded for one of the block's replicas, since the new replica had not listed the block yet, and so did `recovery watch` just after the first `EIO`. The tester reported that.
+With a developer's build of the cure, those cases failed as they should. Once, just after the first `EIO` and while snapshots came and went, a drain still succeeded, and the cause was not found.
