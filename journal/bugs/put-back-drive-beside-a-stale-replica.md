@@ -13,6 +13,14 @@ A running replica that did not list the block as damaged was taken to have a goo
 
 The drive saves every version that another replica lists as damaged, whatever the third lists.
 
+## What remains
+
+A tester found that the drive saves only the 64 listed blocks, if more are damaged and the stale replica has yet to list any. The rest are deleted. On real processes that lasted under 25 s, and a `paddock scrub` closes the gap.
+
+We tried keeping the slot whenever one list is full. That saved the blocks, but a drive that was put back beside one failing drive then spread its orphan write, and a read was wrong with no error.
+The node cannot tell the two cases apart before it has heard both replicas, so we kept the error and not the wrong answer.
+`a_replaced_drive_brings_no_orphan_write_back_while_only_one_list_of_damage_is_full` failed with that change. `a_replaced_drive_keeps_more_last_good_copies_than_one_list_holds_beside_a_replica_that_missed_them` is expected to fail without it.
+
 ## Cost
 
 Nothing in the state tells a stale replica from a sound one, so one damaged copy now has the effects that two had:

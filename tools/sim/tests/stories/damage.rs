@@ -456,6 +456,76 @@ fn a_replaced_drive_that_cannot_read_a_last_good_copy_waits_until_the_block_is_o
     assert_eq!(try_read(&mut cluster, guest, block.plus(2)), Ok("neighbour"));
 }
 
+#[test]
+fn a_slot_waits_for_a_drive_that_was_put_back_and_failed_its_reads_although_its_node_is_then_out() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    cluster.settle();
+    let [failing, ..] = cluster.replicas(block);
+    let old_drive = cluster.back_up(failing);
+    cluster.wipe(failing);
+    cluster.start(failing);
+    cluster.settle();
+    lose_blocks(&mut cluster, &[block]);
+    cluster.restore(failing, old_drive);
+    cluster.fail_reads_of(failing, block);
+    cluster.launch(failing);
+    cluster.run_for(minutes(1));
+
+    cluster.stop(failing, Ending::Kill);
+    cluster.wait_until(|cluster| cluster.member(failing).state == MemberState::Out);
+    cluster.run_for(minutes(2));
+    cluster.restore_reads(failing);
+    cluster.start(failing);
+    cluster.settle();
+
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+}
+
+#[test]
+fn a_replaced_drive_brings_no_orphan_write_back_while_only_one_list_of_damage_is_full() {
+    let (mut cluster, guest, block, sound, old_drive) = replace_a_drive_with_an_orphan_write();
+    let [_, rotten, _] = cluster.replicas(block);
+    let repairs = cluster.intercept(Traffic::ResyncData, &cluster.nodes(), &[rotten]);
+    cluster.stop_all(&[sound, rotten], Ending::Goodbye);
+    (1..=NEIGHBOURS).for_each(|offset| cluster.corrupt_block_unnoticed(rotten, block.plus(offset)));
+    cluster.start(rotten);
+    cluster.scrub(rotten);
+    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.id(rotten)).len() == BlockId::MAX_LISTED);
+
+    cluster.restore(sound, old_drive);
+    cluster.start(sound);
+    cluster.release(repairs);
+    cluster.settle();
+
+    assert_eq!(cluster.read_from(&cluster.replicas(block)[..2], guest, block), "monday");
+}
+
+/// To the drive's node this looks just like the story above.
+#[test]
+fn a_replaced_drive_keeps_more_last_good_copies_than_one_list_holds_beside_a_replica_that_missed_them() {
+    let (mut cluster, guest, first) = monday(seven_nodes());
+    cluster.settle();
+    let [sound, rotten, stale] = cluster.replicas(first);
+    let blocks = Vec::from_iter((0..NEIGHBOURS).map(|offset| first.plus(offset)));
+    cluster.stop(stale, Ending::Goodbye);
+    blocks.iter().for_each(|&block| cluster.write(guest, block, "tuesday"));
+    cluster.stop_all(&[sound, rotten], Ending::Goodbye);
+    blocks.iter().for_each(|&block| cluster.corrupt_block_unnoticed(rotten, block));
+    let old_drive = cluster.back_up(sound);
+    cluster.wipe(sound);
+    [rotten, stale, sound].into_iter().for_each(|node| cluster.launch(node));
+    cluster.wait_until(|cluster| cluster.takes_requests(sound));
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(sound), cluster.slot_id(first)));
+    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.id(rotten)).len() == BlockId::MAX_LISTED);
+    cluster.stop(sound, Ending::Goodbye);
+    assert_eq!(cluster.copy_on(stale, first), Some("monday"));
+
+    put_back(&mut cluster, sound, old_drive);
+
+    let lost = blocks.iter().filter(|&&block| cluster.copy_on(sound, block) != Some("tuesday")).count();
+    expect_failure("1 lost", || assert!(lost == 0, "{lost} lost"));
+}
+
 /// It has the last good copies of the next two blocks, and fails to read the first of them.
 fn put_back_a_failing_drive(fail_reads: fn(&mut Cluster, HostId, Block)) -> (Cluster, Guest, Block, HostId) {
     let (mut cluster, guest, block, failing, old_drive) = replace_a_drive_with_an_orphan_write();
