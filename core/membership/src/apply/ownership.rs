@@ -109,9 +109,24 @@ impl Change<'_> {
         if !list.replaced.is_empty() {
             self.add_to_bar(&export, list.by, &list.replaced, false);
         }
+        self.fence_former_source(id);
         // Even a list that changes nothing makes the gateway's earlier ones void, should they still arrive.
         self.disk_mut(id).ownership_changed = self.state.position;
         Ok(())
+    }
+
+    /// A destination reads without a drain once the source has no claim. But a gateway that releases its predecessor's
+    /// claim leaves that one's attachment, whose orphan writes nobody has checked for (unclean-disk rule).
+    fn fence_former_source(&mut self, id: DiskId) {
+        let Some(Disk { ownership, attachment: Some(attachment), unclean: false, .. }) = self.state.disk(id)
+        else {
+            return;
+        };
+        if ownership.owner().is_none()
+            && ownership.destination().is_some_and(|it| it.host() != attachment.gateway)
+        {
+            self.fence_attachment(id);
+        }
     }
 
     /// Gives the disk to a host that had no claim on it. The caller has checked that no claim protects the

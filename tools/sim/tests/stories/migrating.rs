@@ -84,6 +84,31 @@ fn a_guest_that_has_moved_with_an_unclean_disk_settles_what_it_reads() {
     assert!(is_with_source(&cluster, block));
 }
 
+/// The source's next process releases the disk, and never attaches it.
+#[test]
+fn a_destination_settles_what_it_reads_although_a_source_that_has_died_is_still_attached() {
+    for is_opened_first in [false, true] {
+        let (mut cluster, crashed, block) = monday(Sim::new());
+        let [reached, second, third] = cluster.replicas(block);
+        cluster.intercept_all(Traffic::Resyncs);
+        let early = is_opened_first.then(|| open_at_destination(&mut cluster, block));
+        let unreached = cluster.intercept(Traffic::Io, &[crashed.gateway], &[second, third]);
+        cluster.begin_write(crashed, block, "tuesday");
+        cluster.wait_for_copy(reached, block, "tuesday");
+        cluster.stop(crashed.gateway, Ending::PowerLoss);
+        cluster.lose(unreached);
+        cluster.end_process(crashed);
+        cluster.launch(crashed.gateway);
+        cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+        let moved = early.unwrap_or_else(|| open_at_destination(&mut cluster, block));
+
+        let first_read = cluster.read_from(&[second, third], moved, block);
+        cluster.write(moved, block.plus(1), "wednesday");
+
+        assert_eq!(cluster.read_from(&[reached, second], moved, block), first_read);
+    }
+}
+
 #[test]
 fn a_destination_does_not_return_a_write_that_is_on_one_replica_so_far() {
     let (mut cluster, source, block) = monday(Sim::new());
