@@ -281,6 +281,27 @@ In one, `accept-loss` had rightly barred a snapshot's reader, which was taken to
 Fourteen scenarios of the audit passed, most of them for security and hostile clients. So did five outside scripts with a gateway that forges (V61, V62), and one that interrupts a set-up (V57). `paddock verify` reported each of five kinds of lie (V56).
 **Not checked:** upgrades (V54), and the quick start on fresh hosts (V57).
 
+## At `97d92ebb`, "Stage the cases of five more mutants that survived their stories"
+
+The unchanged checker ran all 34 scenarios with seed 8900, and the eight with loss of power with seeds 8910 to 8914. 68 of 74 runs held, and with loss of power nine needed the operator.
+The twenty more scenarios ran once each with seed 8920, and the one through a proxy also with seed 8830, both times with block status. 20 of those 21 held. The load average was 55 to 210 on 32 cores.
+**None of 827,849 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.** Later commits were not checked.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V6, V7, V23 | `mix_with_old_drives` with loss of power, seed 8911 | **Every guest got `EIO` although only one drive was bad.** A node came back on an old copy of its drive, and another had lost power around its last rejoin. Status showed `DATA_LOST`, and `accept-loss` cut the guests off. | New, and [broken by a fix's cost](bugs/drive-that-is-put-back-spreads-an-orphan.md#cost). A staged case gave `EIO` in 6 of 6 runs, and in none of 4 at `e61fb9a5`. |
+| V17 | `requests` | The gateway hung up, as at `9870e01`. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| V23 | `unnoticed_old_drive` with loss of power, seed 8911 | The old drive was noticed for once, so a read waited for `accept-loss`. The checker allows that, but waited for the read before it gave the command. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). A staged case waits at `e61fb9a5` too, and reads the right data after the command. |
+| V23 | `mix_with_moves` with loss of power, seed 8912 | A migration's source refused its guest. The replay of the seed shows that the guest had closed its only connection. | [The checker's fault](#two-failures-that-the-checker-caused). |
+| None | `old_drives` with loss of power, seed 8911 | Inconclusive: a node answered none of the checker's direct reads, which all carry one generation. The guest was being hung up on meanwhile, and a reconnection can raise the generation. | Taken for a race in the checker; not proved. |
+| V23 | The mix through a proxy, seed 8920 | After two zones had been wiped, `accept-loss` barred a snapshot's reader. Its gateway had been stopped three times around an earlier read. | Taken for a reader that closed unseen, as at `e61fb9a5`; not proved. A staged case gives that refusal at both commits. |
+
+All 126 scenarios of the audit ran with data in memory (seeds 9700 to 9825). 125 passed, with 9,399,956 requests. `hostile_gateway` (seed 9799) failed: it allows only nodes to report `WRITES_MISSED`, and the honest gateway did.
+The attacker was not named. A node that is paused for half a second gives the same report, so it was taken for a slow node; that is not proved.
+
+That run also showed that **the scenario's control messages were all refused for their version,** so it attacked only the data protocol. A copy that sends the current version passed with seeds 9799 and 9800.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
