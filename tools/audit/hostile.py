@@ -28,11 +28,12 @@ from trial import DISKS
 from vhost_scenarios import machines
 
 EXTREMES = [2**bits + step for bits in (7, 8, 10, 16, 22, 31, 32, 63) for step in (-1, 0)] + [2**64 - 2] + [2**64 - 1] * 8
+CONTROL_VERSION = 4  # a node refuses any other unread
 SECRET = b"another tenant's secret".ljust(4096, b"!")
 
 
-def frame(numbers):
-    body = bytearray([1])
+def frame(lane, numbers):
+    body = bytearray([CONTROL_VERSION if lane == "control" else 1])
     for number in numbers:
         while number > 127:
             body.append(number & 127 | 128)
@@ -71,7 +72,7 @@ def attack(addresses, lane, pem, epoch, seed, answered, stolen):
             link.settimeout(0.05)
             while True:
                 numbers = draw(known, epoch)
-                link.sendall(frame(numbers))
+                link.sendall(frame(lane, numbers))
                 with suppress(TimeoutError):
                     answer = link.recv(1 << 16)
                     if not answer:
@@ -80,7 +81,7 @@ def attack(addresses, lane, pem, epoch, seed, answered, stolen):
                     stolen.value += SECRET[:32] in answer
                 known = known[-999:] + [numbers]
                 if random.random() < 0.05:
-                    link.sendall(frame(numbers) * 2000)
+                    link.sendall(frame(lane, numbers) * 2000)
                     break
         time.sleep(0.001)
 

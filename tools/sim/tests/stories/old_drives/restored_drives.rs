@@ -1,6 +1,7 @@
 //! Drives that are put back after they were replaced.
 
 use paddock_gateway::IoError;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
@@ -80,6 +81,29 @@ fn a_superseded_drive_that_is_kept_as_a_verifier_shows_its_orphan_write_to_no_ru
 
     let read = cluster.begin_read(guest, block);
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+}
+
+/// The old copy has no orphan write, but the cluster cannot tell it from the drive above.
+#[test]
+fn one_old_drive_beside_one_loss_of_power_cuts_no_guest_off() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    cluster.settle();
+    let [old, unverified, _] = cluster.replicas(block);
+    let copy = cluster.back_up(old);
+    cluster.stop(old, Ending::Goodbye);
+    cluster.stop(unverified, Ending::PowerLoss);
+    cluster.start(old);
+    cluster.write(guest, block.plus(1), "tuesday");
+    cluster.run_for(cluster.lease() * 2);
+    cluster.stop(old, Ending::PowerLoss);
+    cluster.restore(old, copy);
+    [old, unverified].into_iter().for_each(|node| cluster.launch(node));
+    cluster.run_for(minutes(1));
+    cluster.accept_loss();
+
+    let read = cluster.begin_read(guest, block);
+    let answer = cluster.finish(read);
+    expect_failure("Fenced", || assert_eq!(answer, Ok("monday")));
 }
 
 /// The nodes start once with empty data folders, as when their file systems were not mounted.
