@@ -285,7 +285,7 @@ Fourteen scenarios of the audit passed, most of them for security and hostile cl
 
 The unchanged checker ran all 34 scenarios with seed 8900, and the eight with loss of power with seeds 8910 to 8914. 68 of 74 runs held, and with loss of power nine needed the operator.
 The twenty more scenarios ran once each with seed 8920, and the one through a proxy also with seed 8830, both times with block status. 20 of those 21 held. The load average was 55 to 210 on 32 cores.
-**None of 827,849 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.** Later commits were not checked.
+**None of 827,849 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.**
 
 | Promise | Scenario | What happened | Outcome |
 | --- | --- | --- | --- |
@@ -301,6 +301,19 @@ All 126 scenarios of the audit ran with data in memory (seeds 9700 to 9825). 125
 The attacker was not named. A node that is paused for half a second gives the same report, so it was taken for a slow node; that is not proved.
 
 That run also showed that **the scenario's control messages were all refused for their version,** so it attacked only the data protocol. A copy that sends the current version passed with seeds 9799 and 9800.
+
+## At `7406a7ea`, "Fence a dead source before its migration's destination reads"
+
+The unchanged checker ran all 34 scenarios with seed 9000, and the eight with loss of power with seeds 9010 and 9011. 47 of 50 runs held. With loss of power, both runs of `old_drives` needed `accept-loss`.
+**None of 300,825 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.** The twenty more scenarios and the audit were not run.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V17, V32 | `requests` and `full_stores` | The gateway hung up, as at `9870e01`, and logged that. The first run ended there, as inconclusive. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+
+**These runs missed two bugs** that staged cases showed at that commit: [a block that reads two ways](bugs/destination-reads-past-a-dead-source.md#attack) after a migration to a dead source's own host,
+and [a drain's wait that succeeds](bugs/wait-passes-with-lost-blocks.md#attack) although blocks are lost.
 
 ## Tests of real clusters that failed only beside other load
 

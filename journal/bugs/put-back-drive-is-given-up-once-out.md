@@ -20,3 +20,7 @@ The state never forgets that, so a slot with a lost block may wait for such a no
 ## Test
 
 `a_slot_waits_for_a_drive_that_was_put_back_and_failed_its_reads_although_its_node_is_then_out`
+
+## Attack
+
+On real processes at 7406a7ea, another tester ran both cases that had lost the blocks, once each: the node was stopped for an image, or cut off, for twice the grace period. Every block came back. No new case was tried.

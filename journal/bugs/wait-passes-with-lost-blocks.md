@@ -52,3 +52,5 @@ On six real nodes, a tester lost one block, or 200, and then drained or wiped ea
 But a node lists damage only after a delay, so at 6634b685 a `wait` that began just after a guest's first `EIO` succeeded. Three seconds later it failed. The tester reported that.
 At 97d92ebb, on real processes, `node drain --wait` failed as it should for a node without the lost block. But it succeeded for one of the block's replicas, since the new replica had not listed the block yet, and so did `recovery watch` just after the first `EIO`. The tester reported that.
 With a developer's build of the cure, those cases failed as they should. Once, just after the first `EIO` and while snapshots came and went, a drain still succeeded, and the cause was not found.
+At 7406a7ea another tester found the same on real processes: those three cases failed as they should, but while snapshots came and went, a drain succeeded in 3 of 4 runs.
+Status then shows neither `BLOCKS_LOST` nor `WRITES_MISSED` for about half a second, and the wait ends at its first such look. The tester reported that.

@@ -145,8 +145,13 @@ Checked by a reviewer who did not write 555ff7bf, by reading. The draft was wron
 
 ## Two new stories of known issues
 
-Both are expected to fail, and their first drafts did not reach their cases. Nobody has reviewed this yet.
+Both are expected to fail, and their first drafts did not reach their cases.
 
 - `a_reconciled_snapshot_has_one_content_although_two_copies_rot_during_a_move` gave two fetches 300 ms to begin. It now waits for them.
 - `a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host` took the disk over, which settles the block, and forged a block that had an acknowledged write, which the check of promise 2 refuses.
   The host now releases the disk, and forges an unwritten block. The check of promise 6 sees the second answer before the story's own assertion does, so the story expects that.
+
+Checked by a tester who did not write cd422b5e, by reading and by running both: each failed for its stated reason. The drafts were never committed, so they were judged by this account. Both were wrong, and both replacements are as strict.
+
+- **The fetches.** The story fails if they never begin, and it still compares all three copies.
+- **The hostile host.** A take-over hides the bug, and a failure of promise 2 is another matter. Any failure but one of promise 6 still fails the story. It shows the bug only for a block that was never written.
