@@ -9,38 +9,51 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [If both drives that acknowledged a write lose it, the older data is read (open)](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
-- [A destination's request for the disk outlives the guest whose write made it (open)](ended-guest-s-switch-over-is-not-withdrawn.md)
 - [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
-- [Beside 64 lost blocks, the operator cannot accept a last copy that nobody can confirm](full-damage-list-hides-an-unconfirmed-copy.md)
+- [The loans of many coalesces can take all of a store's reserve (open)](loans-of-many-coalesces-have-no-bound.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
-- [In a full cluster, overwrites that get ahead of a coalesce get ENOSPC (open)](overwrites-get-ahead-of-a-coalesce.md)
+- [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
+- [In a full cluster, overwrites that get ahead of a coalesce get ENOSPC (open if it takes over 20 s)](overwrites-get-ahead-of-a-coalesce.md)
+- [A read beneath an excluded replica's orphan write waits for a hung third replica (open)](read-beneath-an-orphan-needs-both-others.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
 - [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
 - [Two voters with old drives at once undo events (open)](two-old-voters-undo-events.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
+- [With one replica full and one away, a write gets ENOSPC although the absent one has space (open)](write-fails-while-a-replica-with-space-is-away.md)
 
 ## Fixed in part
 
+- [`accept-loss` said that nothing was known to be lost, although blocks would stay unreadable](accept-loss-hides-blocks-without-data.md)
+- [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
+- [A drive that was put back spread an orphan write](drive-that-is-put-back-spreads-an-orphan.md)
+- [A destination's request for the disk outlived the guest whose write made it](ended-guest-s-switch-over-is-not-withdrawn.md)
 - [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
+- [A reader that had named itself got another snapshot after its proxy restarted](named-reader-gets-another-snapshot.md)
 - [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
-- [A new node that loads a snapshot is never made a voter, if many of its new disks are put off](node-that-skips-its-join-never-votes.md)
 - [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
+- [Ordinary proxies were not recognised, so that their restart let a VM's disk change under it](proxies-that-were-not-recognised.md)
+- [A drive that is put back deletes the last good copy beside a stale replica](put-back-drive-beside-a-stale-replica.md)
+- [A reader at a migration's source let a second VM write under the moved guest](reader-at-the-source-lets-a-second-vm-in.md)
+- [A repair hid other data from a reconciliation, and the snapshot then read two ways](repair-hides-other-data.md)
+- [A replaced VM that had named itself wrote again through another gateway](replaced-name-writes-through-another-gateway.md)
+- [A restart just after a failed read hid the lost block](restart-hides-a-lost-block.md)
 - [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
 - [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
+- [A resumed roll rebooted a node again that had just gone down, and two zones were down at once](roll-commands-a-node-twice.md)
 - [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
-- [Reads that wait for a stalled slot keep other slots' requests from being sent](stalled-reads-keep-a-window-full.md)
+- [A node's start formatted a device that `join` would have refused](start-formats-a-foreign-device.md)
 - [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
 - [Two replicas that could not read a page of stamps need an operator, even if both pages come back (open after a restart)](two-unreadable-table-pages-need-an-operator.md)
 - [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
+- [`wait` succeeds while a block has no good copy](wait-passes-with-lost-blocks.md)
 
 ## Fixed
 
 - [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)
 - [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)
-- [`accept-loss` said that nothing was known to be lost, although blocks would stay unreadable](accept-loss-hides-blocks-without-data.md)
 - [An accepted loss in an image changed its clones and snapshots under their clients](accepted-loss-changes-running-clones.md)
 - [After `accept-loss`, a further loss was accepted silently, even that of the last whole copy](accepted-loss-covers-later-losses.md)
 - [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)
@@ -62,12 +75,15 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A coalesce and an inspection waited for each other for ever](coalesce-and-inspection-wait-for-each-other.md)
 - [A coalesce gave up a block that no drive could read at that moment](coalesce-gives-up-a-block-that-no-drive-can-read.md)
 - [After an accepted loss, a coalesce could delete the last copy of a block](coalesce-outlasts-an-accepted-loss.md)
+- [The removal of a second snapshot turned a coalesce away from the top layer, and a write was lost](coalesce-turns-away-from-the-top-layer.md)
 - [A coalesce beside an exclusion lost an acknowledged write](coalesce-under-an-exclusion-loses-a-write.md)
+- [A coalesce freed nothing while one replica was away and another was too full to catch up](coalesce-waits-for-a-second-copy.md)
+- [A name with a member's id shut that member out](colliding-name-shuts-a-member-out.md)
 - [A voter granted leases beside a copy of its drive](copied-voter-grants-leases.md)
 - [A voter helped to report a process gone while a copy of its drive granted it a lease](copied-voter-reports-others-gone.md)
 - [The copies of a damaged last write differed until its generation ended](copies-of-a-damaged-last-write-differ.md)
 - [A copy of a voter's drive voted beside the original](copy-of-a-voter-votes-beside-it.md)
-- [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
+- [A corrupt event log could lose its claim, so that three voters needed an operator](corrupt-log-loses-its-claim.md)
 - [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)
 - [A migration's destination that was cut off for longer than its hold was barred, and rightly so](cut-off-destination-is-barred.md)
 - [A node's service could not use a data folder under /home](data-folder-under-home-is-refused.md)
@@ -76,9 +92,11 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A migration's destination kept the disk for ever, if its guest ended while its first write waited](destination-keeps-the-write-of-a-guest-that-ended.md)
 - [A guest that had moved and only read was still answered after its disk was taken](destination-reads-after-take-over.md)
 - [Until its first write, a migrated guest could read one block in two ways](destination-reads-change-their-mind.md)
+- [A migration's destination read past the orphan write of a source that had died](destination-reads-past-a-dead-source.md)
 - [A hostile destination could write while the source was absent, and the source was not barred](destination-writes-behind-an-absent-source.md)
 - [A gateway could have slots compared without end, by detaching a disk or restarting](detaches-bypass-the-limit-on-hints.md)
 - [`paddock dev` waited for other programs while it restarted a process](dev-waits-for-other-programs.md)
+- [`disk apply` wrote another diff than the one that it had checked](diff-is-overwritten-while-it-is-applied.md)
 - [A gateway that lagged gave a dirty bitmap that called changed blocks unchanged](dirty-bitmap-from-a-stale-view.md)
 - [A late write could release the disk of a running guest](disk-released-after-a-late-write.md)
 - [`replace-drive` refused a node that had only just died](drive-of-a-dead-node-is-not-replaced.md)
@@ -94,6 +112,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`disk export` of a disk mixed two moments](export-mixes-two-moments.md)
 - [A failed import removed whatever disk had its name by then](failed-import-removes-another-disk.md)
 - [One failed read destroys good blocks](failed-read-destroys-good-blocks.md)
+- [A VM never booted from vhost-user-blk with a queue of 256 or more](firmware-hangs-on-a-large-queue.md)
 - [A first node that had once failed to save the voters' addresses never tried again](first-node-does-not-save-the-voters.md)
 - [An entry of a forced log passed for the lost one at the same position](forced-log-s-own-entry-passes-for-a-lost-one.md)
 - [A hidden block showed after a forced quorum had given up a reconciliation](forced-quorum-gives-up-a-reconciliation.md)
@@ -104,6 +123,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [After a forced quorum, giving up a verifier cut guests off if a replica was left out](forced-quorum-passes-for-a-loss-of-data.md)
 - [Damage that a gateway forged on its own disk hid the lost blocks of others](forged-damage-hides-real-damage.md)
 - [A founder that kept no notes founded the cluster again when it was restored](founder-without-notes-founds-again.md)
+- [Beside 64 lost blocks, the operator could not accept a last copy that nobody can confirm](full-damage-list-hides-an-unconfirmed-copy.md)
 - [A replica that was too full to catch up kept a removed snapshot from freeing space](full-replica-holds-up-a-coalesce.md)
 - [A gateway forges commits of the write-ahead log, and erases other hosts' disks](gateway-forges-commits-of-the-write-ahead-log.md)
 - [A gateway could hold up `wait` for ever, and status did not name it](gateway-forges-damage-and-blocks-wait.md)
@@ -113,34 +133,49 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A gateway's evidence of a rollback protected only its own reads](gateway-s-evidence-protects-too-little.md)
 - [A gateway saved the voters of an old view, and then followed a revoked node](gateway-saves-the-voters-of-an-old-view.md)
 - [A gateway could save up a long gap between epochs for the next rebuild](gateway-saves-up-a-long-gap.md)
+- [A gateway that joined on a node's host kept the node from starting again](gateway-takes-its-node-s-socket.md)
 - [A forced quorum that gave up a snapshot, a roll-back, a growth or a handover lost writes in silence](given-up-change-loses-writes-in-silence.md)
 - [A snapshot whose removal a forced quorum gave up came back with later data](given-up-removal-changes-a-snapshot.md)
 - [An unanswered write appeared once the operator had given up a verifier](giving-up-a-verifier-ends-an-exclusion.md)
+- [A guest could move to a gateway that had not heard of its disk's growth](guest-brings-a-size-that-its-destination-lacks.md)
 - [Hanging up on a client's last connection could release its disk](hang-up-released-a-live-client-s-disk.md)
 - [Over TLS, the gateway hung up on a healthy client with many connections](healthy-tls-client-was-hung-up-on.md)
 - [A host and its running copy kept slow voters from ever electing a leader](host-and-copy-keep-elections-from-ending.md)
 - [A voter whose event log hangs counts as voting](hung-event-log-goes-unnoticed.md)
 - [An idle VM lost its disk two minutes after its gateway had restarted](idle-vm-lost-its-disk.md)
+- [An import made its disk while the founder was the only voter](import-begins-with-one-voter.md)
+- [An import overwrote the disk of that name in another cluster](import-overwrites-another-cluster-s-disk.md)
+- [A proxy under inetd, or one that dials first, was not recognised](inetd-proxies-were-not-recognised.md)
+- [`inspect` showed a store that its node no longer used](inspect-shows-a-replaced-store.md)
 - [An inspection destroyed the last copy of an acknowledged write](inspection-outranks-an-acknowledged-write.md)
 - [An interrupted import left half a disk, or barred its own host](interrupted-import-leaves-half-a-disk-or-a-bar.md)
 - [An interrupted `paddock init` could not be repeated](interrupted-set-up-cannot-be-repeated.md)
+- [`credential issue` overwrote the cluster's signing key](issue-overwrites-the-authority.md)
 - [A kill while the drive recorded a rejoin left that drive unproven](kill-while-a-rejoin-is-recorded.md)
 - [The disk of a killed import or apply looked whole](killed-import-looks-whole.md)
+- [Killed readers that had named themselves shut other clients out](killed-readers-shut-others-out.md)
+- [The last good copy of a block is given up](last-good-copy-is-given-up.md)
 - [A command took effect twice, or long after it had failed](late-command-discards-newer-writes.md)
 - [A heartbeat that was held up passed for a fresh one, so `paddock wait` succeeded with two copies](late-heartbeat-passes-for-a-fresh-one.md)
 - [A closed connection's write landed after a failover to a connection that was already open](late-write-after-a-failover.md)
+- [A dead connection's write landed where a newer one had been told of a hole](late-write-fills-a-reported-hole.md)
 - [A write that was sent ahead of its handshake could land on newer data](late-write-sent-ahead-of-the-handshake.md)
 - [Through a proxy or tunnel, a dead connection's write landed on newer data](late-write-through-a-proxy.md)
 - [A gateway that was out of descriptors let a closed connection's write land](late-write-when-out-of-descriptors.md)
 - [With damage on both other replicas, a hidden block replaced a snapshot's](left-out-copy-is-accepted-unchecked.md)
 - [Status said three copies while a replica was left out of a snapshot](left-out-replica-counts-as-a-copy.md)
 - [A listing could miss an object while a coalesce moved it](listing-misses-a-pruned-object.md)
+- [Disks with long names had the same serial number](long-names-share-a-serial-number.md)
+- [A large wave that was refused could be reserved by another copy of the same request](long-refusal-is-not-logged.md)
+- [Status said "three copies" while lost blocks that a scrub had found were still lost](lost-blocks-beyond-the-list-are-forgotten.md)
 - [A lost last block could never be overwritten if the disk ended within it](lost-last-block-cannot-be-overwritten.md)
 - [Queries that were lost for long slow down every move afterwards](lost-queries-count-as-slow.md)
 - [`maintenance begin` approves a reboot that stalls guests](maintenance-ignores-a-replica-that-is-behind.md)
 - [`maintenance begin` is refused on a busy but healthy cluster](maintenance-is-refused-on-a-busy-cluster.md)
+- [`maintenance begin` approved a wave although a node that it depends on had fallen silent](maintenance-overlooks-silent-nodes.md)
 - [A guest got EIO for blocks that had two good copies](merged-reads-fail-together.md)
 - [A node whose block device was missing stored in memory](missing-device-becomes-a-file-in-memory.md)
+- [A mistyped serial shut nobody out, and a token without a name admitted a second admin of one name](mistyped-serial-reports-success.md)
 - [A move deleted the last good copy of a block whose stamp could not be read](move-deletes-a-copy-behind-an-unreadable-stamp.md)
 - [Moves filled a node beyond 90%](moves-fill-a-node.md)
 - [Moves that fitted only one at a time were all called off, again and again](moves-that-fit-one-at-a-time-are-all-called-off.md)
@@ -150,20 +185,28 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A node ended when it was out of descriptors for a moment](node-ends-when-out-of-descriptors.md)
 - [A node started before its drive was mounted, and rejoined as empty](node-starts-before-its-drive-is-mounted.md)
 - [A node that was behind gave a revoked admin, or a withdrawn token, a new credential](node-that-is-behind-obeys-the-revoked.md)
+- [A new node that loads a snapshot is never made a voter, if many of its new disks are put off](node-that-skips-its-join-never-votes.md)
 - [A voter that voted by its note had forgotten another node's later boot](note-forgets-a-boot.md)
 - [A node's note was believed, whoever had written it](note-is-believed-whoever-wrote-it.md)
 - [A voter believed a stale note after `notes` was changed and changed back](notes-go-stale-when-their-folder-is-changed.md)
 - [An old drive passed for proven if a forced quorum gave up its node's later rejoin](old-drive-matches-a-forced-log.md)
 - [A replaced host could go on writing after `take-over` had returned](old-host-writes-after-take-over.md)
 - [`paddock wait` took three more kinds of report for proof of writes that they knew nothing of](old-report-passes-for-a-fresh-one.md)
+- [A drive that is put back did not count if its host had just run an older copy of it](older-copy-spoils-the-return-of-a-drive.md)
 - [One bad sector in the write-ahead log cost a restarting node all its slots](one-bad-sector-costs-every-slot.md)
 - [One empty drive and plain restarts ended in `DATA_LOST`, although all the data existed](one-empty-drive-and-restarts-need-an-operator.md)
+- [One failed read of a drive that was put back deleted the last good copy](one-failed-read-costs-the-last-good-copy.md)
 - [One crash with an old drive gave a stale read, or lost an acknowledged write for good](one-old-drive-gives-a-stale-read.md)
 - [After one long pause of a replica, moves stay slow for four times as long](one-pause-slows-recovery-for-long.md)
 - [One token admitted two hosts as the same node](one-token-admits-twin-nodes.md)
+- [Naming the next destination took the disk from the only running guest](onward-migration-fences-the-guest.md)
 - [An open was refused as barred after `readmit` had returned](open-is-refused-by-an-old-view.md)
 - [An orphan write came back with a drive, after reads had settled that it never happened](orphan-write-comes-back-with-a-drive.md)
+- [One damaged copy and a node that is `Out` lose a write](out-node-beside-a-stale-replica.md)
+- [A resync asks again for pages that a slow link still carries](overtaken-page-is-asked-for-again.md)
 - [A node with hundreds of open events loads one snapshot after another](proposals-keep-a-node-loading-snapshots.md)
+- [A migration's source behind a proxy lost its bar when the disk was to migrate back](proxied-source-is-let-in-by-a-migration-back.md)
+- [A slot moved away from a drive that had been put back, once its node was `Out`](put-back-drive-is-given-up-once-out.md)
 - [Two boots, or two forced histories, drew the same number once in 65,536 times](random-boots-and-terms-collide.md)
 - [Read errors at a start made a voter erase its event log](read-errors-at-a-start-erase-the-event-log.md)
 - [Read errors at a start make a node erase its store](read-errors-at-a-start-erase-the-store.md)
@@ -172,6 +215,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [In a full cluster with a node away, reads could wait for space](reads-wait-in-a-full-cluster.md)
 - [An epoch that a drive had recorded still counted after a forced quorum](recorded-epoch-after-a-forced-quorum.md)
 - [The record of an epoch stalled a node whose file system was full](recorded-epoch-stalls-a-full-node.md)
+- [A refused vhost-user client held the disk for as long as its process lived](refused-hypervisor-holds-the-disk.md)
 - [A removed node joins again when its drive is emptied](removed-node-comes-back.md)
 - [In a full cluster, removing a snapshot freed nothing](removed-snapshot-frees-nothing-in-a-full-cluster.md)
 - [A repair at a migration's source could change a block that the destination had read](repair-undoes-what-a-destination-has-read.md)
@@ -182,9 +226,11 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A replaced VM wrote again over TCP or through a proxy, and a proxy's close released its disk](replaced-guest-writes-over-tcp-or-a-proxy.md)
 - [A replaced process still voted, so two hosts of one name split the cluster](replaced-host-still-votes.md)
 - [A TCP client that reconnected before the gateway saw the break stayed awaited](replaced-tcp-connection-stayed-awaited.md)
+- [Reports of backfills piled up for as long as none was ordered](reports-of-backfills-pile-up.md)
 - [A request without `Paddock-Seen` that was held up on its way could hit newer writes](request-without-position-is-judged-late.md)
 - [A node whose file system was nearly full refused writes again after a restart](restart-forgets-what-was-deleted.md)
 - [After a failed write, a restarted node acknowledged what only its page cache had](restart-trusts-the-page-cache.md)
+- [A proxy that was restarted released its VM's disk, and let that VM back in once it had been replaced](restarted-proxy-lets-a-replaced-guest-in.md)
 - [A restored first node answered at once, and could then stop the sound majority](restored-founder-answers.md)
 - [Resuming a roll ends its wave's longer grace](resumed-roll-ends-grace.md)
 - [A resync that once took two seconds for an answer never stored anything again](resync-collapses-on-a-slow-link.md)
@@ -196,25 +242,33 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A revoked admin kept its power through what it had begun](revoked-admin-finishes-what-it-began.md)
 - [A revoked node could make admins and gateways distrust every other node, for good](revoked-node-accuses-the-others.md)
 - [A roll cannot go on after a node has died in its reboot](roll-cannot-go-on-after-a-death.md)
+- [A resumed roll ended another operator's reservation, and rebooted other zones under it](roll-ends-another-s-reservation.md)
+- [A roll skipped the nodes that a failed one had finished, and said that it had rebooted them](roll-skips-nodes-in-silence.md)
 - [A roll takes a hang for a reboot, and has two zones down at once](roll-takes-a-hang-for-a-reboot.md)
 - [A disk that is rolled back to an unreconciled snapshot could read two ways](rollback-to-an-unreconciled-snapshot-reads-two-ways.md)
 - [Two bad sectors in the last commit lost an acknowledged write silently](rot-in-the-last-commit-loses-a-write.md)
+- [`scrub` finds no damage if the node restarts](scrub-gives-a-false-all-clear.md)
+- [`scrub` missed a restart if somebody else had scrubbed the node since](scrub-reports-another-s-result-after-a-restart.md)
 - [Two processes of one host could write one disk by accident](second-process-wrote-a-disk.md)
+- [A second `scrub` hid the damage that the first had found](second-scrub-hides-damage.md)
 - [The service's user could take over any folder, and so the host](service-user-takes-over-any-folder.md)
 - [A SIGTERM in the first moment of a process was lost](sigterm-at-start-is-lost.md)
 - [A slow zone made a gateway grow by 32 MiB for each of its nodes and each worker](slow-zone-fills-gateway-memory.md)
 - [A resync whose every page is overtaken asks for no longer gaps, if it also gets small answers](small-answers-hide-a-starved-resync.md)
 - [While one replica was away, other hosts could not read a new snapshot](snapshot-cannot-be-read-while-a-replica-is-away.md)
+- [A snapshot ends a move's wait for the last good copy](snapshot-ends-the-wait-for-a-last-copy.md)
 - [A snapshot could stay pending while its disk's gateway was reported gone but still served](snapshot-pending-while-its-owner-is-reported-gone.md)
 - [An ended guest's write appeared after the other side of a migration had read the block](source-writes-after-a-cancelled-migration.md)
 - [An ended guest's write appeared between two reads at a migration's destination that had closed the disk in between](source-writes-after-the-destination-has-closed.md)
 - [A table page whose write the drive dropped is believed](stale-table-page-is-believed.md)
 - [Stalled disks block a healthy one](stalled-disks-block-a-healthy-one.md)
 - [A stalled read held up its disk's release or switch-over](stalled-read-holds-up-a-release.md)
+- [Reads that wait for a stalled slot keep other slots' requests from being sent](stalled-reads-keep-a-window-full.md)
 - [A read that stalled in its repair held up its disk's release](stalled-repair-holds-up-a-release.md)
 - [A start gave up a block of the write-ahead log that it could not read](start-gives-up-an-unreadable-block-of-the-log.md)
 - [After two lost drives, status said to start nodes, although none was absent](status-asks-to-start-running-nodes.md)
 - [Status said "three copies", and maintenance was approved, although a write since its gateway's last heartbeat had two](status-is-a-heartbeat-behind.md)
+- [A gateway that stopped cut a large reply short](stop-cuts-a-reply-short.md)
 - [A kill or a clean stop during a rejoin left an intact drive unproven](stop-during-a-rejoin-leaves-a-drive-unproven.md)
 - [A store that had deleted data under entries that were given up was trusted](store-deleted-data-in-an-abandoned-history.md)
 - [A store outgrew its file system's largest file, and its node never started again](store-outgrows-the-largest-file.md)
@@ -223,11 +277,13 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A client that took a disk after the hold did not always bar the idle VM on its host](successor-did-not-bar-the-idle-vm.md)
 - [A connection that was to be hung up on waited for a stalled slot, and held up every other](superseded-connection-waits-for-a-stalled-slot.md)
 - [A voter that was behind kept slow voters from ever electing a leader](survey-ends-every-election.md)
+- [A suspended reader hung all of its VM's I/O](suspended-reader-hangs-the-vm.md)
 - [Several copies lie on one host, and status says "three copies"](three-copies-on-one-host.md)
 - [A torn write passes for a whole one, and a block reads as another guest's data](torn-write-passes-for-a-whole-one.md)
 - [Two short reboots put a node out](two-short-reboots-move-data.md)
 - [A gateway that logged an exclusion without checking made intact drives pass for old ones](unchecked-exclusion-distrusts-intact-drives.md)
 - [An inspection destroyed the only good copy of a block, because nobody could confirm it](unconfirmed-last-copy-is-destroyed.md)
+- [Undoing an orphan write restored another, which an exclusion had ruled out](undone-orphan-restores-an-excluded-one.md)
 - [A gateway that never said hello could write a disk that was attached to another](unlisted-gateway-writes-after-attach.md)
 - [Other data that a drive failed to read for a while changed a snapshot later](unreadable-copy-escapes-comparison.md)
 - [A voter lost an unreadable event log if it crashed while setting the file aside](unreadable-event-log-is-lost-in-a-crash.md)
@@ -235,13 +291,16 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A snapshot that was not yet reconciled could read two ways](unreconciled-snapshot-reads-two-ways.md)
 - [A credential whose serial the log had never seen could escape its revocation](unused-credential-escapes-revocation.md)
 - [A coalesce stalled in a full cluster while half of the reserve was gone](used-reserve-stalls-a-coalesce.md)
+- [`paddock verify` waited for ever for the last requests of a scan](verify-waits-for-ever.md)
 - [A vhost-user queue stopped for good when the hypervisor mapped its memory anew](vhost-queue-stopped-when-memory-was-remapped.md)
 - [A vhost-user socket that was asked for during a shortage of descriptors never appeared](vhost-socket-never-appears.md)
 - [vhost-user-blk wrote zeroes to the disk when a hypervisor's memory was lost](vhost-wrote-zeroes-from-lost-memory.md)
 - [A voter whose event log waited for space counted as voting](voter-without-space-counts-as-voting.md)
 - [Voters at new addresses never rejoined](voters-at-new-addresses-never-rejoin.md)
+- [`wait` succeeded just after a read of a lost block had failed](wait-passes-just-after-a-failed-read.md)
 - [`paddock wait` could succeed, and status say "three copies", while a recent write had two](wait-passes-with-two-copies.md)
 - [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
+- [Overwrites that waited for a coalesce kept a snapshot from being taken](waiting-overwrites-starve-a-snapshot.md)
 - [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)
 - [A wiped or corrupt voter took an old one's word](wiped-voter-believes-an-old-one.md)
