@@ -11,7 +11,7 @@ A disk becomes unclean when its attachment is replaced, and the release left the
 
 ## Fix
 
-If the destination has a claim, the source has none, and another host is still attached, that attachment is fenced. The disk is then unclean, so the destination attaches it and settles what it reads.
+If the destination has a claim, the source has none, and another process is still attached, that attachment is fenced. The disk is then unclean, so the destination attaches it and settles what it reads.
 
 ## Cost
 
@@ -19,9 +19,9 @@ One consistency check in that case. It also comes, needlessly, if a node has the
 
 ## Test
 
-`a_destination_settles_what_it_reads_although_a_source_that_has_died_is_still_attached`, with a mutant.
+`a_destination_settles_what_it_reads_although_a_source_that_has_died_is_still_attached`, with a mutant, and `a_destination_settles_what_it_reads_although_its_own_predecessor_is_still_attached`.
 
 ## Attack
 
 On real processes, a tester staged the bug at 97d92ebb, and at 7406a7ea the reads agreed, whether the destination opened the disk before the crash or after it, and also after `--cancel`. 54 ordinary migrations had no error.
-But at 7406a7ea a migration to the dead source's own host still gave a block that changed between two reads, in 3 of 3 runs, since the fence compares hosts and not processes. The tester reported that.
+But at 7406a7ea a migration to the dead source's own host still gave a block that changed between two reads, in 3 of 3 runs, since the fence compares hosts and not processes. It now compares processes, and the tester's script behaves.

@@ -40,7 +40,8 @@ pub(crate) enum Command {
         #[command(flatten)]
         change: Change,
         // Off by default, because the slots of an absent node are copied from the others, damage and all. It lets a
-        // node go that will never return. See journal/bugs/last-good-copy-is-given-up.md.
+        // node go that will never return. Use it only for such a node. The gain was not measured. See
+        // journal/bugs/last-good-copy-is-given-up.md.
         /// Remove an absent node although it may have the last good copy of damaged blocks
         #[arg(long)]
         force: bool,

@@ -122,9 +122,7 @@ impl Change<'_> {
         else {
             return;
         };
-        if ownership.owner().is_none()
-            && ownership.destination().is_some_and(|it| it.host() != attachment.gateway)
-        {
+        if ownership.owner().is_none() && ownership.destination().is_some_and(|it| it.by != *attachment) {
             self.fence_attachment(id);
         }
     }

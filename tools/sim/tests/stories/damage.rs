@@ -343,6 +343,26 @@ fn a_lost_block_is_named_although_every_replica_restarts_before_it_is_listed() {
     expect_failure("is not named", || assert!(is_named, "the block is not named"));
 }
 
+#[test]
+fn a_lost_block_is_never_missing_from_status_while_a_coalesce_carries_it_along() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block);
+    cluster.write(guest, block, "tuesday");
+    corrupt_everywhere(&mut cluster, block);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    cluster.wait_until(|cluster| lost_blocks(cluster).len() == 1);
+
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    let leader = cluster.leader().unwrap();
+    let has_shown_nothing = (0..500).any(|_| {
+        cluster.run_for(MOMENT / 10);
+        cluster.health(leader).exceptions.is_empty()
+    });
+
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    expect_failure("all is well", || assert!(!has_shown_nothing, "status said that all is well"));
+}
+
 /// That many replicas restart just after a read of a lost block has failed.
 fn is_named_after_restarts(restarts: usize) -> bool {
     let (mut cluster, guest, block) =

@@ -110,6 +110,30 @@ fn a_destination_settles_what_it_reads_although_a_source_that_has_died_is_still_
 }
 
 #[test]
+fn a_destination_settles_what_it_reads_although_its_own_predecessor_is_still_attached() {
+    let (mut cluster, crashed, block) = monday(Sim::new());
+    let [reached, second, third] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::Resyncs);
+    let unreached = cluster.intercept(Traffic::Io, &[crashed.gateway], &[second, third]);
+    cluster.begin_write(crashed, block, "tuesday");
+    cluster.wait_for_copy(reached, block, "tuesday");
+    cluster.stop(crashed.gateway, Ending::PowerLoss);
+    cluster.lose(unreached);
+    cluster.end_process(crashed);
+    cluster.launch(crashed.gateway);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    cluster.run_for(MOMENT);
+    cluster.command(Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(crashed.gateway)) });
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
+    let moved = cluster.open(crashed.gateway, block);
+
+    let first_read = cluster.read_from(&[second, third], moved, block);
+    cluster.write(moved, block.plus(1), "wednesday");
+
+    assert_eq!(cluster.read_from(&[reached, second], moved, block), first_read);
+}
+
+#[test]
 fn a_destination_does_not_return_a_write_that_is_on_one_replica_so_far() {
     let (mut cluster, source, block) = monday(Sim::new());
     let [reached, second, third] = cluster.replicas(block);
