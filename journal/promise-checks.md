@@ -315,6 +315,18 @@ The unchanged checker ran all 34 scenarios with seed 9000, and the eight with lo
 **These runs missed two bugs** that staged cases showed at that commit: [a block that reads two ways](bugs/destination-reads-past-a-dead-source.md#attack) after a migration to a dead source's own host,
 and [a drain's wait that succeeds](bugs/wait-passes-with-lost-blocks.md#attack) although blocks are lost.
 
+## At `b65583a3`, "Fence a dead source although the destination is its own host"
+
+The unchanged checker ran all 34 scenarios with seed 9100, and the eight with loss of power with seeds 9110 and 9111. 46 of 50 runs held. With loss of power, both runs of `old_drives` needed `accept-loss`,
+and one of `mix_with_old_drives` needed that and `force-quorum`. **None of 291,702 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.**
+The twenty more scenarios were not run. Of the audit only `hostile_gateway` ran, with seed 9799, and it passed.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V17, V32 | `requests` and `full_stores` | The gateway hung up, as at `9870e01`, and logged that. The first run ended there, as inconclusive. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| V23 | `mix_with_full_stores` | A migration's source refused its guest, and the run ended there. The gateway had hung up on two of its connections at 17.21 s, and it had reopened one. The replay of the seed shows that it closed a connection at 17.32 s, when its answers stopped. | [The checker's fault](#two-failures-that-the-checker-caused), although without those hang-ups the guest would have had another connection. |
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
