@@ -372,3 +372,28 @@ Of the first 35,100 seeds from 440,000,000 on, 23,100 were ordinary. 1,767 were 
 | --- | --- | --- | --- |
 | 440015702 | Two reads waited for a hung replica. | As in 410024132, a full cluster was rebuilt without the data after an accepted loss, and n6 had the only copies. These were beneath snapshots. | No system could have answered. [The check was wrong](changed-tests/simulator.md#after-the-seeds-at-e61fb9a5-and-91714674). With it mended, the seed takes the same course, the others fetch the data, and the repeated trial passes. |
 | 440048785 (`busy-operator`, in a later run) | Two states at one position | n2 and n3 committed entries 65 to 68 while n1 was cut off. Then n2 was cut off, and n3 lost power and a bit of its log. It kept 64 entries, and knew that it owed more. The operator forced a quorum through n1, with one whole log of three, and n1 elected n3 in a new era. Unlike in [410038887](#at-e61fb9a5-and-91714674), no drive passed for current. | A [stated limit](../docs/operating.md#awaiting_force_quorum): the command says "This is not safe" there. The busy operator sends it without that question, and the check allows no event to be given up. It is unchanged, so the seed still fails. |
+
+## All of the long run
+
+390,300 seeds ran, but on six commits, since testers kept finding bugs meanwhile. Two thirds were ordinary, and the rest had one of the eleven aims. b65583a3 has the last change to the system.
+
+| Commit | From seed | Seeds | Of those, `late-rollbacks` | Checked only in part | Lost a write from both drives | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| e61fb9a5 | 400,000,000 | 74,300 | 8,000 | 3,537 | 3 | 4 |
+| 91714674 | 410,000,000 | 84,300 | 9,000 | 3,995 | 9 | 94 |
+| 75304a6d | 440,000,000 | 84,700 | 9,000 | 4,165 | 5 | 2 |
+| 97d92ebb | 450,000,000 | 24,300 | 3,000 | 1,186 | 3 | 1 |
+| 7406a7ea | 460,000,000 | 64,700 | 7,000 | 3,174 | 4 | 1 |
+| b65583a3 | 470,000,000 | 58,000 | 6,000 | 2,809 | 3 | 0 |
+
+The failures at the first three commits are above. Nearly all at 91714674 came from a fix that had just been made. These are the other two:
+
+| Commit | Seed | Failure | Cause | Outcome |
+| --- | --- | --- | --- | --- |
+| 97d92ebb | 450007765 | **A block changed between two reads.** | A migration's destination read past the orphan write of a dead source. | A bug, [fixed](bugs/destination-reads-past-a-dead-source.md). At 7406a7ea the seed takes the same course up to the migration, and passes. |
+| 7406a7ea | 460033836 (`late-rollbacks`) | An acknowledged write was on no drive. | n2 and n5 acknowledged it. Both drives then went back by that one commit, which the voters had not heard of. | [The first limit of promise 7](bugs/both-drives-lose-a-write.md). Both copies were still being rebuilt after an accepted loss, so the simulator does not count the run apart. The check is unchanged, and the seed still fails. |
+
+## 100,000 seeds of the consensus tests, at a1078199
+
+`one_old_drive_and_any_number_of_lost_ones_undo_nothing` ran with the seeds from 7,000,000 on. None gave a second history. Two failed, 7084172 and 7086110, because four voters waited for `force-quorum` after one bad drive, which the test allows only for three.
+Each had four nodes, and one of those had changed hosts. In the first the fourth voter was still being added. [The guide](../docs/operating.md#how-many-nodes) lists that wait for four nodes. We looked only at how these runs ended, and the check is unchanged.
