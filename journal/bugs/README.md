@@ -82,6 +82,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A voter granted leases beside a copy of its drive](copied-voter-grants-leases.md)
 - [A voter helped to report a process gone while a copy of its drive granted it a lease](copied-voter-reports-others-gone.md)
 - [The copies of a damaged last write differed until its generation ended](copies-of-a-damaged-last-write-differ.md)
+- [An import or export ignored a signal that came during its last request](copy-ignores-a-late-interruption.md)
 - [A copy of a voter's drive voted beside the original](copy-of-a-voter-votes-beside-it.md)
 - [A corrupt event log could lose its claim, so that three voters needed an operator](corrupt-log-loses-its-claim.md)
 - [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)

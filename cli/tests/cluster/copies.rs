@@ -14,10 +14,12 @@ use paddock_load::{Client, Uri};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::nbd::small_cluster;
-use crate::rig::{self, PADDOCK, Rig, WAIT_TIMEOUT, until};
+use crate::rig::{self, PADDOCK, Rig, WAIT_TIMEOUT, succeed, until};
 
-/// More than one request of a copy carries.
-const IMAGE_BYTES: usize = 20 << 20;
+/// What one request of a copy carries.
+const PIECE_BYTES: usize = paddock_diff::MAX_RECORD_BYTES as usize;
+/// A copy of this takes two requests.
+const IMAGE_BYTES: usize = PIECE_BYTES + (4 << 20);
 
 /// An image in which every byte is `byte`.
 fn image(rig: &Rig, byte: u8) -> PathBuf {
@@ -50,7 +52,8 @@ fn assert_refused(rig: &Rig, gateway: &str, export: &str, reason: &str) {
     }
 }
 
-/// Makes the copy of an image last for hours, and so until [`unthrottle`].
+/// Lets a copy's first request pass, and holds up its second for hours. That ends with [`unthrottle`], or when the
+/// gateway is stopped, since it then finishes the requests that it has.
 fn throttle(rig: &Rig, name: &str) {
     rig.run(&format!("disk limit {name} --bytes 512"));
 }
@@ -68,6 +71,15 @@ fn begin_import(rig: &Rig, import: Command) -> Child {
     rig.resume(&["g1"]).unwrap();
     until("the import has opened the disk", || info(rig, "vm").in_use);
     import
+}
+
+/// Waits until the gateway has answered the first request of a copy that is throttled, and holds the second.
+fn await_last_request(rig: &Rig, kind: &str) {
+    until("the last request waits", || {
+        let answered = rig.metric("g1", &format!(r#"paddock_gateway_bytes_total{{kind="{kind}"}}"#));
+        let held = rig.metric("g1", r#"paddock_gateway_held_bytes{worker="0"}"#);
+        answered >= PIECE_BYTES as u64 && (1..PIECE_BYTES as u64).contains(&held)
+    });
 }
 
 fn import_command(rig: &Rig) -> Command {
@@ -151,8 +163,12 @@ fn an_import_that_loses_its_terminal_or_its_gateway_leaves_nothing_in_the_way_of
     assert!(!import.wait().unwrap().success());
     assert!(rig.json::<Vec<Disk>>("disk list").is_empty());
 
+    // It takes three requests, so the import cannot have sent all of it when the gateway ends.
+    let large = rig.dir().join("large");
+    fs::write(&large, vec![1; IMAGE_BYTES + PIECE_BYTES]).unwrap();
+    let import_command = || rig.command(&format!("disk import {} vm", large.display()));
     for ending in ["stop", "kill"] {
-        let mut import = begin_import(&rig, import_command(&rig));
+        let mut import = begin_import(&rig, import_command());
         signal(&import, Signal::STOP);
         rig.run(&format!("dev {ending} --dir {} g1", rig.dir().display()));
         until("the gateway is reported gone", || !rig.admin().gateway("g1").unwrap().running);
@@ -161,12 +177,61 @@ fn an_import_that_loses_its_terminal_or_its_gateway_leaves_nothing_in_the_way_of
         rig.start(&["g1"]).unwrap();
         rig.await_service().unwrap();
         assert!(
-            import_command(&rig).output().unwrap().status.success(),
+            import_command().output().unwrap().status.success(),
             "the next import failed after a {ending}"
         );
         until("the import has closed", || !info(&rig, "vm").in_use);
         rig.run("disk remove vm --yes");
     }
+}
+
+#[test]
+fn an_import_whose_gateway_stops_during_its_last_write_leaves_a_whole_disk_or_none() {
+    let rig = small_cluster(1);
+    let mut import = begin_import(&rig, import_command(&rig));
+    await_last_request(&rig, "write");
+
+    rig.stop(&["g1"]).unwrap();
+
+    if import.wait().unwrap().success() {
+        rig.start(&["g1"]).unwrap();
+        rig.await_service().unwrap();
+        unthrottle(&rig, "vm");
+        until("the import has closed", || !info(&rig, "vm").in_use);
+        assert!(rig.client("vm").read(0, IMAGE_BYTES.try_into().unwrap()).unwrap() == vec![1; IMAGE_BYTES]);
+    } else {
+        assert!(rig.json::<Vec<Disk>>("disk list").is_empty(), "half a disk is left");
+    }
+}
+
+#[test]
+fn an_import_that_is_interrupted_during_its_last_write_leaves_no_disk() {
+    let rig = small_cluster(1);
+    let mut import = begin_import(&rig, import_command(&rig));
+    await_last_request(&rig, "write");
+
+    signal(&import, Signal::TERM);
+    unthrottle(&rig, "vm");
+
+    assert!(!import.wait().unwrap().success(), "the import ignored the signal");
+    assert!(rig.json::<Vec<Disk>>("disk list").is_empty());
+}
+
+#[test]
+fn an_export_that_is_interrupted_during_its_last_read_leaves_no_file() {
+    let rig = small_cluster(1);
+    let exported = rig.dir().join("exported");
+    succeed(&mut import_command(&rig));
+    until("the import has closed", || !info(&rig, "vm").in_use);
+    throttle(&rig, "vm");
+    let mut export = spawn(rig.command(&format!("disk export vm {}", exported.display())));
+    await_last_request(&rig, "read");
+
+    signal(&export, Signal::TERM);
+    unthrottle(&rig, "vm");
+
+    assert!(!export.wait().unwrap().success(), "the export ignored the signal");
+    assert!(!exported.exists());
 }
 
 /// The shell passes one on, and the kernel sends another as the shell ends.
