@@ -31,8 +31,16 @@ Waiting for the third replica before each acknowledgement would only move the li
 Seed 300010799 of `second-losses`, at 81323db2, met the same limit with a third copy. A slot was moving from C to D, and D had been backfilled. A, B and C stored a write, and D refused it.
 A and B are a quorum of both the old and the new replicas, so the write was acknowledged. Both lost it unnoticed, and the slot was handed over before either had rejoined. C's copy was then no part of the slot.
 
-A last resync from C at each handover would have saved that run. We did not build it, since it promises nothing more: the write is acknowledged just the same if its message to C is lost, and that is run 1 above.
-It would also make each handover wait for the outgoing replica, which is often the one that is away. If only one of A and B loses the write, the other has it, and is a verifier.
+If only one of A and B loses the write, the other has it, and is a verifier. For both, we built a last resync from C, in two forms, and kept neither:
+
+1. **A second pass.** Once the log had the backfill, D resynced from C again, if C was present and trusted. The handover waited for a second report. That took about 30 lines, and one more field in the state.
+   The story of this case then passed, but only because its write comes before the second pass. We moved the write between that pass and its report: C had it, and the read returned the older data as before.
+   So the gap only moved. Seven other stories failed too. One counts the log's bytes for each move, one a slow resync's progress, and five waited in vain for a step of a move. We did not look into how many of those only assume a single report.
+2. **The same, and C refuses writes from the first report on,** so that the second pass misses nothing that C has. A and B then acknowledged the write alone, and the read returned the older data again.
+   And with A killed during the second pass, a write stalled that the first form had let through.
+
+We ran no seeds with either. Nor did we build a resync after the handover, for which C would have to stay a verifier of a slot that it has left.
+No form can cure the limit: the write is acknowledged just the same if its message to C is lost, and that is run 1 above.
 
 ## Cost
 

@@ -21,7 +21,22 @@ The tester who checked the promises met that case on real processes, which break
 2. A and B store the write, it is acknowledged, and its gateway dies. That sector of A goes bad, and B loses power and the write with it.
 
 The older version is right in the first, and stale in the second. So no read may return it, and no fix can give the guest its data by itself.
-The operator could be offered the older version, as `accept-loss` does for a lost slot. That was not built: the replicas would have to keep it beside the damaged stamp, and a store has one version of each block.
+
+## What was tried
+
+We built a way to offer the older version to the operator, in about 30 lines, and did not keep it:
+
+- An unverified copy did not take a damaged stamp that one source alone showed, unless the write was known to be acknowledged. It kept its older version, and its catch-up of that slot did not end. It answered reads of the object as not resynced.
+- `accept-loss` covered a slot whose verifier alone listed such a block, and gave that verifier up.
+
+That reached its aim. In the story the read failed, and after `accept-loss` it returned the acknowledged version.
+
+But the state knows only whole slots as verified, so one bad sector kept the whole copy unverified until an operator came. After five minutes the node was still `CatchingUp`, and the disk unclean.
+When the verifier then stopped cleanly, a read of another block, which had just been written, got no answer in the minute that we waited. Without the change the node was `Up`, and that read was answered.
+Two of the other stories waited in vain too: `an_unacknowledged_write_that_is_corrupted_on_a_verifier_costs_its_block` and `replicas_agree_that_a_block_is_lost_while_its_generation_lasts_and_nobody_reads_it`. We ran no seeds with it.
+
+So it traded an error on one block for stalls of sound ones at the next reboot. To verify the slot and still keep the older version, a replica would have to keep that beside the damaged stamp.
+A store has one version of each block, so that takes a new format of the store. We did not build that, and have not shown it to be impossible.
 
 ## Cost
 

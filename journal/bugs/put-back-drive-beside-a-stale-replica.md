@@ -26,13 +26,12 @@ The node cannot tell the two cases apart before it has heard both replicas, so w
 Nothing in the state tells a stale replica from a sound one, so one damaged copy now has the effects that two had:
 
 - A drive that is put back while another replica is untrusted keeps the whole slot, and so [any orphan write](drive-that-is-put-back-spreads-an-orphan.md#what-remains). That widens a known issue. We take the loss of a confirmed write to be worse.
-- The saved block is checked by its stamp alone. If a hostile gateway gave the old drive other data under that stamp, it can now come back beside a good copy. A story shows that in a reconciled snapshot.
+- The saved block was checked by its stamp alone, so a hostile gateway's other data could come back beside a good copy. In a snapshot [it is now checked by its checksum](put-back-drive-changes-a-snapshot.md).
 
 ## Test
 
 `a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_beside_a_replica_that_missed_the_write`, `a_drive_that_is_put_back_while_a_stale_replica_cannot_read_its_stamps_keeps_the_last_good_copy`.
 `a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it` is expected to fail.
-So is `a_drive_that_is_put_back_beside_a_damaged_copy_brings_no_other_data_into_a_reconciled_snapshot`.
 
 ## Attack
 

@@ -22,6 +22,7 @@ mod reliance;
 mod replica;
 mod resync;
 mod salvage;
+mod salvage_check;
 mod scrub;
 mod service;
 mod tuning;

@@ -11,10 +11,12 @@ use paddock_types::{BlockRange, Blocks, ReserveAccess, SlotId, Stamp, Time};
 
 use crate::context::{Context, StoreResult, read_one_layer};
 use crate::job::Job;
+use crate::salvage_check::SalvageCheck;
 
 #[derive(Debug)]
 pub(crate) struct Salvage {
     pub forfeited: Vec<SlotId>,
+    pub check: SalvageCheck,
     reads_left: usize,
     saved: BTreeMap<(BlockId, Stamp), Blocks>,
     /// Set if the drive has failed a read of this round.
@@ -23,14 +25,14 @@ pub(crate) struct Salvage {
 
 impl Salvage {
     pub(crate) fn begin(cx: &mut Context<impl BlockStore>, forfeited: &[SlotId]) -> Self {
-        let mut salvage =
-            Self { forfeited: forfeited.to_vec(), reads_left: 0, saved: BTreeMap::new(), retry_at: None };
+        let (check, saved) = Default::default();
+        let mut salvage = Self { forfeited: forfeited.to_vec(), check, reads_left: 0, saved, retry_at: None };
         salvage.begin_round(cx);
         salvage
     }
 
     /// Reads the blocks that are wanted now, and not saved yet.
-    pub(crate) fn begin_round(&mut self, cx: &mut Context<impl BlockStore>) {
+    fn begin_round(&mut self, cx: &mut Context<impl BlockStore>) {
         let is_held = |&&slot: &&SlotId| cx.store.assignment(slot) == cx.assignment(slot);
         let slots = self.forfeited.iter().filter(is_held);
         let mut wanted = BTreeSet::from_iter(slots.flat_map(|&slot| cx.view.wanted_versions(cx.me, slot)));
@@ -44,7 +46,7 @@ impl Salvage {
 
     pub(crate) fn store_done(
         &mut self,
-        cx: &Context<impl BlockStore>,
+        cx: &mut Context<impl BlockStore>,
         id: BlockId,
         stamp: Stamp,
         result: StoreResult,
@@ -54,6 +56,7 @@ impl Salvage {
             Ok(Done::Blocks(block)) if block.highest_stamp() == stamp => {
                 let is_unreadable = block.has_unreadable;
                 if !block.has_damage() {
+                    self.check.begin(cx, id, &block);
                     self.saved.insert((id, stamp), block);
                 }
                 is_unreadable
@@ -67,13 +70,26 @@ impl Salvage {
         }
     }
 
-    /// When the next round is due.
+    /// Repeats what is due.
+    pub(crate) fn retry(&mut self, cx: &mut Context<impl BlockStore>) {
+        if self.next_round() <= cx.now {
+            self.begin_round(cx);
+        }
+        if self.check.deadline() <= cx.now {
+            self.check.repeat(cx);
+        }
+    }
+
     pub(crate) fn deadline(&self) -> Time {
+        self.next_round().min(self.check.deadline())
+    }
+
+    fn next_round(&self) -> Time {
         self.retry_at.filter(|_| self.reads_left == 0).unwrap_or(Time::NEVER)
     }
 
     pub(crate) fn is_done(&self) -> bool {
-        self.reads_left == 0 && self.retry_at.is_none()
+        self.reads_left == 0 && self.retry_at.is_none() && self.check.is_done()
     }
 
     /// Empties the slots, and writes the saved blocks back.
@@ -83,7 +99,8 @@ impl Salvage {
                 cx.submit(Job::Ignored, Op::DropSlot { slot, assignment });
             }
         }
-        for ((BlockId { object, .. }, _), blocks) in self.saved {
+        let kept = self.saved.into_iter().filter(|&(version, _)| !self.check.has_refuted(version));
+        for ((BlockId { object, .. }, _), blocks) in kept {
             if let Some(assignment) = cx.assignment(object.slot) {
                 cx.ensure_assignment(object.slot, assignment);
                 let reserve_access = ReserveAccess::WholeReserve;

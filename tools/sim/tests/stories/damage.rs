@@ -6,7 +6,7 @@ use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Access, BlockId, Command, Intent, MemberState};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
-use paddock_types::{BLOCK_BYTES, Content, GatewayId, OBJECT_BLOCKS, OBJECT_BYTES};
+use paddock_types::{BLOCK_BYTES, Content, GatewayId, LayerId, OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
@@ -293,7 +293,97 @@ fn a_drive_that_is_put_back_beside_a_damaged_copy_brings_no_other_data_into_a_re
 
     let copies = replicas.map(|node| cluster.layer_at(node, layer, block).1);
     assert_eq!(copies[2], "tuesday");
+    assert!(!copies.contains(&"forged"), "the other data has come back");
+}
+
+#[test]
+fn a_drive_that_is_put_back_waits_for_an_absent_replica_s_checksum() {
+    let (mut cluster, block, layer, old_drive) =
+        reconcile_without_a_drive(give_the_first_replica_other_data());
+    let replicas @ [replaced, others @ ..] = cluster.replicas(block);
+    damage_everywhere_and_stop(&mut cluster, block, &replicas);
+    cluster.restore(replaced, old_drive);
+    cluster.launch(replaced);
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.takes_requests(replaced)));
+
+    others.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster.run_for(minutes(1));
+
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block).1), ["damaged"; 3]);
+}
+
+#[test]
+fn a_drive_that_is_put_back_keeps_a_snapshot_s_last_good_copy_although_its_first_questions_are_lost() {
+    let (cluster, _, block) = monday(seven_nodes());
+    let (mut cluster, block, layer, old_drive) = reconcile_without_a_drive((cluster, block));
+    let replicas @ [replaced, ..] = cluster.replicas(block);
+    damage_everywhere_and_stop(&mut cluster, block, &[replaced]);
+    let questions = cluster.intercept(Traffic::Resyncs, &[replaced], &replicas);
+    cluster.restore(replaced, old_drive);
+    cluster.launch(replaced);
+    cluster.wait_until(|cluster| cluster.intercepted(questions) >= 2);
+    cluster.lose(questions);
+    cluster.wait_until(|cluster| cluster.takes_requests(replaced));
+    cluster.run_for(minutes(1));
+
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block).1), ["monday"; 3]);
+}
+
+#[test]
+fn a_drive_that_is_put_back_waits_for_no_checksum_of_a_replica_that_is_out() {
+    let (cluster, _, block) = monday(seven_nodes().grace(minutes(1)));
+    let (mut cluster, block, layer, old_drive) = reconcile_without_a_drive((cluster, block));
+    let replicas @ [replaced, others @ ..] = cluster.replicas(block);
+    damage_everywhere_and_stop(&mut cluster, block, &replicas);
+    cluster.restore(replaced, old_drive);
+    cluster.start(replaced);
+
+    others.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle();
+    assert_eq!(cluster.replicas(block).map(|node| cluster.layer_at(node, layer, block).1), ["monday"; 3]);
+}
+
+/// Nothing is left that tells the old drive's data from the snapshot's last good copy.
+#[test]
+fn a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_although_no_checksum_is_left() {
+    let (mut cluster, block, layer, old_drive) =
+        reconcile_without_a_drive(give_the_first_replica_other_data());
+    let replicas @ [replaced, others @ ..] = cluster.replicas(block);
+    damage_everywhere_and_stop(&mut cluster, block, &[]);
+    for node in others {
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.settle();
+    }
+    cluster.restore(replaced, old_drive);
+    cluster.start(replaced);
+    cluster.run_for(minutes(1));
+
+    let copies = replicas.map(|node| cluster.layer_at(node, layer, block).1);
     expect_failure("has come back", || assert!(!copies.contains(&"forged"), "the other data has come back"));
+}
+
+/// Replaces the first replica's drive, and then has a snapshot reconciled. Returns its layer, and the old drive.
+fn reconcile_without_a_drive((mut cluster, block): (Cluster, Block)) -> (Cluster, Block, LayerId, Backup) {
+    let [replaced, ..] = cluster.replicas(block);
+    cluster.run_for(MOMENT);
+    let old_drive = cluster.back_up(replaced);
+    cluster.wipe(replaced);
+    cluster.start(replaced);
+    cluster.settle();
+    let layer = cluster.disk(block).top;
+    take_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    (cluster, block, layer, old_drive)
+}
+
+/// The nodes stop once every replica has listed the block.
+fn damage_everywhere_and_stop(cluster: &mut Cluster, block: Block, nodes: &[HostId]) {
+    let replicas = cluster.replicas(block);
+    corrupt(cluster, &replicas, block, |cluster| replicas.into_iter().for_each(|node| cluster.scrub(node)));
+    cluster.wait_until(|cluster| !lost_blocks(cluster).is_empty());
+    nodes.iter().for_each(|&node| cluster.stop(node, Ending::Goodbye));
 }
 
 /// Under one stamp, a gateway gives the first replica "forged", and the other two "tuesday".

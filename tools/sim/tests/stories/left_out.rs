@@ -942,15 +942,16 @@ fn a_reconciled_snapshot_has_one_content_although_two_copies_rot_during_a_move()
     }
 
     cluster.release(reconciliation);
-    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    cluster.comes_within(minutes(1), |cluster| cluster.state().is_reconciled(layer));
     fetches.into_iter().for_each(|it| cluster.release(it));
     cluster.run_for(MOMENT);
     later.into_iter().for_each(|it| cluster.release(it));
     cluster.wait_until(|cluster| !cluster.replicas(block).contains(&other));
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
     cluster.run_for(minutes(1));
 
     let copies = cluster.replicas(block).map(|node| cluster.layer_at(node, layer, block).1);
-    expect_failure("the copies differ", || assert_eq!(copies, [copies[0]; 3], "the copies differ"));
+    assert_eq!(copies, [copies[0]; 3], "the copies differ");
 }
 
 /// Two replicas have different data under one stamp. Their drives `fail` while the third is fetching the first one's.

@@ -1,0 +1,41 @@
+# A drive that was put back brought other data into a reconciled snapshot
+
+## How it showed
+
+In a story. A gateway gave A other data than B and C, under one stamp. A's drive was replaced, and a snapshot was then reconciled. B's copy rotted, and A's old drive was put back.
+A saved its copy for B's sake, and the snapshot read two ways. It was recorded as a cost of [an earlier fix](put-back-drive-beside-a-stale-replica.md#cost), and the record does not say who first saw it.
+
+## Cause
+
+The drive saved a block by its stamp alone, and no reconciliation had seen that drive.
+
+## Fix
+
+Before it empties the slot, the node sends each saved block of a sealed layer to the other trusted replicas, which compare it with their checksums. It drops a block that differs.
+The first verdict decides, since the replicas of a reconciled layer agree. One that is left out is not asked. The request is the one that a reconciliation uses, so no encoding changes.
+
+## What remains
+
+The block is kept unchecked if neither replica has a checksum, because both were rebuilt from damaged copies. The drives and the log are then just as if the gateway had given all three replicas the old drive's data,
+in which case that is the last good copy of an acknowledged write. So no rule can both keep that copy and drop the other data. We keep it, since the operator put the drive back for that.
+
+By reading, it is also kept unchecked in two more cases. Neither was staged, and no fix was built for them:
+
+- Each replica that has the checksum is `Out`, untrusted or left out. A wait for such a one may have no end.
+- The drive [keeps the whole slot](drive-that-is-put-back-spreads-an-orphan.md#what-remains), and so saves no single blocks.
+
+## Cost
+
+The rejoin of such a drive takes one more round trip. If no replica that runs can check a block, it waits until one that is away has returned or is `Out`. It also waits while it cannot reach those that run.
+The node serves nothing meanwhile, so the slots that it shares with an absent node take no writes. That takes a drive that is put back, and a damaged block of a snapshot in one of its slots.
+
+## Test
+
+`a_drive_that_is_put_back_beside_a_damaged_copy_brings_no_other_data_into_a_reconciled_snapshot`, with a mutant, and `a_drive_that_is_put_back_waits_for_an_absent_replica_s_checksum`. Both fail without the fix.
+`a_drive_that_is_put_back_keeps_a_snapshot_s_last_good_copy_although_its_first_questions_are_lost` and `a_drive_that_is_put_back_waits_for_no_checksum_of_a_replica_that_is_out` check that it costs no block, and that the wait ends.
+`a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_although_no_checksum_is_left` is expected to fail.
+In one run on real processes, a drive that was put back restored 20 blocks of a snapshot that were damaged on all three replicas.
+
+## Attack
+
+Not attacked yet.
