@@ -61,7 +61,8 @@ A backfill [reads its own stamps once more](bugs/snapshot-ends-the-wait-for-a-la
 A drive that is put back beside an untrusted replica [keeps a whole slot, with any orphan write](bugs/put-back-drive-beside-a-stale-replica.md#cost), for one damaged copy.
 A replaced drive that is put back [saves only the blocks that are listed as damaged](bugs/drive-that-is-put-back-spreads-an-orphan.md), and the lists carry stamps. If others must be verified against it, `accept-loss` cuts their guests off.
 Its node [serves nothing](bugs/one-failed-read-costs-the-last-good-copy.md#cost) while the drive fails to read one of those blocks.
-Nor does it until another replica [has checked those of a snapshot](bugs/put-back-drive-changes-a-snapshot.md#cost), which may take a grace period if that one is away.
+That includes [the blocks that a node listed before it went `Out`](bugs/put-back-drive-while-the-others-are-out.md#cost).
+Nor does it serve until another replica [has checked those of a snapshot](bugs/put-back-drive-changes-a-snapshot.md#cost), which may take a grace period if that one is away.
 A snapshot with a block that has no good copy [is reconciled only after that slot's move](bugs/repair-hides-other-data.md#during-a-move).
 `wait`, like the `--wait` of a change to a node, [fails while a block is lost](bugs/wait-passes-with-lost-blocks.md). It and `roll` wait for the repair of other damage, for up to the grace period.
 Heartbeats have one more field, for [damage that is not listed yet](bugs/wait-passes-just-after-a-failed-read.md#cost).
@@ -85,5 +86,5 @@ A resumed roll [waits for a node that does not answer](bugs/roll-commands-a-node
 
 ## Formats
 
-Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 6, and earlier ones are refused. Nodes need new credentials, which carry the key
-of the digests. Events (a rejoin also says [whether its drive was closed](bugs/older-copy-spoils-the-return-of-a-drive.md)), the state, heartbeats, tokens and the messages between gateways and replicas all have new encodings, and the protocol between processes has version 4.
+Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 7, and earlier ones are refused. Nodes need new credentials, which carry the key
+of the digests. Events (a rejoin also says [whether its drive was closed](bugs/older-copy-spoils-the-return-of-a-drive.md)), the state, heartbeats, tokens and the messages between gateways and replicas all have new encodings, and the protocol between processes has version 5.

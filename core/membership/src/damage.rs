@@ -25,15 +25,26 @@ impl BlockId {
 }
 
 impl State {
-    /// The blocks that the node last said were damaged, in order.
+    /// The blocks that the node last said were damaged, in order. There are none while it is out.
     pub fn damage_on(&self, node: NodeId) -> &[BlockId] {
-        self.damage.get(&node).map_or(&[], Vec::as_slice)
+        self.damage.get(&node).filter(|_| !self.is_out(node)).map_or(&[], Vec::as_slice)
     }
 
-    /// The same blocks, with their stamps.
+    /// The lists of the nodes that are not out.
+    pub(crate) fn damage_lists(&self) -> impl Iterator<Item = (NodeId, &[BlockId])> {
+        self.damage.keys().map(|&node| (node, self.damage_on(node)))
+    }
+
+    /// The blocks on those lists. A block comes once for each list that has it.
+    pub(crate) fn listed_blocks(&self) -> impl Iterator<Item = &BlockId> {
+        self.damage_lists().flat_map(|(_, blocks)| blocks)
+    }
+
+    /// The node's last list, with the stamps. That of a node that is out counts here until the node is removed, since it
+    /// may be all that keeps a replaced drive from deleting a last good copy.
     pub fn stamped_damage_on(&self, node: NodeId) -> impl Iterator<Item = (BlockId, Stamp)> {
         let stamps = self.damaged_stamps.get(&node).into_iter().flatten();
-        self.damage_on(node).iter().copied().zip(stamps.copied())
+        self.damage.get(&node).into_iter().flatten().copied().zip(stamps.copied())
     }
 
     pub(crate) fn list_damage(&mut self, node: NodeId, blocks: &[(BlockId, Stamp)]) {
@@ -55,9 +66,8 @@ impl State {
         };
         self.damage_in_slots_of(node).any(|block| !self.damage_on(node).contains(&block))
             || self
-                .damage
-                .iter()
-                .any(|(&other, it)| it.len() == BlockId::MAX_LISTED && may_share_slots(other))
+                .damage_lists()
+                .any(|(other, it)| it.len() == BlockId::MAX_LISTED && may_share_slots(other))
     }
 
     /// The versions that are damaged on another replica of the slot. The third may list nothing only because it has
@@ -89,7 +99,7 @@ impl State {
 
     /// The blocks that any replica lists in the node's slots.
     pub fn damage_in_slots_of(&self, node: NodeId) -> impl Iterator<Item = BlockId> {
-        self.damage.values().flatten().copied().filter(move |block| {
+        self.listed_blocks().copied().filter(move |block| {
             self.slots.nodes(block.object.slot).is_some_and(|replicas| replicas.contains(&node))
         })
     }
@@ -102,21 +112,18 @@ impl State {
                 self.is_present(node) && listed.len() < BlockId::MAX_LISTED && !listed.contains(block)
             })
         };
-        self.damage.values().flatten().filter(may_be_repaired).map(|block| block.object.slot).collect()
+        self.listed_blocks().filter(may_be_repaired).map(|block| block.object.slot).collect()
     }
 
     /// The disk of each block that a node lists. A disk comes once for each such block.
     pub(crate) fn damaged_disks(&self) -> impl Iterator<Item = &Disk> {
-        self.damage
-            .values()
-            .flatten()
-            .filter_map(|block| self.disk_of(self.layer(block.object.layer)?.lineage))
+        self.listed_blocks().filter_map(|block| self.disk_of(self.layer(block.object.layer)?.lineage))
     }
 
     /// Whether a node lists a block of the disk's top layer, which is the only layer that can have an orphan
     /// write.
     pub(crate) fn has_damaged_top(&self, disk: &Disk) -> bool {
-        self.damage.values().flatten().any(|block| block.object.layer == disk.top)
+        self.listed_blocks().any(|block| block.object.layer == disk.top)
     }
 
     /// Whether a stamp that is a replica's newest in the layer must be that of an acknowledged write. If not,
@@ -133,7 +140,7 @@ impl State {
     /// a damaged stamp that only one has may be an orphan write, whose loss harms nobody.
     pub fn lost_blocks(&self) -> impl Iterator<Item = (&Disk, BlockId)> {
         let mut listed_by: BTreeMap<BlockId, Vec<NodeId>> = BTreeMap::new();
-        for (&node, blocks) in &self.damage {
+        for (node, blocks) in self.damage_lists() {
             for &block in blocks {
                 listed_by.entry(block).or_default().push(node);
             }

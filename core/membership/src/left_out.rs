@@ -104,7 +104,7 @@ impl State {
     /// The blocks of which only a replica that is left out has a copy, which no checksum is left to confirm. Each comes
     /// with its disk and the layer of which that replica is left out. Its inspection waits for the operator.
     pub fn unconfirmed_blocks(&self) -> impl Iterator<Item = (&Disk, LayerId, BlockId)> {
-        BTreeSet::from_iter(self.damage.values().flatten()).into_iter().filter_map(|&block| {
+        BTreeSet::from_iter(self.listed_blocks()).into_iter().filter_map(|&block| {
             let disk = self.disk_of(self.layer(block.object.layer)?.lineage)?;
             let layer = disk.history.left_out.keys().find(|&&layer| self.is_unconfirmed(layer, block))?;
             Some((disk, *layer, block))

@@ -19,6 +19,8 @@ pub struct ReplacedDrive {
     pub(crate) watermark: Watermark,
     /// The node's last rejoin with the drive.
     pub(crate) rejoin_epoch: Epoch,
+    /// The epoch in which the node stopped serving with it.
+    pub(crate) left_at: Epoch,
     /// Its first rejoin without it.
     pub(crate) replaced_at: Epoch,
     /// The node has rejoined with the drive again, which has been proven complete at each rejoin since.
@@ -68,7 +70,7 @@ impl State {
     fn have_shared_writes(&self, (one, other): (NodeId, NodeId), slot: SlotId) -> bool {
         // A partner that had lost its own data before this drive was replaced shared no write with the replacement.
         let has_all = |node, partner| {
-            let partner_lost_at = self.expect_member(partner).continuity.lost_at;
+            let partner_lost_at = self.trusted_until(partner, slot);
             self.returned_drive(node, slot).is_some_and(|drive| partner_lost_at <= drive.replaced_at)
         };
         self.trusts(one, slot)
@@ -76,6 +78,14 @@ impl State {
             || (self.has_returned_copy(one, slot) && self.has_returned_copy(other, slot))
             || has_all(one, other)
             || has_all(other, one)
+    }
+
+    /// The untrusted node has served no trusted copy of the slot in this epoch or a later one. Losing a copy that was
+    /// untrusted already does not change that.
+    fn trusted_until(&self, node: NodeId, slot: SlotId) -> Epoch {
+        let continuity = &self.expect_member(node).continuity;
+        let drive = continuity.replaced_drive.filter(|drive| self.was_last_trusted_with(node, slot, drive));
+        drive.map_or(continuity.lost_at, |drive| drive.left_at)
     }
 
     fn returned_drive(&self, node: NodeId, slot: SlotId) -> Option<ReplacedDrive> {

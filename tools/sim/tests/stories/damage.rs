@@ -567,6 +567,66 @@ fn a_replaced_drive_that_cannot_read_a_last_good_copy_waits_until_the_block_is_o
 }
 
 #[test]
+fn a_snapshot_after_a_take_over_does_not_wait_for_a_drive_that_was_put_back_and_fails_to_read() {
+    let (mut cluster, guest, block, failing) = put_back_a_failing_drive(Cluster::fail_reads_of);
+    take_snapshot(&mut cluster, block);
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.launch(guest.gateway);
+    cluster.take_over(guest.gateway, block);
+
+    cluster.command(Command::Snapshot { disk: block.disk, name: "weekly".into() });
+
+    let is_taken = |cluster: &Cluster| cluster.state().snapshot_named("web-1@weekly").is_some();
+    let has_waited = !cluster.comes_within(minutes(1), is_taken);
+    cluster.restore_reads(failing);
+    cluster.wait_until(is_taken);
+    expect_failure("has waited", || assert!(!has_waited, "the snapshot has waited"));
+}
+
+/// This is why the snapshot above waits. A check that did without the node would not see its other drive.
+#[test]
+fn an_orphan_write_on_the_replacement_of_a_drive_that_fails_to_read_stays_hidden() {
+    let (mut cluster, writer, block) = monday(seven_nodes());
+    let [failing, other, _] = cluster.replicas(block);
+    cluster.write(writer, block.plus(1), "neighbour");
+    cluster.settle();
+    let old_drive = cluster.back_up(failing);
+    cluster.wipe(failing);
+    cluster.start(failing);
+    cluster.settle();
+    let dead = check_disk(&mut cluster, block);
+    corrupt_everywhere(&mut cluster, block.plus(1));
+    assert_eq!(try_read(&mut cluster, dead, block.plus(1)), Err(IoError::Damaged));
+    // The gateway must find the restarted nodes again.
+    cluster.write(dead, block, "monday");
+    cluster.run_for(minutes(1));
+    cluster.run_for(minutes(1));
+    orphan_tuesday(&mut cluster, dead, block, &[failing]);
+    let replacement = cluster.back_up(failing);
+    cluster.restore(failing, old_drive);
+    cluster.fail_reads_of(failing, block.plus(1));
+    cluster.launch(failing);
+    cluster.run_for(minutes(1));
+    assert!(!cluster.takes_requests(failing));
+    let guest = cluster.take_over(cluster.gateway(1), block);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.read(guest, block), "monday");
+
+    cluster.restore_reads(failing);
+    put_back(&mut cluster, failing, replacement);
+
+    assert_eq!(cluster.read_from(&[failing, other], guest, block), "monday");
+}
+
+/// Has a second gateway take the disk over, and waits for its consistency check.
+fn check_disk(cluster: &mut Cluster, block: Block) -> Guest {
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    guest
+}
+
+#[test]
 fn a_slot_waits_for_a_drive_that_was_put_back_and_failed_its_reads_although_its_node_is_then_out() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
     cluster.settle();
@@ -589,6 +649,72 @@ fn a_slot_waits_for_a_drive_that_was_put_back_and_failed_its_reads_although_its_
     cluster.settle();
 
     assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+}
+
+#[test]
+fn a_replaced_drive_that_fails_to_read_a_last_good_copy_keeps_it_although_the_other_replicas_go_out() {
+    let (mut cluster, guest, block, old_drive) = lose_a_block_that_a_replaced_drive_has();
+    let [failing, damaged @ ..] = cluster.replicas(block);
+    cluster.restore(failing, old_drive);
+    cluster.fail_reads_of(failing, block);
+    cluster.launch(failing);
+    cluster.run_for(minutes(1));
+
+    stop_until_out(&mut cluster, &damaged);
+    cluster.restore_reads(failing);
+    cluster.start(failing);
+    damaged.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle();
+
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+}
+
+#[test]
+fn a_replaced_drive_that_is_put_back_while_the_other_replicas_are_out_keeps_the_last_good_copy() {
+    let (mut cluster, guest, block, old_drive) = lose_a_block_that_a_replaced_drive_has();
+    let [sound, damaged @ ..] = cluster.replicas(block);
+    stop_until_out(&mut cluster, &damaged);
+
+    cluster.restore(sound, old_drive);
+    cluster.start(sound);
+    damaged.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle();
+
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+}
+
+#[test]
+fn a_replaced_drive_stops_waiting_for_a_block_once_the_nodes_that_listed_it_are_removed() {
+    let (mut cluster, _, block, old_drive) = lose_a_block_that_a_replaced_drive_has();
+    let [failing, damaged @ ..] = cluster.replicas(block);
+    stop_until_out(&mut cluster, &damaged);
+    cluster.restore(failing, old_drive);
+    cluster.fail_reads_of(failing, block);
+    cluster.launch(failing);
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.takes_requests(failing)));
+
+    damaged.into_iter().for_each(|node| set_intent(&mut cluster, node, Intent::Remove));
+
+    cluster.wait_until(|cluster| cluster.takes_requests(failing));
+}
+
+/// The first replica has stopped. The drive that it had before its present one is returned.
+fn lose_a_block_that_a_replaced_drive_has() -> (Cluster, Guest, Block, Backup) {
+    let (mut cluster, _, block) = monday(seven_nodes().grace(minutes(1)));
+    let [replaced, ..] = cluster.replicas(block);
+    let old_drive = cluster.back_up(replaced);
+    cluster.wipe(replaced);
+    cluster.start(replaced);
+    cluster.settle();
+    let guest = check_disk(&mut cluster, block);
+    lose_blocks(&mut cluster, &[block]);
+    (cluster, guest, block, old_drive)
+}
+
+fn stop_until_out(cluster: &mut Cluster, nodes: &[HostId]) {
+    cluster.stop_all(nodes, Ending::Goodbye);
+    cluster.wait_until(|cluster| nodes.iter().all(|&node| cluster.member(node).state == MemberState::Out));
+    cluster.run_for(minutes(1));
 }
 
 #[test]

@@ -188,6 +188,37 @@ fn a_drive_that_is_put_back_waits_for_the_one_that_shared_a_write_with_its_repla
     cluster.settle();
 }
 
+/// The image has an orphan write, which must not show either.
+#[test]
+fn a_drive_that_is_put_back_counts_although_another_replica_was_given_an_old_image_twice() {
+    let (mut cluster, dead, block) = monday(seven_nodes());
+    let [old, emptied, _] = cluster.replicas(block);
+    orphan_tuesday(&mut cluster, dead, block, &[old]);
+    let image = replace_drive(&mut cluster, old);
+    cluster.settle();
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    assert_eq!(cluster.read(guest, block), "monday");
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&[old, emptied], guest, block.plus(1), "wednesday");
+    cluster.stop(old, Ending::Goodbye);
+    cluster.wait_until(|cluster| !cluster.member(old).state.is_present());
+    let drive = replace_drive(&mut cluster, emptied);
+    cluster.lose(resyncs);
+    for _ in 0..2 {
+        cluster.restore(old, image.clone());
+        cluster.start(old);
+        assert_stays_lost(&mut cluster, block);
+    }
+
+    put_back(&mut cluster, emptied, drive);
+
+    assert!(cluster.state().lost_slots().is_empty(), "the slot is still lost");
+    cluster.settle();
+    assert_eq!(cluster.read_from(&[old, emptied], guest, block), "monday");
+    assert_eq!(cluster.read(guest, block.plus(1)), "wednesday");
+}
+
 #[test]
 fn a_drive_that_is_put_back_must_prove_that_it_is_complete() {
     let (mut cluster, guest, block) = monday(seven_nodes());
