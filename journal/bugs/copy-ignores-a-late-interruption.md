@@ -20,3 +20,11 @@ None.
 ## Test
 
 *cluster* `an_import_that_is_interrupted_during_its_last_write_leaves_no_disk` and `an_export_that_is_interrupted_during_its_last_read_leaves_no_file`. Both wait until the last request is held, and fail without the fix.
+
+## Attack
+
+A reviewer ran `import`, `export`, `export --since` and `apply` of 36 MiB on real processes. At a random moment, 150 runs got `SIGINT`, `SIGTERM` or `SIGHUP`, and in 82 the gateway was stopped or killed. Every result was read back, and none was wrong.
+
+- A command that succeeded left a whole disk or file. So did the three imports that got their signal too late.
+- An import or export that failed left no disk and no file, not even a temporary one.
+- `apply` does not catch signals. When it failed, its disk was either untouched, or unfinished and refused to clients until it was rolled back.
