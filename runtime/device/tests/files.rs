@@ -7,6 +7,7 @@ use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::{PoisonError, RwLock, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -20,6 +21,10 @@ const BACKENDS: [Backend; 3] = [Backend::Inline, Backend::Ring, Backend::Threads
 const CAPACITY: u64 = 1 << 30;
 /// Long enough that a lost wake-up fails the test.
 const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A child that is being started shares every open file, and so keeps a store locked that another test has closed.
+/// A test that starts one has this for writing, and one that opens a store again has it for reading.
+static CHILDREN: RwLock<()> = RwLock::new(());
 
 fn object(index: u16) -> ObjectId {
     ObjectId { index: ObjectIndex(index.into()), ..ObjectId::default() }
@@ -53,6 +58,7 @@ fn run(node: &mut Loop, ops: impl IntoIterator<Item = Op>) -> Vec<Done> {
 
 #[test]
 fn what_one_backend_wrote_the_next_reads_back() {
+    let _no_children = CHILDREN.read();
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("store");
     for (round, backend) in (1..).zip(BACKENDS.into_iter().chain([Backend::Ring])) {
@@ -122,6 +128,7 @@ fn a_write_that_takes_long_is_timed_apart_from_its_sync() {
 
 #[test]
 fn a_store_in_use_or_a_foreign_file_is_refused_untouched() {
+    let _no_children = CHILDREN.read();
     let file = tempfile::NamedTempFile::new().unwrap();
     let first = Driver::open::<Store>(file.path(), settings(CAPACITY)).unwrap();
     assert!(matches!(Driver::open::<Store>(file.path(), settings(CAPACITY)), Err(FileError::InUse { .. })));
@@ -135,6 +142,7 @@ fn a_store_in_use_or_a_foreign_file_is_refused_untouched() {
 
 #[test]
 fn inspection_finds_the_bytes_of_a_block_and_a_read_finds_them_flipped() {
+    let _no_children = CHILDREN.read();
     let file = tempfile::NamedTempFile::new().unwrap();
     let inspect = || Inspection::open(StoreFile::open_read_only(file.path()).unwrap()).unwrap();
     let locate = || inspect().blocks(object(1), range(1)).unwrap().unwrap()[0];
@@ -156,10 +164,14 @@ fn inspection_finds_the_bytes_of_a_block_and_a_read_finds_them_flipped() {
 }
 
 /// A small file system in memory.
-struct Mount(tempfile::TempDir);
+struct Mount {
+    folder: tempfile::TempDir,
+    _alone: RwLockWriteGuard<'static, ()>,
+}
 
 impl Mount {
     fn new() -> Self {
+        let alone = CHILDREN.write().unwrap_or_else(PoisonError::into_inner);
         let folder = tempfile::tempdir().unwrap();
         let mut mount = Command::new("mount");
         assert!(
@@ -170,11 +182,11 @@ impl Mount {
                 .unwrap()
                 .success()
         );
-        Self(folder)
+        Self { folder, _alone: alone }
     }
 
     fn fill(&self) {
-        let stranger = fs::File::create(self.0.path().join("stranger")).unwrap();
+        let stranger = fs::File::create(self.folder.path().join("stranger")).unwrap();
         let space = rustix::fs::fstatvfs(&stranger).unwrap();
         let free_bytes = space.f_bavail * space.f_frsize;
         rustix::fs::fallocate(&stranger, rustix::fs::FallocateFlags::empty(), 0, free_bytes).unwrap();
@@ -183,13 +195,13 @@ impl Mount {
 
 impl Drop for Mount {
     fn drop(&mut self) {
-        let _ = Command::new("umount").arg("--lazy").arg(self.0.path()).status();
+        let _ = Command::new("umount").arg("--lazy").arg(self.folder.path()).status();
     }
 }
 
 /// Leaves a stopped store with writes that it accepted just as its file system filled.
 fn overflowed(mount: &Mount, backend: Backend) -> PathBuf {
-    let path = mount.0.path().join("store");
+    let path = mount.folder.path().join("store");
     let mut node = Loop::open(&path, settings(CAPACITY), Some(backend));
     run(&mut node, (0..60).map(|index| write(object(index), range(index), 1, data(index))));
     run(&mut node, (0..60).map(read));
@@ -233,7 +245,7 @@ fn a_lost_overflow_file_shows_as_damage_or_as_an_old_drive_as_root() {
         let inspect = || Inspection::open(StoreFile::open_read_only(&path).unwrap());
         let before = inspect().unwrap().watermark();
         fs::remove_file(StoreFile::overflow_path(&path)).unwrap();
-        fs::remove_file(mount.0.path().join("stranger")).unwrap();
+        fs::remove_file(mount.folder.path().join("stranger")).unwrap();
 
         drop(Loop::open(&path, settings(CAPACITY), None));
         let mut store = inspect().unwrap();

@@ -7,32 +7,40 @@ use paddock_load::Client;
 use paddock_load::nbd;
 
 use super::{NEW, OLD};
-use crate::rig::{self, Rig, WAIT_TIMEOUT, succeed};
+use crate::rig::{self, Rig, WAIT_TIMEOUT, succeed, until};
 
 #[test]
 fn a_drive_that_lost_its_last_write_in_a_blackout_waits_for_the_other_copy_although_the_gateway_restarted() {
-    let (rig, mut probe, [old, partner, behind]) = cluster_with_a_probe();
-    rig.stop(&[&behind]).unwrap();
-    lose_a_write(&rig, &mut probe, &old, || rig.power_off(&rig.all_but(&[])).unwrap());
-    drop(probe);
-    rig.start(&rig.all_but(std::slice::from_ref(&partner))).unwrap();
-    await_report(&rig, "DRIVES_UNVERIFIED");
+    with_an_unnoticed_old_drive(|| {
+        let (rig, mut probe, [old, partner, behind]) = cluster_with_a_probe();
+        let session = rig.member(&old).session;
+        rig.stop(&[&behind]).unwrap();
+        lose_a_write(&rig, &mut probe, &old, || rig.power_off(&rig.all_but(&[])).unwrap());
+        drop(probe);
+        rig.start(&rig.all_but(std::slice::from_ref(&partner))).unwrap();
+        await_report(&rig, "DRIVES_UNVERIFIED");
+        until("the old drive is back", || rig.member(&old).session != session);
 
-    waits_for(&rig, &mut rig.client("probe"), &partner);
+        waits_for(&rig, &mut rig.client("probe"), &old, &partner)
+    });
 }
 
 #[test]
 fn a_drive_that_lost_its_last_write_waits_for_the_other_copy_although_no_replica_was_known_to_be_behind() {
-    let (rig, mut probe, [old, partner, behind]) = cluster_with_a_probe();
-    // The blackout comes before anyone reports this node gone, so the cluster does not know that it missed a write.
-    rig.kill(&[&behind]).unwrap();
-    let mut nodes = rig.nodes();
-    lose_a_write(&rig, &mut probe, &old, || rig.power_off(&nodes).unwrap());
-    nodes.retain(|node| *node != partner);
-    rig.start(&nodes).unwrap();
-    await_report(&rig, "DRIVES_UNVERIFIED");
+    with_an_unnoticed_old_drive(|| {
+        let (rig, mut probe, [old, partner, behind]) = cluster_with_a_probe();
+        let session = rig.member(&old).session;
+        // The blackout comes before anyone reports this node gone, so the cluster does not know that it missed a write.
+        rig.kill(&[&behind]).unwrap();
+        let mut nodes = rig.nodes();
+        lose_a_write(&rig, &mut probe, &old, || rig.power_off(&nodes).unwrap());
+        nodes.retain(|node| *node != partner);
+        rig.start(&nodes).unwrap();
+        await_report(&rig, "DRIVES_UNVERIFIED");
+        until("the old drive is back", || rig.member(&old).session != session);
 
-    waits_for(&rig, &mut probe, &partner);
+        waits_for(&rig, &mut probe, &old, &partner)
+    });
 }
 
 #[test]
@@ -100,14 +108,25 @@ fn await_report(rig: &Rig, code: &str) {
     });
 }
 
-fn waits_for(rig: &Rig, probe: &mut Client, node: &str) {
+/// Stages the scene anew if it returns false. Nothing can keep the voters from logging a watermark in the moment between
+/// the write and the blackout. They then know that the drive is old, and the slot waits for an operator (promise 7).
+fn with_an_unnoticed_old_drive(scene: impl Fn() -> bool) {
+    assert!((0..5).any(|_| scene()), "the old drive was noticed every time");
+}
+
+/// A read waits for `node`. Returns false, and leaves it waiting, if `old` is known to have lost data.
+fn waits_for(rig: &Rig, probe: &mut Client, old: &str, node: &str) -> bool {
     probe.timeout = rig::options().lease;
     let answer = probe.read(0, 4096).map(|data| data[0]);
     assert!(matches!(answer, Err(nbd::Error::TimedOut(_))), "{answer:?}");
+    if rig.status().exceptions.iter().any(|it| it.code == "REBUILDING" && it.names == [old]) {
+        return false;
+    }
 
     rig.start(&[node]).unwrap();
     probe.timeout = WAIT_TIMEOUT;
     assert_eq!(probe.wait().unwrap(), NEW);
     rig.settle();
     rig.until_status("status has nothing more to report", |status| status.exceptions.is_empty());
+    true
 }

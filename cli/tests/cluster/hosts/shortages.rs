@@ -42,7 +42,8 @@ fn as_root_a_node_that_can_start_no_thread_answers_the_operator_and_stops_cleanl
     let user = rand::random_range(1 << 20..1 << 30);
     let as_user = format!("setpriv --reuid {user} --regid {user} --clear-groups");
     let notes = Config::load(&site.path("n1/node.toml")).unwrap().node.unwrap().notes.unwrap();
-    fs::copy(PADDOCK, site.path("paddock")).unwrap();
+    // Were the copy open here, a child of another test could still have it open when it is run, which Linux refuses.
+    succeed(Command::new("cp").arg(PADDOCK).arg(site.path("paddock")));
     succeed(Command::new("chown").args(["-R", &user.to_string()]).args([site.path(""), notes]));
     let shell = |site: &Site, line: &str| {
         let mut command = Command::new("sh");

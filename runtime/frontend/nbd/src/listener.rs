@@ -65,6 +65,8 @@ pub(crate) fn bind_tcp(address: SocketAddr, has_tls: bool) -> Result<TcpListener
 
 #[cfg(test)]
 mod tests {
+    use rustix::fs::{CWD, FileType, Mode, mknodat};
+
     use super::*;
 
     #[test]
@@ -72,7 +74,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (socket, file) = (folder.path().join("nbd.sock"), folder.path().join("notes"));
         PathListener::bind(&folder.path().join("not/yet/made.sock")).unwrap();
-        drop(UnixListener::bind(&socket).unwrap());
+        // A listener that is dropped would live on in a child that another test is just starting.
+        mknodat(CWD, &socket, FileType::Socket, Mode::RWXU, 0).unwrap();
         let _live = PathListener::bind(&socket).unwrap();
         assert!(matches!(PathListener::bind(&socket), Err(StartError::SocketInUse(_))));
 

@@ -1,0 +1,10 @@
+# Changed tests: orders that nothing enforced
+
+A reviewer read the tests that have real processes, and ran them while every thread was held up at random. No assertion has changed.
+
+| Test | Why it changed | What is as strict now |
+| --- | --- | --- |
+| *cluster* `a_drive_that_lost_its_last_write_in_a_blackout_waits_for_the_other_copy_although_the_gateway_restarted`, `a_drive_that_lost_its_last_write_waits_for_the_other_copy_although_no_replica_was_known_to_be_behind` | The first hung once. The voters had logged the drive's watermark between the write and the blackout, so they knew that it had lost data. The only other copy then has no verifier, and waits for an operator, as [promise 7](../../docs/promises.md) says. The tests need a drive that is not known to be old. | If status says that the drive is rebuilding, the read must still wait, and the scene is then staged anew. One of five scenes must pass every check, and a failed check is never repeated. A sleep before the blackout forces the case in both. |
+| *nbd front end* `a_dead_gateways_socket_is_replaced_but_not_a_live_ones_nor_a_file` | It failed in 1 of 200 runs. It made its dead socket by closing a listener. But a child that another test is starting shares every descriptor until its program runs, and so kept the socket alive. | The socket's file is made with no listener. 600 runs passed. |
+| *device* `what_one_backend_wrote_the_next_reads_back`, and the others in that file that open a store again | Such a child, `mount` or `umount`, keeps a closed store locked. This was not seen by chance. With the child held up for 0.1 s, 10 of 10 runs failed. | No child is started while one of them runs. With the same delay, 30 runs passed. |
+| *cluster* `as_root_a_node_that_can_start_no_thread_answers_the_operator_and_stops_cleanly` | Such a child could keep the test's copy of the program open for writing, and Linux runs no such file. This is from reading, and was not seen. | `cp` makes the copy. |
