@@ -106,6 +106,16 @@ fn a_wave_is_advised_against_while_another_replica_is_full_or_misses_writes() {
 }
 
 #[test]
+fn a_wave_is_advised_against_while_the_writes_of_a_node_s_own_gateway_miss_a_replica() {
+    let mut cluster = Cluster::new(9, 3).with_disks(4);
+    cluster.reports.entry(Peer::Node(id("n4"))).or_default().report.gateway.hints_owed = 1;
+
+    let reason = reason_not_to_stop(&cluster.state, &cluster.reports, &[id("n1")], seconds(0), seconds(0));
+
+    assert_eq!(reason.unwrap_or_default(), "the writes of the gateway n4 do not reach every node");
+}
+
+#[test]
 fn a_wave_is_advised_against_until_every_host_with_a_disk_has_accounted_for_the_writes_before_the_request() {
     // The node is in the wave's own zone.
     for (host, peer) in [("g1", Peer::Gateway(GatewayId::of("g1"))), ("n2", Peer::Node(id("n2")))] {

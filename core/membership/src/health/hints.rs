@@ -15,11 +15,13 @@ use crate::{Claim, GatewayMember, ReceivedReport, Reports, State};
 
 /// The gateways that say that they owe a hint, or have just sent one to a present node that is behind or may be.
 pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
-    let owes = |id| reports.get(&Peer::Gateway(id)).is_some_and(|it| it.report.gateway.hints_owed > 0);
+    let owes = |peer| reports.get(&peer).is_some_and(|it| it.report.gateway.hints_owed > 0);
     let present = state.members().filter(|(_, member)| member.state.is_present());
     let behind = present.filter_map(|(node, _)| store_of(reports, node)).filter(|it| it.slots_behind > 0);
     let hinting = BTreeSet::from_iter(behind.filter_map(|store| store.hinted_by));
-    let senders = state.gateways().filter(|&(id, it)| (it.live && owes(id)) || hinting.contains(&id));
+    let senders = state
+        .gateways()
+        .filter(|&(id, it)| (it.live && owes(process_of(state, id, it))) || hinting.contains(&id));
     // It is for a disk's gateway to end an exclusion, so that is held against it too.
     let checking =
         state.disks_with_exclusions().filter(|disk| state.may_end_exclusion(disk)).filter_map(|disk| {
