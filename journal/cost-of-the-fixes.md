@@ -81,6 +81,7 @@ A resumed roll [waits for a node that does not answer](bugs/roll-commands-a-node
 
 - A copy [names its cluster](bugs/import-overwrites-another-cluster-s-disk.md), and so needs a gateway that knows that form of name.
 - A roll with a corrected command [reboots its finished nodes again](bugs/roll-skips-nodes-in-silence.md). One that is killed as it gets a reservation [leaves that to the operator](bugs/roll-ends-another-s-reservation.md).
+- Diffs have [a new format](bugs/diff-that-is-pieced-together-is-applied.md), and earlier ones are refused.
 - The state keeps [the serial of every token](bugs/mistyped-serial-reports-success.md).
 - When a full list of damage gets room, its node [reads the versions of all its objects](bugs/lost-blocks-beyond-the-list-are-forgotten.md).
 

@@ -1,26 +1,27 @@
 //! The file format of incremental backups: a *diff* holds what changed between two snapshots of a disk.
 //!
 //! The file is a magic line followed by records. Each record is a length and an XXH3 checksum, both 64 bits and
-//! little-endian, and then a [`Record`] in postcard's encoding. The first record is the header, and the last gives
-//! the number of records before it, so a file that is damaged or cut short is recognised before it is applied.
+//! little-endian, and then a [`Record`] in postcard's encoding. The first record is the header, and the last marks
+//! the end. Each checksum is seeded with the one before it. So a file that is damaged, cut short or pieced together
+//! is recognised before it is applied.
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use paddock_types::is_plain_name;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The most bytes that one record changes.
 pub const MAX_RECORD_BYTES: u32 = 16 << 20;
-const MAGIC: &[u8] = b"paddock diff 2\n";
+const MAGIC: &[u8] = b"paddock diff 3\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record<'a> {
     Header(Header),
     Data { offset: u64, data: &'a [u8] },
     Zeroes { offset: u64, length: u32 },
-    End { records: u64 },
+    End,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,7 +59,7 @@ impl Record<'_> {
         match *self {
             Self::Data { offset, data } => offset..offset.saturating_add(data.len() as u64),
             Self::Zeroes { offset, length } => offset..offset.saturating_add(length.into()),
-            Self::Header(_) | Self::End { .. } => 0..0,
+            Self::Header(_) | Self::End => 0..0,
         }
     }
 }
@@ -77,26 +78,26 @@ pub enum DiffError {
 
 pub struct Writer<W> {
     file: W,
-    records: u64,
+    checksum: u64,
 }
 
 impl<W: Write> Writer<W> {
     pub fn new(mut file: W, header: Header) -> io::Result<Self> {
         file.write_all(MAGIC)?;
-        let mut writer = Self { file, records: 0 };
+        let mut writer = Self { file, checksum: 0 };
         writer.push(&Record::Header(header)).map(|()| writer)
     }
 
     pub fn push(&mut self, record: &Record) -> io::Result<()> {
         let body = postcard::to_stdvec(record).expect("records are plain data");
         self.file.write_all(&(body.len() as u64).to_le_bytes())?;
-        self.file.write_all(&xxh3_64(&body).to_le_bytes())?;
-        self.records += 1;
+        self.checksum = xxh3_64_with_seed(&body, self.checksum);
+        self.file.write_all(&self.checksum.to_le_bytes())?;
         self.file.write_all(&body)
     }
 
     pub fn finish(mut self) -> io::Result<()> {
-        self.push(&Record::End { records: self.records })?;
+        self.push(&Record::End)?;
         self.file.flush()
     }
 }
@@ -106,7 +107,6 @@ impl<W: Write> Writer<W> {
 pub struct Reader<R> {
     file: R,
     header: Header,
-    records: u64,
     body: Vec<u8>,
     fingerprint: u64,
 }
@@ -116,10 +116,10 @@ impl<R: Read> Reader<R> {
         if read_bytes(&mut file, MAGIC.len()).ok().as_deref() != Some(MAGIC) {
             return Err(DiffError::Foreign);
         }
-        let (body, fingerprint) = read_record(&mut file)?;
+        let (body, fingerprint) = read_record(&mut file, 0)?;
         match postcard::from_bytes(&body) {
             Ok(Record::Header(header)) if is_plain_name(&header.to) => {
-                Ok(Self { file, header, records: 1, body: Vec::new(), fingerprint })
+                Ok(Self { file, header, body: Vec::new(), fingerprint })
             }
             _ => Err(DiffError::Damaged),
         }
@@ -136,28 +136,29 @@ impl<R: Read> Reader<R> {
 
     /// The next [`Record::Data`] or [`Record::Zeroes`], or `None` at a valid end of the file.
     pub fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError> {
-        let (body, checksum) = read_record(&mut self.file)?;
-        self.body = body;
-        self.fingerprint = xxh3_64_with_seed(&checksum.to_le_bytes(), self.fingerprint);
+        (self.body, self.fingerprint) = read_record(&mut self.file, self.fingerprint)?;
         match postcard::from_bytes(&self.body) {
             Ok(change @ (Record::Data { .. } | Record::Zeroes { .. }))
                 if self.header.allows(change.range()) =>
             {
-                self.records += 1;
                 Ok(Some(change))
             }
-            Ok(Record::End { records }) if records == self.records => Ok(None),
+            Ok(Record::End) => Ok(None),
             _ => Err(DiffError::Damaged),
         }
     }
 }
 
-/// Returns the body and its checksum.
-fn read_record(file: &mut impl Read) -> Result<(Vec<u8>, u64), DiffError> {
+/// Returns the body and its checksum. `previous` is that of the record before.
+fn read_record(file: &mut impl Read, previous: u64) -> Result<(Vec<u8>, u64), DiffError> {
     let (length, checksum) = (read_u64(file)?, read_u64(file)?);
     let length = usize::try_from(length).ok().filter(|&length| length <= 2 * MAX_RECORD_BYTES as usize);
     let body = read_bytes(file, length.ok_or(DiffError::Damaged)?)?;
-    if xxh3_64(&body) == checksum { Ok((body, checksum)) } else { Err(DiffError::Damaged) }
+    if xxh3_64_with_seed(&body, previous) == checksum {
+        Ok((body, checksum))
+    } else {
+        Err(DiffError::Damaged)
+    }
 }
 
 fn read_u64(file: &mut impl Read) -> Result<u64, DiffError> {
@@ -178,23 +179,43 @@ mod tests {
 
     const SIZE: u64 = 1 << 30;
 
-    fn read(to: &str, change: &Record) -> Result<(), DiffError> {
+    fn write(to: &str, changes: &[Record]) -> Vec<u8> {
         let (source, from, mut file) = ("vm".into(), "monday".into(), Vec::new());
         let header = Header { source, from, to: to.into(), size: SIZE, check: Check::Whole, digest: 0 };
         let mut writer = Writer::new(&mut file, header).unwrap();
-        writer.push(change).and_then(|()| writer.finish()).unwrap();
-        let mut reader = Reader::new(&file[..])?;
+        changes.iter().try_for_each(|change| writer.push(change)).and_then(|()| writer.finish()).unwrap();
+        file
+    }
+
+    fn check(file: &[u8]) -> Result<(), DiffError> {
+        let mut reader = Reader::new(file)?;
         while reader.next_change()?.is_some() {}
         Ok(())
+    }
+
+    fn read(to: &str, change: Record) -> Result<(), DiffError> {
+        check(&write(to, &[change]))
+    }
+
+    /// A transfer that is resumed after its file was exported anew leaves such a mixture.
+    #[test]
+    fn the_beginning_of_one_diff_with_the_rest_of_another_is_refused() {
+        let [old, new] = [b"old", b"new"]
+            .map(|data| write("tuesday", &[0, 4096].map(|offset| Record::Data { offset, data })));
+        for cut in 0..old.len() {
+            let mixed = [&old[..cut], &new[cut..]].concat();
+            assert_eq!(check(&mixed).is_ok(), mixed == old || mixed == new, "cut at byte {cut}");
+        }
     }
 
     #[test]
     fn a_diff_that_could_be_applied_only_in_part_is_refused() {
         let zeroes = |offset, length| Record::Zeroes { offset, length };
-        assert!(read("tuesday", &zeroes(SIZE - 1, 1)).is_ok());
-        assert!(read("no such/name", &zeroes(0, 1)).is_err());
+        assert!(read("tuesday", zeroes(SIZE - 1, 1)).is_ok());
+        assert!(read("no such/name", zeroes(0, 1)).is_err());
         for change in [zeroes(SIZE, 1), zeroes(0, 0), zeroes(0, MAX_RECORD_BYTES + 1), zeroes(u64::MAX, 1)] {
-            assert!(read("tuesday", &change).is_err(), "{change:?} was accepted");
+            let range = change.range();
+            assert!(read("tuesday", change).is_err(), "{range:?} was accepted");
         }
     }
 }

@@ -153,7 +153,7 @@ fn write_changes(file: &File, count: usize, fingerprint: u64, disk: &mut Client)
                 bytes += data.len() as u64;
             }
             Record::Zeroes { offset, length } => disk.zero(offset, length).map_err(nbd_error)?,
-            Record::Header(_) | Record::End { .. } => unreachable!("only changes are handed over"),
+            Record::Header(_) | Record::End => unreachable!("only changes are handed over"),
         }
     }
     if diff.fingerprint() != fingerprint {

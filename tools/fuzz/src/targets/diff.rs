@@ -23,7 +23,7 @@ pub fn run(bytes: &[u8]) -> Reached {
             0..120 => Record::Data { offset, data: input.bytes(length) },
             120..240 => Record::Zeroes { offset, length: input.integer() },
             240..248 => Record::Header(header.clone()),
-            248.. => Record::End { records: offset },
+            248.. => Record::End,
         };
         writer.push(&record).expect("it writes to memory");
     }
