@@ -16,8 +16,8 @@ An admin's name that has been used needs a token that names it.
 
 ## Cost
 
-Eight bytes of state for each token and credential, and so a new encoding of the state. A token whose making a forced quorum has given up can be withdrawn only with `--all`.
-The serial is not checked for a node, whose next credential revokes the earlier ones anyway.
+Eight bytes of state for each token and credential, and so a new encoding of the state.
+Two gaps were closed later: [a node's serial](mistyped-serial-spares-a-node-s-old-key.md), and [a token whose making a forced quorum has given up](token-outlives-a-forced-quorum.md).
 A gateway whose credential is from `credential issue` was at first not checked either. Its first connection now adds an entry to the log.
 
 ## Test

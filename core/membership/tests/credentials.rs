@@ -38,6 +38,17 @@ fn a_token_that_was_made_under_a_fast_clock_is_revoked_and_withdrawn_under_a_rig
     assert_eq!(cluster.enrol_ada(serial), Err(TokenRefusal::Withdrawn.into()));
 }
 
+/// A forced quorum can give up a token's making.
+#[test]
+fn a_token_that_the_log_does_not_know_is_dead_once_all_are_withdrawn() {
+    let mut cluster = Cluster::new(3, 3);
+    let forgotten = cluster.make_token(NOW) + 1;
+
+    cluster.command(Command::WithdrawTokens { serial: None }).unwrap();
+
+    assert_eq!(cluster.enrol_ada(forgotten), Err(TokenRefusal::Withdrawn.into()));
+}
+
 #[test]
 fn a_revocation_or_withdrawal_under_a_fast_clock_covers_no_later_token() {
     let mut cluster = Cluster::new(3, 3);

@@ -497,6 +497,7 @@ fn a_verifier_that_rejoins_wiped_in_one_entry_with_an_unchecked_drive_loses_the_
 fn a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started() {
     let mut cluster = Cluster::new(4, 4);
     let (name, subject, serial) = ("n1".into(), "node/n1".into(), 7);
+    cluster.command(Command::MakeToken { invited: None, clock: serial }).unwrap();
     let enrolment = Enrolment { role: EnrolledAs::Node, name, subject, serial, is_invited_by_name: true };
     cluster.command(Command::Enrol(enrolment)).unwrap();
     cluster.stop("n1");

@@ -283,6 +283,16 @@ fn a_mistyped_serial_is_refused_for_a_gateway_whose_credential_was_issued_by_han
 }
 
 #[test]
+fn a_mistyped_serial_is_refused_for_a_node_whose_key_was_replaced_while_it_runs() {
+    let site = Site::with_nodes(2);
+    let serial = Credential::load(&site.path("n2/node.pem")).unwrap().identity().serial.0;
+    site.run_with(&site.run("token create --name n2"), "credential replace n2/node.pem");
+
+    let revoke = "credential revoke node n2 --yes --through";
+    assert!(site.refusal("", &format!("{revoke} {}", serial / 10)).contains("that serial"));
+}
+
+#[test]
 fn only_a_token_that_names_an_admin_admits_another_host_under_that_name() {
     let site = Site::with_nodes(1);
     site.add_admin("alice");

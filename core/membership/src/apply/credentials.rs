@@ -4,7 +4,7 @@
 use super::{Change, Outcome, check_name};
 use crate::credentials::FullRevocation;
 use crate::node_revocations::NODE_PREFIX;
-use crate::{EnrolledAs, Enrolment, Refusal};
+use crate::{EnrolledAs, Enrolment, Refusal, TokenRefusal};
 
 impl Change<'_> {
     pub(super) fn make_token(&mut self, invited: Option<&str>, clock: u64) {
@@ -30,6 +30,10 @@ impl Change<'_> {
     pub(super) fn enrol(&mut self, enrolment: &Enrolment) -> Outcome {
         check_name(&enrolment.name)?;
         self.state.check_enrolment(enrolment)?;
+        // A forced quorum has given up this token's making, so no withdrawal could name it.
+        if !self.state.credentials.tokens.contains(&enrolment.serial) {
+            return Err(TokenRefusal::Withdrawn.into());
+        }
         if enrolment.role == EnrolledAs::Gateway {
             self.reserve_gateway_name(&enrolment.name);
         }

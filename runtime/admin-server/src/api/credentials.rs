@@ -123,7 +123,7 @@ pub(super) async fn revoke(
             return Err(nobody(view, role, name).into());
         }
         let subject = role.subject(name);
-        if !force && request.through.is_some_and(|through| is_mistyped(view, role, &subject, through)) {
+        if !force && request.through.is_some_and(|through| is_mistyped(view, &subject, through)) {
             let message =
                 format!("{role} {name} is not known to have had that serial, so nobody was shut out");
             let next = "check the serial; for a credential that was never used, add --force";
@@ -159,9 +159,8 @@ fn is_known(view: &View, role: Role, name: &str) -> bool {
 }
 
 /// Whether revoking through this serial would spare the subject's latest credential, and is not meant for an earlier one.
-/// The log does not list all of a node's serials, but its next credential revokes the earlier ones by itself.
-fn is_mistyped(view: &View, role: Role, subject: &str, through: u64) -> bool {
-    role != Role::Node && view.serial_of(subject) > Some(through) && !view.has_had_serial(subject, through)
+fn is_mistyped(view: &View, subject: &str, through: u64) -> bool {
+    view.serial_of(subject) > Some(through) && !view.has_had_serial(subject, through)
 }
 
 fn nobody(view: &View, role: Role, name: &str) -> Problem {
