@@ -24,7 +24,7 @@ Rejected: voiding a readmission while the old client is still retrying, which mi
 ## Cost
 
 The state's format has a new kind of client. An unnamed VM at a barred address or behind a barred proxy needs `readmit --force`. A writer over TCP that is killed, or that closes without `NBD_CMD_DISC`, leaves its disk held for
-two minutes. Behind a proxy it is held until the proxy's next client closes it, the proxy ends, or `take-over`. The packaged gateway cannot look into other users' processes, and treats all but hypervisors and fio as proxies.
+two minutes. Behind a proxy it is held until the proxy's next writer closes it, the proxy ends, or `take-over`. The packaged gateway cannot look into other users' processes, and treats all but hypervisors and fio as proxies.
 The handshake thread reads the open files of any other program that connects, and the kernel's socket tables. Speed was not measured.
 
 ## Test

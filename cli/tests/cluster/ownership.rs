@@ -2,10 +2,11 @@
 
 use std::io::Write;
 use std::net::{Shutdown, TcpStream};
+use std::os::unix::fs::symlink;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::Stdio;
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use paddock_admin_types::{Disk, Gateway};
 use paddock_dev::Options;
@@ -117,6 +118,53 @@ fn an_inspection_from_the_guest_s_own_host_does_not_release_a_disk_that_is_held(
 
     guest.signal(Signal::CONT);
     guest.run("read -q -P 1 0 4k");
+}
+
+#[test]
+fn an_inspection_through_the_guest_s_own_proxy_does_not_release_a_disk_that_is_held() {
+    in_own_process(|| {
+        let rig = two_hosts(LONG_HOLD);
+        rig.run("disk snapshot vm before");
+        let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g1").socket);
+        let mut guest = QemuIo::open_through(proxy.path(), "vm", LONG_RECONNECT);
+        guest.run("write -q -P 1 0 4k");
+        guest.signal(Signal::STOP);
+        rig.kill(&["g1"]).unwrap();
+        rig.start_gateway("g1");
+
+        let mut look = QemuIo::open_through(proxy.path(), "vm", LONG_RECONNECT);
+        look.run("read -q -P 1 0 4k");
+        look.quit();
+
+        until("the look has closed", || rig.vm().held || !rig.vm().in_use);
+        rig.assert_protected();
+        guest.signal(Signal::CONT);
+        guest.run("write -q -P 2 0 4k");
+        guest.quit();
+        until("the disk is free", || rig.vm().attached_to.is_none());
+    });
+}
+
+/// The link stands for a host that is set up again under another name, with the same socket.
+#[test]
+fn a_replaced_guest_stays_out_although_another_gateway_has_taken_over_its_socket() {
+    let rig = two_hosts(LONG_HOLD);
+    let socket = rig.dir().join("socket");
+    symlink(rig.process("g1").socket, &socket).unwrap();
+    let mut guest = QemuIo::open_through(&socket, "vm", SHORT_RECONNECT);
+    guest.run("write -q -P 1 0 4k");
+    guest.signal(Signal::STOP);
+    rig.kill(&["g1"]).unwrap();
+    rig.run("gateway evict g1 --yes");
+    rig.open_at("g2").unwrap().write(0, &[2]).unwrap();
+    until("the successor has closed", || !rig.vm().in_use);
+
+    fs::remove_file(&socket).unwrap();
+    symlink(rig.process("g2").socket, &socket).unwrap();
+    guest.signal(Signal::CONT);
+
+    assert_fails(&mut guest, "write -P 3 0 4k");
+    assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [2]);
 }
 
 #[test]
@@ -291,6 +339,7 @@ fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
         until("the gateway has seen the close", || rig.vm().held || !rig.vm().in_use);
         rig.assert_protected();
         guest.run("read -q -P 1 0 4k");
+        guest.run("write -q -P 2 0 4k");
         guest.quit();
         until("the disk is free", || rig.vm().attached_to.is_none());
     });

@@ -85,13 +85,12 @@ impl State {
         }
     }
 
-    /// Another host whose bar keeps this client from the export `name` at `host`. A client that has named itself is
-    /// the same at every gateway, and its proxy may lead it to any.
+    /// Another host whose bar keeps this client from the export `name` at `host`, if its identity means the same at both.
     ///
     /// A guest may keep its name when it migrates, which leaves the name barred at its source. So no such bar counts
     /// against a client that the host has in its claim, or that is migrating to it.
     pub fn barred_elsewhere(&self, name: &str, host: GatewayId, client: ClientIdentity) -> Option<GatewayId> {
-        let mut bars = self.bars.get(name).filter(|_| client.is_named())?.iter();
+        let mut bars = self.bars.get(name)?.iter();
         let (&other, _) = bars.find(|&(&other, bar)| other != host && bar.clients.contains(&client))?;
         let ExportStatus { disk, snapshot, claim, .. } = self.export_status(name, host)?;
         let source =

@@ -84,7 +84,9 @@ impl Claimant {
                 }
                 Decision::Admit(admission, claim_since) => {
                     answers.opened.push((id, Ok(admission)));
-                    let is_back = !identity.is_address() || !admission.may_write;
+                    // Another program may share the guest's address or its proxy, so there only a write counts.
+                    let is_shared = identity.is_address() || self.connections[index].is_proxied();
+                    let is_back = !is_shared || !admission.may_write;
                     if is_back && self.awaited.remove(&identity) && admission.may_write {
                         self.note_proxied_comeback(cx);
                     }
@@ -124,7 +126,7 @@ impl Claimant {
             Some(Obstacle::NotAttached) => Some(OpenError::NotAttachedHere { name: disk.name.clone() }),
             Some(Obstacle::Barred) => Some(OpenError::HostBarred { name, host: host() }),
             _ if is_barred => Some(OpenError::ClientBarred { name, host: host() }),
-            _ if let Some(other) = cx.view.barred_elsewhere(&name, cx.me.gateway, identity) => {
+            _ if let Some(other) = self.barred_elsewhere(cx, connection) => {
                 Some(OpenError::ClientBarred { name, host: cx.view.host_name(other) })
             }
             Some(Obstacle::Claimed(claim)) => return decide_on_claimed(cx, disk, claim, opening),

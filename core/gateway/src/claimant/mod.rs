@@ -22,7 +22,7 @@ use std::iter;
 use paddock_membership::{
     Bar, Claim, ClientIdentity, ClientList, Event, ExportStatus, Hold, Presence, SnapshotId, View,
 };
-use paddock_types::{DiskId, Position, Time};
+use paddock_types::{DiskId, GatewayId, Position, Time};
 
 use self::admission::Opening;
 pub(crate) use self::admission::{Admission, ExportId};
@@ -148,7 +148,7 @@ impl Claimant {
         }
     }
 
-    /// Only a write counts as an awaited client's comeback. Several clients may share an address, so a tool
+    /// Only a write counts as an awaited client's comeback. Several clients may share an address or a proxy, so a tool
     /// that merely reads from there must not pass for the guest.
     pub(crate) fn note_write(&mut self, cx: &Context, id: ClientId) {
         if let Some(connection) = self.connections.iter_mut().find(|connection| connection.id == id) {
@@ -364,13 +364,20 @@ impl Claimant {
         self.connections.iter().filter(|connection| match connection.state {
             ConnectionState::Opening(_) => {
                 !connection.is_of_any(barred)
-                    && cx.view.barred_elsewhere(&self.name, cx.me.gateway, connection.identity).is_none()
+                    && self.barred_elsewhere(cx, connection).is_none()
                     && self.conflicting_claim(cx, connection.identity).is_none()
                     && self.exclusion(cx, connection.id, connection.identity).is_none()
             }
             ConnectionState::Open(..) => true,
             ConnectionState::Fenced => false,
         })
+    }
+
+    /// Another host whose bar keeps this connection out. A client that has named itself is the same at every gateway,
+    /// and its proxy may lead it to any. A hypervisor may find a gateway of another name at its socket.
+    fn barred_elsewhere(&self, cx: &Context, connection: &Connection) -> Option<GatewayId> {
+        let is_one_guest = connection.identity.is_named() || connection.kind == ClientKind::Hypervisor;
+        cx.view.barred_elsewhere(&self.name, cx.me.gateway, connection.identity).filter(|_| is_one_guest)
     }
 
     fn closed_barred_clients(&self, cx: &Context) -> Vec<Event> {

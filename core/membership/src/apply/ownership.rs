@@ -47,7 +47,8 @@ impl Change<'_> {
             Some(snapshot) => format!("{}@{}", disk.name, snapshot.name),
             None => disk.name.clone(),
         };
-        require(list.clients.iter().all(|&it| self.state.barred_elsewhere(&export, host, it).is_none()))?;
+        let mut named = list.clients.iter().filter(|client| client.is_named());
+        require(named.all(|&it| self.state.barred_elsewhere(&export, host, it).is_none()))?;
         let is_claimed = |client| status.claim.is_some_and(|claim| claim.clients.contains(client));
         require(list.replaced.iter().all(is_claimed))?;
         let claim = (!list.clients.is_empty()).then(|| Claim {

@@ -1,0 +1,6 @@
+# Changed tests: proxies and tokens
+
+| Test | Why it changed | What is as strict now |
+| --- | --- | --- |
+| *cluster* `a_guest_keeps_its_disk_when_its_proxy_closes_the_connection` | It required the disk to be free after a client had come back through the proxy, read, and closed. A mere look does just the same, and [must not free it](../bugs/look-through-a-proxy-releases-the-disk.md). | The guest also writes before it closes. The assertions are the same. |
+| *membership* `a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started` | It enrolled with a token that nobody had made, which is [now refused](../bugs/token-outlives-a-forced-quorum.md). It was changed with the fix, before it ran. | It makes the token first. |
