@@ -98,6 +98,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A gateway could have slots compared without end, by detaching a disk or restarting](detaches-bypass-the-limit-on-hints.md)
 - [`paddock dev` waited for other programs while it restarted a process](dev-waits-for-other-programs.md)
 - [`disk apply` wrote another diff than the one that it had checked](diff-is-overwritten-while-it-is-applied.md)
+- [`apply` accepted a diff that was pieced together from two](diff-that-is-pieced-together-is-applied.md)
 - [A gateway that lagged gave a dirty bitmap that called changed blocks unchanged](dirty-bitmap-from-a-stale-view.md)
 - [A late write could release the disk of a running guest](disk-released-after-a-late-write.md)
 - [`replace-drive` refused a node that had only just died](drive-of-a-dead-node-is-not-replaced.md)
@@ -168,15 +169,18 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A listing could miss an object while a coalesce moved it](listing-misses-a-pruned-object.md)
 - [Disks with long names had the same serial number](long-names-share-a-serial-number.md)
 - [A large wave that was refused could be reserved by another copy of the same request](long-refusal-is-not-logged.md)
+- [A look through a VM's proxy released its disk](look-through-a-proxy-releases-the-disk.md)
 - [Status said "three copies" while lost blocks that a scrub had found were still lost](lost-blocks-beyond-the-list-are-forgotten.md)
 - [A lost last block could never be overwritten if the disk ended within it](lost-last-block-cannot-be-overwritten.md)
 - [Queries that were lost for long slow down every move afterwards](lost-queries-count-as-slow.md)
+- [`maintenance begin` and `replace-drive` ignored the missed writes of a guest that runs on a node](maintenance-ignores-a-node-s-own-gateway.md)
 - [`maintenance begin` approves a reboot that stalls guests](maintenance-ignores-a-replica-that-is-behind.md)
 - [`maintenance begin` is refused on a busy but healthy cluster](maintenance-is-refused-on-a-busy-cluster.md)
 - [`maintenance begin` approved a wave although a node that it depends on had fallen silent](maintenance-overlooks-silent-nodes.md)
 - [A guest got EIO for blocks that had two good copies](merged-reads-fail-together.md)
 - [A node whose block device was missing stored in memory](missing-device-becomes-a-file-in-memory.md)
 - [A mistyped serial shut nobody out, and a token without a name admitted a second admin of one name](mistyped-serial-reports-success.md)
+- [A mistyped serial left a node's old key working](mistyped-serial-spares-a-node-s-old-key.md)
 - [A move deleted the last good copy of a block whose stamp could not be read](move-deletes-a-copy-behind-an-unreadable-stamp.md)
 - [Moves filled a node beyond 90%](moves-fill-a-node.md)
 - [Moves that fitted only one at a time were all called off, again and again](moves-that-fit-one-at-a-time-are-all-called-off.md)
@@ -192,6 +196,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A voter believed a stale note after `notes` was changed and changed back](notes-go-stale-when-their-folder-is-changed.md)
 - [An old drive passed for proven if a forced quorum gave up its node's later rejoin](old-drive-matches-a-forced-log.md)
 - [A replaced host could go on writing after `take-over` had returned](old-host-writes-after-take-over.md)
+- [Putting an old image back twice left a slot `DATA_LOST`](old-image-twice-leaves-a-slot-lost.md)
 - [`paddock wait` took three more kinds of report for proof of writes that they knew nothing of](old-report-passes-for-a-fresh-one.md)
 - [A drive that is put back did not count if its host had just run an older copy of it](older-copy-spoils-the-return-of-a-drive.md)
 - [One bad sector in the write-ahead log cost a restarting node all its slots](one-bad-sector-costs-every-slot.md)
@@ -207,7 +212,9 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A resync asks again for pages that a slow link still carries](overtaken-page-is-asked-for-again.md)
 - [A node with hundreds of open events loads one snapshot after another](proposals-keep-a-node-loading-snapshots.md)
 - [A migration's source behind a proxy lost its bar when the disk was to migrate back](proxied-source-is-let-in-by-a-migration-back.md)
+- [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)
 - [A slot moved away from a drive that had been put back, once its node was `Out`](put-back-drive-is-given-up-once-out.md)
+- [A drive that was put back deleted the last good copy while the other replicas were `Out`](put-back-drive-while-the-others-are-out.md)
 - [Two boots, or two forced histories, drew the same number once in 65,536 times](random-boots-and-terms-collide.md)
 - [Read errors at a start made a voter erase its event log](read-errors-at-a-start-erase-the-event-log.md)
 - [Read errors at a start make a node erase its store](read-errors-at-a-start-erase-the-store.md)
@@ -224,6 +231,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Over vhost-user-blk, a write that had been read and overwritten came back after the gateway was killed](repeated-vhost-write-comes-back.md)
 - [While epochs follow each other, a gateway's repeats fill its slow link](repeats-fill-a-slow-link.md)
 - [`replace-drive` does not check the other copies](replace-drive-checks-nothing.md)
+- [A replaced VM wrote again once its host had joined under another name](replaced-guest-writes-at-a-renamed-host.md)
 - [A replaced VM wrote again over TCP or through a proxy, and a proxy's close released its disk](replaced-guest-writes-over-tcp-or-a-proxy.md)
 - [A replaced process still voted, so two hosts of one name split the cluster](replaced-host-still-votes.md)
 - [A TCP client that reconnected before the gateway saw the break stayed awaited](replaced-tcp-connection-stayed-awaited.md)
@@ -259,6 +267,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [While one replica was away, other hosts could not read a new snapshot](snapshot-cannot-be-read-while-a-replica-is-away.md)
 - [A snapshot ends a move's wait for the last good copy](snapshot-ends-the-wait-for-a-last-copy.md)
 - [A snapshot could stay pending while its disk's gateway was reported gone but still served](snapshot-pending-while-its-owner-is-reported-gone.md)
+- [A snapshot stays pending while a drive that was put back fails to read](snapshot-waits-for-a-failing-drive.md)
 - [An ended guest's write appeared after the other side of a migration had read the block](source-writes-after-a-cancelled-migration.md)
 - [An ended guest's write appeared between two reads at a migration's destination that had closed the disk in between](source-writes-after-the-destination-has-closed.md)
 - [A table page whose write the drive dropped is believed](stale-table-page-is-believed.md)
@@ -280,6 +289,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A voter that was behind kept slow voters from ever electing a leader](survey-ends-every-election.md)
 - [A suspended reader hung all of its VM's I/O](suspended-reader-hangs-the-vm.md)
 - [Several copies lie on one host, and status says "three copies"](three-copies-on-one-host.md)
+- [A token whose making a forced quorum had given up could not be withdrawn](token-outlives-a-forced-quorum.md)
 - [A torn write passes for a whole one, and a block reads as another guest's data](torn-write-passes-for-a-whole-one.md)
 - [Two short reboots put a node out](two-short-reboots-move-data.md)
 - [A gateway that logged an exclusion without checking made intact drives pass for old ones](unchecked-exclusion-distrusts-intact-drives.md)
