@@ -65,6 +65,7 @@ That includes [the blocks that a node listed before it went `Out`](bugs/put-back
 Nor does it serve until another replica [has checked those of a snapshot](bugs/put-back-drive-changes-a-snapshot.md#cost), which may take a grace period if that one is away.
 A snapshot with a block that has no good copy [is reconciled only after that slot's move](bugs/repair-hides-other-data.md#during-a-move).
 `wait`, like the `--wait` of a change to a node, [fails while a block is lost](bugs/wait-passes-with-lost-blocks.md). It and `roll` wait for the repair of other damage, for up to the grace period.
+Status is [degraded for a few seconds](bugs/coalesce-hides-a-lost-block-from-status.md#cost) whenever a lost block is copied.
 Heartbeats have one more field, for [damage that is not listed yet](bugs/wait-passes-just-after-a-failed-read.md#cost).
 
 ## Migrations and stops

@@ -53,5 +53,4 @@ But a node lists damage only after a delay, so at 6634b685 a `wait` that began j
 At 97d92ebb, on real processes, `node drain --wait` failed as it should for a node without the lost block. But it succeeded for one of the block's replicas, since the new replica had not listed the block yet, and so did `recovery watch` just after the first `EIO`. The tester reported that.
 With a developer's build of the cure, those cases failed as they should. Once, just after the first `EIO` and while snapshots came and went, a drain still succeeded, and the cause was not found.
 At 7406a7ea another tester found the same on real processes: those three cases failed as they should, but while snapshots came and went, a drain succeeded in 3 of 4 runs.
-Status then shows neither `BLOCKS_LOST` nor `WRITES_MISSED` for about half a second, and the wait ends at its first such look. That is open, and no fix was tried for want of time.
-A story shows the same gap while a coalesce carries a lost block into another layer, so `wait` may be misled too. `a_lost_block_is_never_missing_from_status_while_a_coalesce_carries_it_along` is expected to fail.
+Status then shows neither `BLOCKS_LOST` nor `WRITES_MISSED` for about half a second, and the wait ends at its first such look. That is [fixed](coalesce-hides-a-lost-block-from-status.md).

@@ -138,7 +138,7 @@ pub struct StoreReport {
     /// A slot whose backfill did not fit. Its move is to be called off, and no other is to be opened into this node
     /// for as long as it names one.
     pub oversized_slot: Option<SlotId>,
-    /// The node has read a damaged block that the cluster does not list yet, and that may not be repaired.
+    /// The node has read or been sent a damaged block that the cluster does not list yet, and that may not be repaired.
     pub has_unlisted_damage: bool,
 }
 

@@ -45,9 +45,14 @@ impl DamageTracker {
 
     /// Whether a block was found damaged, and has been neither listed nor found sound since.
     pub(crate) fn has_unlisted(&self, cx: &Context<impl BlockStore>) -> bool {
-        (cx.suspects_are_new && !cx.suspects.is_empty())
+        let listed = cx.view.damage_on(cx.me);
+        // A coalesce may have carried these blocks into a layer for which the list had no room.
+        let is_outdated = listed.len() == BlockId::MAX_LISTED
+            && listed.iter().any(|block| cx.view.layer(block.object.layer).is_none());
+        is_outdated
+            || (cx.suspects_are_new && !cx.suspects.is_empty())
             || self.recheck.as_ref().is_some_and(|recheck| recheck.has_new_suspects)
-            || self.found.iter().any(|(block, _)| !cx.view.damage_on(cx.me).contains(block))
+            || self.found.iter().any(|(block, _)| !listed.contains(block))
     }
 
     pub(crate) fn deadline(&self) -> Time {

@@ -435,22 +435,37 @@ fn a_lost_block_is_named_although_every_replica_restarts_before_it_is_listed() {
 
 #[test]
 fn a_lost_block_is_never_missing_from_status_while_a_coalesce_carries_it_along() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    take_snapshot(&mut cluster, block);
-    cluster.write(guest, block, "tuesday");
-    corrupt_everywhere(&mut cluster, block);
-    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
-    cluster.wait_until(|cluster| lost_blocks(cluster).len() == 1);
+    assert!(!shows_nothing_during_a_coalesce(1), "status said that all is well");
+}
 
-    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+#[test]
+fn a_full_list_of_lost_blocks_is_never_missing_from_status_while_a_coalesce_carries_them_along() {
+    assert!(!shows_nothing_during_a_coalesce(BlockId::MAX_LISTED as u64), "status said that all is well");
+}
+
+/// That many blocks of the top layer are lost and listed when the snapshot below them is removed.
+fn shows_nothing_during_a_coalesce(lost: u64) -> bool {
+    let (mut cluster, guest, first) = monday(Sim::new());
+    take_snapshot(&mut cluster, first);
+    for block in (0..lost).map(|n| first.plus(n)) {
+        cluster.write(guest, block, "tuesday");
+        corrupt_everywhere(&mut cluster, block);
+        assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    }
+    cluster.wait_until(|cluster| lost_blocks(cluster).len() as u64 == lost);
+
+    cluster.command(Command::RemoveSnapshot { disk: first.disk, name: "daily".into() });
     let leader = cluster.leader().unwrap();
     let has_shown_nothing = (0..500).any(|_| {
         cluster.run_for(MOMENT / 10);
         cluster.health(leader).exceptions.is_empty()
     });
 
-    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
-    expect_failure("all is well", || assert!(!has_shown_nothing, "status said that all is well"));
+    assert_eq!(try_read(&mut cluster, guest, first), Err(IoError::Damaged));
+    cluster.wait_until(|cluster| lost_blocks(cluster).len() as u64 == lost);
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.health(leader).slots.degraded, 0, "the loss would hold up a roll");
+    has_shown_nothing
 }
 
 /// That many replicas restart just after a read of a lost block has failed.
