@@ -15,16 +15,19 @@ No token admits such a name, a node that has one speaks for no member, and its r
 
 That left one order of events: a name is revoked, and only then a node with the same id first joins, with an older credential. Its join is now refused.
 
+That refusal never reached it, since the others drop all that a revoked id sends. So a node that has no view yet asks its contacts every ten seconds who is revoked, and logs the other name and what to do.
+It acts on none of those answers.
+
 ## Cost
 
 Such a node needs another name, or a new credential. Among 600 names, any collision has a chance of 1 in 24,000.
 
 ## Test
 
-`a_name_that_has_a_member_s_id_does_not_shut_that_member_out` and `a_node_does_not_join_under_another_name_s_revocation`
+`a_name_that_has_a_member_s_id_does_not_shut_that_member_out`, `a_node_does_not_join_under_another_name_s_revocation` and `a_new_node_says_that_it_stays_out_because_its_id_was_revoked_under_another_name`
 
 ## Attack
 
 On real processes, a tester brought the colliding name in with a token, with a credential from `credential issue`, and as a gateway, and revoked it each time. Both nodes were refused.
 The member kept running and voting, and a guest went on writing with another node down.
-On real processes, a node that first started under the other name's revocation stayed out, and joined with a new credential. But it logged only that no contact had answered, and not the refusal.
+On real processes, a node that first started under the other name's revocation stayed out, and joined with a new credential. But it logged only that no contact had answered, and not the refusal. With the tester's script it now logs the reason.

@@ -91,6 +91,13 @@ impl RevokedNodes {
         self.nodes().get(&identity.name).is_some_and(|node| node.covers(identity))
     }
 
+    /// The nodes that are revoked, or accused of it.
+    pub fn all(&self) -> Vec<RevokedNode> {
+        let mut all = Vec::from_iter(self.nodes().values().cloned());
+        all.extend(self.accused().iter().cloned());
+        all
+    }
+
     /// Adds the nodes. They count even if the file cannot be written.
     pub fn learn(&self, nodes: &[RevokedNode]) -> io::Result<()> {
         let lines = self.merge(nodes);

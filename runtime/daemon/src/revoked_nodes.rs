@@ -1,15 +1,17 @@
 //! Keeps the list of revoked nodes from one start of a process to the next.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_credentials::{Credential, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNodes};
+use paddock_credentials::{Credential, Identity, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes};
 use paddock_event_loop::Views;
 use paddock_net::Directory;
 use paddock_net::revocations::{self, Inquiry};
-use paddock_types::Position;
+use paddock_types::{NodeId, Position};
 use tokio::time::sleep;
+use tracing::warn;
 
 use crate::Config;
 
@@ -36,6 +38,33 @@ pub(crate) async fn catch_up(mut inquiry: Inquiry, known_nodes: usize) {
         }
         inquiry = rest;
         sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Says again and again if the node's id is revoked under another name. The other nodes then drop all that it sends, so
+/// no refusal can reach it. It goes by any one node's word, and so acts on nothing: `heard` is the inquiry's own list.
+pub(crate) async fn warn_of_collision(
+    mut inquiry: Inquiry,
+    heard: &RevokedNodes,
+    me: &Identity,
+    every: Duration,
+) -> Infallible {
+    let collides = |other: &RevokedNode| {
+        other.name != me.name
+            && NodeId::of(&other.name) == NodeId::of(&me.name)
+            && me.serial.0 <= other.through
+    };
+    loop {
+        sleep(every).await;
+        let round = tokio::task::spawn_blocking(move || (inquiry.run_round(), inquiry));
+        (_, inquiry) = round.await.expect("a panic ends the process");
+        if let Some(RevokedNode { name: other, .. }) = heard.all().into_iter().find(collides) {
+            let name = &me.name;
+            warn!(
+                "{name} cannot join with this credential, because its name has the same hash as {other}, which was \
+                 revoked; choose another name, or run `paddock credential issue node {name}`"
+            );
+        }
     }
 }
 

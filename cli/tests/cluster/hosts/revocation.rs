@@ -326,6 +326,27 @@ fn a_name_that_has_a_member_s_id_does_not_shut_that_member_out() {
 }
 
 #[test]
+fn a_new_node_says_that_it_stays_out_because_its_id_was_revoked_under_another_name() {
+    let (newcomer, stranger) = ("host2056", "host104913");
+    let mut site = Site::with_nodes(1);
+    for name in [newcomer, stranger] {
+        site.run_with(
+            &site.run("token create"),
+            &format!("join node {}", node_arguments(name, free_address())),
+        );
+    }
+    site.run(&format!("credential revoke node {stranger} --yes"));
+
+    site.start("node", newcomer);
+    until("it says why", || site.log(newcomer).contains(&format!("the same hash as {stranger}")));
+
+    site.stop(newcomer);
+    site.run(&format!("credential issue node {newcomer} {newcomer}/node.pem --authority n1/authority.pem"));
+    site.start("node", newcomer);
+    until("it is a member", || site.status().nodes.up == 2);
+}
+
+#[test]
 fn a_credential_from_a_fast_clock_is_revoked_and_a_right_clock_can_still_replace_it() {
     let site = Site::with_nodes(1);
     let tomorrow = Serial(Serial::now().0 + 24 * 3600 * 1_000_000);
