@@ -12,20 +12,24 @@ A node that ends without a goodbye is listed as up for a lease, and the roll too
 
 A node that has had its command gets it again only if its listed process answers. The roll asks once more after it has renewed the reservation, which can take long.
 
+That still queued a second reboot for a node whose first was only queued. So the roll now notes each command that ends well, as soon as it does, and never repeats it. It renews the reservation, and waits.
+
 ### What remains
 
-A node that still runs gets the command again, because the first may have been cut short or have done nothing. If the first reboot is only queued, and the queue does not merge the two, the node can still go down during the next wave.
-The roll cannot see that queue. It could refuse to repeat any command, but every roll that is interrupted before a reboot begins would then need the operator. That was not tried.
+A node that still runs gets the command again if the roll was interrupted before that had ended, because it may never have reached the host. If it had queued a reboot, and the queue does not merge the two, the node can still go down during the next wave.
+The roll cannot see that queue. It could refuse to repeat any command, but a roll that is interrupted just before its command would then wait for a reboot that never comes, and need the operator. That trades one wait for another, and was not built.
 
 So does a node whose command failed, even if it is down: it may be down because its new program did not start, and the command is then the way back. A tester showed that this too can take two zones down, if the command queues a restart and then fails.
 
 ## Cost
 
 A resumed roll asks such nodes directly, also with `--no-reboot`. One that does not answer is waited for, until `--timeout`.
+A command that ends well and does nothing is not tried again. The roll says so, and the operator reboots the node by hand or adds `--restart`. The progress file has one more field, and is written once more for each node.
 
 ## Test
 
-`a_resumed_roll_does_not_reboot_a_node_again_that_has_gone_down_and_is_still_listed_as_up`. For what remains, expected to fail: `a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued`.
+`a_resumed_roll_does_not_reboot_a_node_again_that_has_gone_down_and_is_still_listed_as_up`, `a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued` and `a_command_that_hangs_does_not_make_a_resumed_roll_repeat_the_others_of_its_wave`.
+For what remains, expected to fail: `a_resumed_roll_does_not_repeat_a_command_that_was_cut_short_after_it_had_queued_a_reboot`.
 
 ## Attack
 

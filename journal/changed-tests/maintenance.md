@@ -21,3 +21,13 @@
 - `the_plan_takes_every_node_through_a_reboot_and_stalls_nothing` and `a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away` failed, because the tests' cluster let a store claim an epoch that began after its node had left.
   The rejoin rule rightly distrusts such a store. It now claims the epoch of its departure, and the tests themselves are unchanged.
 - A second reviewer confirmed that last change. The epoch of its departure is the most that a real store can record, and `a_store_that_is_ahead_of_a_forced_log_is_not_trusted_until_it_is_rebuilt` covers a store that is ahead.
+
+## After a roll stopped repeating a command that has ended well
+
+These were changed with [the fix](../bugs/roll-commands-a-node-twice.md), before they were run against it. No limit or workload changed.
+
+| Test | Why it was wrong | What is as strict now |
+| --- | --- | --- |
+| `a_roll_does_not_take_a_hang_for_a_reboot`, `resuming_a_roll_neither_ends_*`, `a_roll_does_not_take_a_restart_from_before_*`, and both in `hosts/reboots.rs` | Their lists of commands included the repeat, which is the bug. | The lists are still exact, without it. The first roll is killed once it has noted its command's end, and not as soon as that has begun. |
+| `a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued` | It killed the roll either before or after the command's end, by chance. | It waits for that end, and passes. The other order is a new expected failure. |
+| `a_resumed_roll_does_not_reboot_a_node_again_that_has_gone_down_*` | After a command that has ended well, it would pass without its own fix. | The command kills the roll. Its assertions are the same. |

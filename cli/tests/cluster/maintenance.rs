@@ -1,6 +1,7 @@
 //! Maintenance approves only what is safe, and a roll can be resumed whatever became of its wave.
 
 use std::fs;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -28,11 +29,23 @@ fn asked(rig: &Rig) -> Vec<String> {
     asked
 }
 
+/// Waits until the roll of the admin with this configuration has noted that the node's command has ended well.
+pub(crate) fn await_command(admin_config: &Path, node: &str) {
+    until("the roll has noted the end of its command", || {
+        let file = fs::read(admin_config.with_file_name("roll.json")).unwrap_or_default();
+        serde_json::from_slice::<serde_json::Value>(&file)
+            .is_ok_and(|it| it["wave"][node]["succeeded"] == true)
+    });
+}
+
+/// An action that kills the roll, which so never learns how its command has ended.
+const KILL_THE_ROLL: &str = "kill -9 $PPID";
+
 #[test]
 fn a_roll_does_not_take_a_hang_for_a_reboot() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     let mut first = Background::spawn(&mut roll(&rig, "", ""));
-    until("n1 is told to reboot", || asked(&rig) == ["n1"]);
+    await_command(&rig.admin_config(), "n1");
 
     rig.pause(&["n1"]).unwrap();
     until("n1 is reported gone", || rig.member("n1").state == NodeState::Away);
@@ -43,14 +56,15 @@ fn a_roll_does_not_take_a_hang_for_a_reboot() {
 
     // With its time limit, the resumed roll has looked at the wave for certain.
     assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
-    assert_eq!(asked(&rig), ["n1", "n1"], "the next zone was rebooted before n1 was");
+    assert_eq!(asked(&rig), ["n1"], "the next zone was rebooted before n1 was");
 }
 
 #[test]
 fn resuming_a_roll_neither_ends_the_longer_grace_of_its_wave_nor_reboots_it_again() {
     let rig = Rig::with(&Options { nodes: 6, grace: Duration::from_secs(4), ..rig::options() });
     let first = Background::spawn(&mut roll(&rig, "--grace 1h", ""));
-    until("the first wave is told to reboot", || asked(&rig) == ["n1", "n2"]);
+    await_command(&rig.admin_config(), "n1");
+    await_command(&rig.admin_config(), "n2");
     rig.stop(&["n1"]).unwrap();
     let grace_left = || rig.member("n1").grace_left_seconds;
     until("n1 is away for longer than the cluster's grace", || grace_left().is_some_and(|left| left < 3595));
@@ -65,15 +79,13 @@ fn resuming_a_roll_neither_ends_the_longer_grace_of_its_wave_nor_reboots_it_agai
 
     assert_eq!(roll(&rig, "--grace 1h --timeout 1s", "").status().unwrap().code(), Some(7));
     assert!(grace_left() > Some(3000), "n1 has lost its longer grace");
-    assert_eq!(asked(&rig), ["n1", "n2", "n2"], "only n2 had not begun to reboot");
+    assert_eq!(asked(&rig), ["n1", "n2"], "each has had its command");
 }
 
 #[test]
 fn a_resumed_roll_does_not_reboot_a_node_again_that_has_gone_down_and_is_still_listed_as_up() {
     let rig = Rig::with(&Options { nodes: 3, lease: Duration::from_secs(10), ..rig::options() });
-    let first = Background::spawn(&mut roll(&rig, "--no-reboot", ""));
-    until("n1 is told to reboot", || asked(&rig) == ["n1"]);
-    drop(first);
+    assert_eq!(roll(&rig, "--no-reboot", KILL_THE_ROLL).status().unwrap().code(), None);
     rig.kill(&["n1"]).unwrap();
 
     let status = roll(&rig, "--no-reboot --timeout 1s", "").status().unwrap();
@@ -85,8 +97,36 @@ fn a_resumed_roll_does_not_reboot_a_node_again_that_has_gone_down_and_is_still_l
 fn a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     let first = Background::spawn(&mut roll(&rig, "", ""));
-    until("n1 is told to reboot", || asked(&rig) == ["n1"]);
+    await_command(&rig.admin_config(), "n1");
     drop(first);
+
+    assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
+    assert_eq!(asked(&rig), ["n1"], "its reboot is queued twice");
+
+    rig.stop(&["n1"]).unwrap();
+    rig.start(&["n1"]).unwrap();
+    succeed(&mut roll(&rig, "", &restart_unless_broken(&rig)));
+}
+
+#[test]
+fn a_command_that_hangs_does_not_make_a_resumed_roll_repeat_the_others_of_its_wave() {
+    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    let hang = "while test {} = n1 && kill -0 $PPID; do sleep 0.1; done";
+    let first = Background::spawn(&mut roll(&rig, "", hang));
+    await_command(&rig.admin_config(), "n2");
+    until("n1 is told to reboot", || asked(&rig) == ["n1", "n2"]);
+    drop(first);
+
+    let _resumed = Background::spawn(&mut roll(&rig, "", ""));
+    await_command(&rig.admin_config(), "n1");
+    await_command(&rig.admin_config(), "n2");
+    assert_eq!(asked(&rig), ["n1", "n1", "n2"]);
+}
+
+#[test]
+fn a_resumed_roll_does_not_repeat_a_command_that_was_cut_short_after_it_had_queued_a_reboot() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    assert_eq!(roll(&rig, "", KILL_THE_ROLL).status().unwrap().code(), None);
 
     assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
     expect_failure("queued twice", || assert_eq!(asked(&rig), ["n1"], "its reboot is queued twice"));
@@ -269,12 +309,12 @@ fn a_roll_does_not_take_a_restart_from_before_its_command_for_the_reboot() {
     rig.start(&["n1"]).unwrap();
     until("n1 is back", || rig.member("n1").state == NodeState::Up);
     rig.run("disk remove vm --force --yes");
-    until("n1 is told to reboot", || asked(&rig).len() > 1);
+    await_command(&rig.admin_config(), "n1");
     drop(waiting);
 
     rig.settle();
     assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
-    assert_eq!(asked(&rig), ["n1", "n1", "n1"], "the next zone was rebooted before n1 was");
+    assert_eq!(asked(&rig), ["n1", "n1"], "the next zone was rebooted before n1 was");
 }
 
 /// Restarts the node, unless its name is in the file `broken`.

@@ -33,6 +33,9 @@ struct Reboot {
     boot_id: Option<String>,
     /// Whether the command was started, and is not known to have failed.
     commanded: bool,
+    /// Whether the command has ended well. The reboot may still be queued, so the command is never repeated.
+    #[serde(default)]
+    succeeded: bool,
 }
 
 /// The boot id of each node's host, by the node's name.
@@ -40,7 +43,8 @@ pub(super) type BootIds = BTreeMap<String, String>;
 
 impl Reboot {
     fn of(node: &Node, boot_ids: &BootIds, commanded: bool) -> Self {
-        Self { session: node.session.clone(), boot_id: boot_ids.get(&node.name).cloned(), commanded }
+        let boot_id = boot_ids.get(&node.name).cloned();
+        Self { session: node.session.clone(), boot_id, commanded, succeeded: false }
     }
 
     /// `None` if the node runs a new process, and does not say in which boot.
@@ -92,7 +96,7 @@ impl Progress {
     }
 
     /// Whether the node is in the wave, and has neither rebooted nor gone down after its command.
-    pub(super) fn needs_command(&self, node: &Node, boot_id: impl FnOnce() -> Option<String>) -> bool {
+    pub(super) fn is_yet_to_reboot(&self, node: &Node, boot_id: impl FnOnce() -> Option<String>) -> bool {
         let Some(reboot) = self.wave.get(&node.name) else { return false };
         if !reboot.commanded {
             return reboot.has_happened(node, boot_id) == Some(false);
@@ -104,6 +108,15 @@ impl Progress {
 
     pub(super) fn was_commanded(&self, name: &str) -> bool {
         self.wave.get(name).is_some_and(|reboot| reboot.commanded)
+    }
+
+    pub(super) fn has_succeeded(&self, name: &str) -> bool {
+        self.wave.get(name).is_some_and(|reboot| reboot.succeeded)
+    }
+
+    pub(super) fn note_success(&mut self, name: &str) -> Outcome {
+        self.wave.get_mut(name).expect("only the wave gets commands").succeeded = true;
+        self.save()
     }
 
     /// `boot_ids` has those of the nodes' hosts that must reboot.

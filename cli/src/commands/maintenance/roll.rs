@@ -7,7 +7,7 @@
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 use std::{io, slice, thread};
 
@@ -22,6 +22,7 @@ use crate::context::{Context, Outcome, progress_bar};
 use crate::format::{count, list};
 
 const RESUME: &str = "put that right, then run the same command again to go on";
+const NOT_REPEATED: &str = "if the command has done nothing, reboot by hand or add --restart";
 
 #[derive(clap::Args)]
 pub(crate) struct Roll {
@@ -121,7 +122,7 @@ impl Roll {
 
     /// Finishes the wave in which an earlier roll was interrupted, if there is one. Its reservation is renewed
     /// and never ended, since that would end the longer grace period of a node that is still away. Returns the nodes
-    /// that still needed the command.
+    /// that had yet to reboot.
     fn resume_wave(
         &self,
         client: &Client,
@@ -133,13 +134,23 @@ impl Roll {
             .leave_out(|name| nodes.iter().all(|node| node.name != name || node.state == NodeState::Out))?;
         let renew = !nodes.iter().any(|node| progress.is_reserved_by_another(node));
         let left = Vec::from_iter(
-            nodes.into_iter().filter(|node| progress.needs_command(node, || boot_id_of(client, node))),
+            nodes.into_iter().filter(|node| progress.is_yet_to_reboot(node, || boot_id_of(client, node))),
         );
         if !left.is_empty() {
             bar.suspend(|| eprintln!("going on with the interrupted wave"));
             let renewal = MaintenanceReservation { renew, ..self.reservation.for_nodes(&progress.wave()) };
             self.reserve(client, &renewal, Instant::now())?;
             progress.note_reservations(&client.nodes()?)?;
+            let queued =
+                Vec::from_iter(left.iter().map(|it| it.name.clone()).filter(|it| progress.has_succeeded(it)));
+            if !queued.is_empty() {
+                bar.suspend(|| {
+                    eprintln!(
+                        "the command has run for {}, and is not repeated; {NOT_REPEATED}",
+                        list(&queued)
+                    )
+                });
+            }
             self.reboot(client, &left, progress)?;
         }
         self.await_wave(client, progress, bar)?;
@@ -170,19 +181,25 @@ impl Roll {
         // The reservation may have taken long, and a restart in that time must not pass for the reboot.
         let mut current = client.nodes()?;
         current.retain(|current| nodes.iter().any(|node| node.name == current.name));
+        // A second reboot could be queued behind the first, and come during the next wave.
+        current.retain(|node| !progress.has_succeeded(&node.name));
         // An earlier command may have taken effect in that time, too.
         current.retain(|node| {
-            !progress.was_commanded(&node.name) || progress.needs_command(node, || boot_id_of(client, node))
+            !progress.was_commanded(&node.name)
+                || progress.is_yet_to_reboot(node, || boot_id_of(client, node))
         });
         let running = Vec::from_iter(current.iter().filter(|node| is_running(node)).cloned());
         let boot_ids = self.boot_ids(client, &running)?;
         progress.set_commanded(&current, &boot_ids, true)?;
-        let children = Vec::from_iter(current.iter().map(|node| (node, self.spawn(node))));
+        let mut children = Vec::from_iter(current.iter().map(|node| (node, self.spawn(node))));
         let mut outcome = Ok(());
         // Every command is waited for, even after one has failed.
-        for (node, child) in children {
-            let cause = match child.and_then(|mut child| child.wait()) {
-                Ok(status) if status.success() => continue,
+        while let Some((node, status)) = next_to_end(&mut children) {
+            let cause = match status {
+                Ok(status) if status.success() => {
+                    progress.note_success(&node.name)?;
+                    continue;
+                }
                 Ok(status) => status.to_string(),
                 Err(error) => error.to_string(),
             };
@@ -246,9 +263,8 @@ impl Roll {
                 let message = format!("{} did not come back from a reboot in time", list(&left));
                 let hint =
                     if self.no_reboot { "" } else { "; add --no-reboot if it only restarts the process" };
-                return Err(
-                    Problem::new(Kind::TimedOut, "timed_out", message).next(format!("{RESUME}{hint}"))
-                );
+                let next = format!("{RESUME}{hint}; {NOT_REPEATED}");
+                return Err(Problem::new(Kind::TimedOut, "timed_out", message).next(next));
             }
             bar.set_message(format!("waiting for {}", list(&left)));
             thread::sleep(Duration::from_millis(250));
@@ -264,6 +280,22 @@ impl Roll {
         );
         waited.map(drop).map_err(|problem| problem.next(RESUME))
     }
+}
+
+/// Takes out whichever command ends first, so that one that hangs does not keep the others' ends from being noted.
+fn next_to_end<'a>(
+    children: &mut Vec<(&'a Node, io::Result<Child>)>,
+) -> Option<(&'a Node, io::Result<ExitStatus>)> {
+    while !children.is_empty() {
+        let has_ended = |child: &mut Child| !matches!(child.try_wait(), Ok(None));
+        if let Some(index) = children.iter_mut().position(|(_, child)| child.as_mut().map_or(true, has_ended))
+        {
+            let (node, child) = children.remove(index);
+            return Some((node, child.and_then(|mut child| child.wait())));
+        }
+        thread::sleep(Duration::from_millis(10));
+    }
+    None
 }
 
 /// Ends the roll's own reservations of these nodes. Somebody may be about to stop a node under any other.

@@ -31,6 +31,10 @@ impl Site {
         roll
     }
 
+    fn await_command(&self, node: &str) {
+        crate::maintenance::await_command(&self.path("n1/admin.toml"), node);
+    }
+
     fn asked(&self) -> String {
         fs::read_to_string(self.path("asked")).unwrap_or_default().replace('\n', " ")
     }
@@ -42,22 +46,23 @@ fn as_root_a_roll_does_not_take_a_restart_of_the_process_for_its_host_s_reboot()
     site.restart_in_boot("n1", "first");
     site.restart_in_boot("n2", "another host's");
     let first = Background::spawn(&mut site.roll(""));
-    until("n1 is told to reboot", || site.asked() == "n1 ");
+    site.await_command("n1");
     site.restart_in_boot("n1", "first");
     drop(first);
 
     // With its time limit, a resumed roll has looked at the wave for certain.
     assert_eq!(site.roll("--timeout 1s").status().unwrap().code(), Some(7));
-    assert_eq!(site.asked(), "n1 n1 ", "the next zone was rebooted before n1 was");
+    assert_eq!(site.asked(), "n1 ", "the next zone was rebooted before n1 was");
 
     site.restart_in_boot("n1", "second");
     let second = Background::spawn(&mut site.roll(""));
-    until("n2 is told to reboot", || site.asked() == "n1 n1 n2 ");
+    site.await_command("n2");
+    assert_eq!(site.asked(), "n1 n2 ");
     drop(second);
 
     site.restart_in_boot("n2", "another host's");
     let _third = Background::spawn(&mut site.roll("--no-reboot"));
-    until("a restart is enough", || site.asked() == "n1 n1 n2 n3 ");
+    until("a restart is enough", || site.asked() == "n1 n2 n3 ");
 }
 
 #[test]
@@ -68,10 +73,10 @@ fn as_root_a_roll_waits_for_the_reboot_of_a_host_whose_node_was_away_when_its_co
     site.stop("n1");
     until("n1 is away", || site.status().nodes.away == 1);
     let resumed = Background::spawn(&mut site.roll(""));
-    until("n1 is told to reboot", || site.asked() == "n1 ");
+    site.await_command("n1");
     drop(resumed);
     site.start_in_boot("n1", "first");
 
     assert_eq!(site.roll("--timeout 1s").status().unwrap().code(), Some(7));
-    assert_eq!(site.asked(), "n1 n1 ", "the next zone was rebooted before n1 was");
+    assert_eq!(site.asked(), "n1 ", "the next zone was rebooted before n1 was");
 }
