@@ -24,7 +24,8 @@ A new form of export name. These commands no longer work with a gateway from bef
 
 ## Test
 
-`no_copy_goes_through_a_gateway_of_another_cluster` and `no_drive_is_replaced_on_the_word_of_another_cluster`
+`no_copy_goes_through_a_gateway_of_another_cluster` and `no_drive_is_replaced_on_the_word_of_another_cluster`.
+At first an error showed the cluster's id in a missing disk's name: `a_copy_is_told_which_disk_is_missing_by_the_name_that_the_operator_typed`.
 
 ## Attack
 

@@ -20,7 +20,7 @@ One read of versions for each object, one at a time, whenever a full list gets r
 
 ## Test
 
-`a_lost_block_that_did_not_fit_the_list_is_named_once_the_listed_ones_are_overwritten`
+`a_lost_block_that_did_not_fit_the_list_is_named_once_the_listed_ones_are_overwritten` and `a_full_list_does_not_pass_for_the_number_of_unrepaired_blocks`
 
 ## Attack
 

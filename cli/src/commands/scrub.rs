@@ -83,14 +83,7 @@ impl Args {
                 update(client, node, scrub)?;
             }
         }
-        let is_full = scrubs.iter().any(|scrub| scrub.unrepaired_blocks == BlockId::MAX_LISTED as u64);
-        let more = if is_full { " or more" } else { "" };
-        match scrubs.iter().map(|scrub| scrub.unrepaired_blocks).sum::<u64>() {
-            0 => Ok(()),
-            left => Err(Problem::new(Kind::Failed, "blocks_lost", format!("not repaired: {left}{more}"))
-                .because("no other replica has a good copy")
-                .next("paddock status, which says where they are")),
-        }
+        check_repaired(scrubs)
     }
 
     fn choose(&self, mut nodes: Vec<Node>) -> Outcome<Vec<Node>> {
@@ -102,6 +95,17 @@ impl Args {
             nodes.iter().find(|node| node.name == *name).ok_or_else(|| Problem::no_such_node(name))
         };
         self.nodes.iter().map(|name| named(name).cloned()).collect()
+    }
+}
+
+fn check_repaired(scrubs: &[Scrub]) -> Outcome {
+    let is_full = scrubs.iter().any(|scrub| scrub.unrepaired_blocks == BlockId::MAX_LISTED as u64);
+    let more = if is_full { " or more" } else { "" };
+    match scrubs.iter().map(|scrub| scrub.unrepaired_blocks).sum::<u64>() {
+        0 => Ok(()),
+        left => Err(Problem::new(Kind::Failed, "blocks_lost", format!("not repaired: {left}{more}"))
+            .because("no other replica has a good copy")
+            .next("paddock status, which says where they are")),
     }
 }
 
@@ -136,9 +140,8 @@ fn counted_from(ours: &Scrub, latest: Scrub) -> Scrub {
 mod tests {
     use super::*;
 
-    #[test]
-    fn damage_counts_although_another_scrub_has_begun_before_it_was_seen() {
-        let scrub = |earlier_damaged_blocks, damaged_blocks| Scrub {
+    fn scrub(earlier_damaged_blocks: u64, damaged_blocks: u64) -> Scrub {
+        Scrub {
             node: "n1".into(),
             requested: true,
             running: true,
@@ -147,9 +150,23 @@ mod tests {
             earlier_damaged_blocks,
             repairing: false,
             unrepaired_blocks: 0,
-        };
+        }
+    }
+
+    #[test]
+    fn damage_counts_although_another_scrub_has_begun_before_it_was_seen() {
         let ours = counted_from(&scrub(5, 0), scrub(37, 0));
         assert_eq!(ours.damaged_blocks, 32);
         assert_eq!(counted_from(&ours, scrub(37, 1)).damaged_blocks, 33);
+    }
+
+    #[test]
+    fn a_full_list_does_not_pass_for_the_number_of_unrepaired_blocks() {
+        let complaint = |lists: [usize; 2]| {
+            let scrubs = lists.map(|listed| Scrub { unrepaired_blocks: listed as u64, ..scrub(0, 100) });
+            check_repaired(&scrubs).unwrap_err().message
+        };
+        assert_eq!(complaint([1, BlockId::MAX_LISTED - 1]), "not repaired: 64");
+        assert_eq!(complaint([1, BlockId::MAX_LISTED]), "not repaired: 65 or more");
     }
 }

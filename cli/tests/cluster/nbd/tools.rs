@@ -197,3 +197,15 @@ fn sparse_image(folder: &Path) -> PathBuf {
     }
     path
 }
+
+#[test]
+fn a_copy_is_told_which_disk_is_missing_by_the_name_that_the_operator_typed() {
+    let rig = small_cluster(1);
+    let uri = rig.uri(&rig.admin().cluster().qualify("vm@monday"));
+
+    let Err(refusal) = paddock_load::Client::open(&uri, crate::rig::WAIT_TIMEOUT) else {
+        panic!("it was opened")
+    };
+
+    assert!(refusal.to_string().contains("no disk named vm@monday"), "{refusal}");
+}
