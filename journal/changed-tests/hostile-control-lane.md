@@ -12,3 +12,5 @@ and it admits every message that version 1 did. It passed with seed 9799.
 But the row overstates the fault. Nodes still accept a request without a provenance in version 1, so only the other messages were refused. Nor do the counts show a gain, since they vary widely.
 A copy that attacks only the control lane got 492, 4,987 and 6,700 answers in version 1, and 27, 136 and 4,489 in version 4. The run with 27 failed the scenario's demand for over 100.
 That demand counts both lanes together, so the test would still not notice if one of them fell silent.
+
+The lanes are now counted apart. That demand stays, and before the revocation each lane must also have answered ten messages, for which it gets up to a minute more.

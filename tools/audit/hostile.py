@@ -88,17 +88,22 @@ def attack(addresses, lane, pem, epoch, seed, answered, stolen):
 
 @contextmanager
 def attackers(t, gateway):
-    """Yields how many messages were answered, and how many answers held the secret."""
+    """Yields how many messages were answered on each lane, and how many answers held the secret."""
     context, addresses = multiprocessing.get_context("spawn"), [t[name]["address"] for name in t.nodes()]
-    answered, stolen, epoch = context.Value("q", lock=False), context.Value("q", lock=False), t.ask("status")["epoch"]
+    answered = {lane: context.Value("q", lock=False) for lane in ("data", "control")}
+    stolen, epoch = context.Value("q", lock=False), t.ask("status")["epoch"]
     with ExitStack() as stack:
         for lane in ("data", "data", "control"):
-            arguments = (addresses, lane, credential(t, gateway), epoch, random.getrandbits(32), answered, stolen)
+            arguments = (addresses, lane, credential(t, gateway), epoch, random.getrandbits(32), answered[lane], stolen)
             attacker = context.Process(target=attack, args=arguments, daemon=True)
             attacker.start()
             stack.callback(attacker.join)
             stack.callback(attacker.kill)
         yield answered, stolen
+
+
+def answers(answered):
+    return {lane: count.value for lane, count in answered.items()}
 
 
 def keep_a_secret(t):
@@ -125,8 +130,9 @@ def hostile_gateway(t):
                 t.run("disk", "remove", f"secret@s{turn - 1}", "--yes")
             for name in ("secret", f"secret@s{turn}"):
                 require(first_block(t, "g1", name) == SECRET, f"{name} was changed")
-        t.say(answered.value, "messages were answered")
-        require(answered.value > 100, "hardly a message was understood, so this shows nothing")
+        counts = answers(answered)
+        t.say(counts, "messages were answered")
+        require(sum(counts.values()) > 100, "hardly a message was understood, so this shows nothing")
         require(not stolen.value, "a gateway has read a disk that is attached to another")
         # The replicas compare a disk after each coalesce, and status is degraded until they have.
         status = t.ask("status")
@@ -142,11 +148,13 @@ def hostile_gateway(t):
             t.serves(0.5)
             status = t.ask("status")
             require(status["used_bytes"] < 2 << 30 and status["health"] == "ok", f"status believes a gateway: {status}")
+        # The counts vary widely, so a lane that has been unlucky gets more time.
+        until("each lane has answered ten messages", lambda: min(answers(answered).values()) >= 10)
         t.run("credential", "revoke", "gateway", "g2", "--yes")
         t.serves(2)
-        count = answered.value
+        counts = answers(answered)
         t.serves(2)
-        require(answered.value == count, "a revoked gateway is still answered")
+        require(answers(answered) == counts, "a revoked gateway is still answered")
     with t.down("kill", ["g2"]):
         credential(t, "g2").unlink()
         t.run("credential", "issue", "gateway", "g2", t.dir / "g2/gateway.pem", "--authority", t.dir / "authority.pem")

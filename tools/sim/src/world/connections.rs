@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_gateway::{ClientId, Ending};
-use paddock_membership::{ClientIdentity, Disk, View};
+use paddock_membership::{Claim, ClientIdentity, Disk, View};
 use paddock_types::DiskId;
 
 use super::{Observation, World};
@@ -20,6 +20,8 @@ pub(crate) struct Connections {
     abandoners: BTreeSet<ClientIdentity>,
     /// The client whose write to each disk was last acknowledged.
     last_writers: BTreeMap<DiskId, ClientIdentity>,
+    /// The client that each host last admitted to each disk for writing, whether or not it wrote.
+    admitted_writers: BTreeMap<(HostId, DiskId), ClientIdentity>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +29,8 @@ struct Connection {
     host: HostId,
     identity: ClientIdentity,
     state: State,
+    /// Whether the claim of a migration's destination protected the disk when this connection was admitted.
+    met_protected_destination: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +48,10 @@ pub(crate) fn process_identity(number: u64) -> ClientIdentity {
 
 impl World {
     pub(crate) fn connect(&mut self, host: HostId, id: ClientId, export: &str, identity: ClientIdentity) {
-        self.connections.by_id.insert(id, Connection { host, identity, state: State::Opening });
+        self.connections.by_id.insert(
+            id,
+            Connection { host, identity, state: State::Opening, met_protected_destination: false },
+        );
         self.connections.running.insert(identity);
         self.enqueue(host, Input::Gateway(ToGateway::Open(id, export.into(), identity)));
         self.forget_exited(host, id);
@@ -52,7 +59,7 @@ impl World {
 
     /// The client closes its connection, and its process ends.
     pub(crate) fn close_connection(&mut self, id: ClientId) {
-        let Some(&Connection { host, identity, state }) = self.connections.by_id.get(&id) else { return };
+        let Some(&Connection { host, identity, state, .. }) = self.connections.by_id.get(&id) else { return };
         if state == State::Open
             && !self.connections.abandoners.contains(&identity)
             && self.host(host).process.as_ref().is_some_and(|it| !it.is_leaving)
@@ -110,13 +117,26 @@ impl World {
         last_writers.extend(by_id.get(&id).map(|connection| (disk, connection.identity)));
     }
 
+    pub(super) fn note_admission(&mut self, disk: DiskId, id: ClientId, may_write: bool) {
+        let Some(&Connection { host, identity, .. }) = self.connections.by_id.get(&id) else { return };
+        let view = self.host(host).process.as_ref().and_then(|process| process.gateway_view.as_ref());
+        let is_protected =
+            view.and_then(|view| view.disk(disk)?.ownership.destination()).is_some_and(Claim::protects);
+        self.connections.by_id.entry(id).and_modify(|it| it.met_protected_destination = is_protected);
+        if may_write {
+            self.connections.admitted_writers.insert((host, disk), identity);
+        }
+    }
+
     /// Whether this host is a migration's source that its writer has left, perhaps for the destination. That must be
-    /// another client than this connection's.
+    /// another client than this connection's, and the destination's hold must have lasted until this one was admitted.
     pub(super) fn has_writer_left(&self, host: HostId, disk: Option<&Disk>, id: ClientId) -> bool {
-        let Connections { by_id, last_writers, .. } = &self.connections;
-        let is_other =
-            |disk: &&Disk| by_id.get(&id).is_some_and(|it| last_writers.get(&disk.id) != Some(&it.identity));
-        let disk = disk.filter(is_other);
+        let Connections { by_id, last_writers, admitted_writers, .. } = &self.connections;
+        let Some(connection) = by_id.get(&id).filter(|it| it.met_protected_destination) else { return false };
+        let disk = disk.filter(|disk| {
+            let writers = [last_writers.get(&disk.id), admitted_writers.get(&(host, disk.id))];
+            !writers.contains(&Some(&connection.identity))
+        });
         let ownership = disk.map(|disk| &disk.ownership).filter(|it| it.destination().is_some());
         let source = ownership.and_then(|it| it.owner());
         source.is_some_and(|it| it.host() == self.host(host).gateway() && it.writer.is_none())

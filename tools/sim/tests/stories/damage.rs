@@ -951,6 +951,32 @@ fn a_move_that_waits_for_the_last_good_copy_ends_once_its_node_is_removed() {
 }
 
 #[test]
+fn moves_that_wait_for_last_good_copies_hold_up_no_other_slot() {
+    let sim = Sim::new().nodes(3).grace(minutes(1));
+    let mut cluster = sim.tune(|tunings| tunings.consensus.balancer.max_moves_into_node = 1).start();
+    let first = cluster.create_disk_of("web-1", 3 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), first);
+    let mut blocks = [0, 1, 2].map(|object| first.plus(object * OBJECT_BYTES / BLOCK_BYTES as u64));
+    blocks.into_iter().for_each(|block| cluster.write(guest, block, "monday"));
+    cluster.settle();
+    // Moves open in this order, and urgent ones have twice the bound.
+    blocks.sort_by_key(|&block| cluster.slot_id(block));
+    let [damaged @ .., sound] = blocks;
+    let [out, ..] = cluster.replicas(damaged[0]);
+    lose_blocks(&mut cluster, &damaged);
+    cluster.wait_until(|cluster| cluster.member(out).state == MemberState::Out);
+
+    let new = cluster.add_node();
+    cluster.start(new);
+
+    cluster.wait_until(|cluster| cluster.incoming_replica(damaged[0]) == Some(new));
+    let has_moved = cluster.comes_within(minutes(2), |cluster| cluster.replicas(sound).contains(&new));
+    set_intent(&mut cluster, out, Intent::Remove);
+    cluster.wait_until(|cluster| cluster.replicas(sound).contains(&new));
+    expect_failure("two copies", || assert!(has_moved, "a slot without damage has stayed at two copies"));
+}
+
+#[test]
 fn a_move_does_not_wait_for_a_replica_that_the_operator_has_given_up() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
     cluster.settle();
