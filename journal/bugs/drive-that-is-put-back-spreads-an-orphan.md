@@ -30,7 +30,7 @@ To keep both, a store would have to lower single stamps after hearing both other
 ## Cost
 
 - New encodings of the list of damage and of the state.
-- The drive no longer saves blocks whose damage nobody has found yet. Run `paddock scrub` before you put it back.
+- The drive no longer saves blocks whose damage nobody has found yet, [if it has missed a check](put-back-drive-is-emptied-for-nothing.md). Run `paddock scrub` before you put it back.
 - Emptying the slot and writing the blocks back are two operations of the store. They are submitted together, and a story that cuts the power then loses nothing. But a store that split them over two commits could, so keep an image of the drive.
 - In the third case guests are cut off, also if the drive had no orphan. That goes for an old copy of a drive too, beside one loss of power and with no forced quorum.
   The check of the promises met that, and it breaks V6, V7 and V23. We kept the fix, since the bug was a wrong answer with no error. `one_old_drive_beside_one_loss_of_power_cuts_no_guest_off` is expected to fail.

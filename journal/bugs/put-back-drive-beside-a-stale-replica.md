@@ -16,6 +16,7 @@ The drive saves every version that another replica lists as damaged, whatever th
 ## What remains
 
 A tester found that the drive saves only the 64 listed blocks, if more are damaged and the stale replica has yet to list any. The rest are deleted. On real processes that lasted under 25 s, and a `paddock scrub` closes the gap.
+It no longer happens to a drive that [has missed no check](put-back-drive-is-emptied-for-nothing.md).
 
 We tried keeping the slot whenever one list is full. That saved the blocks, but a drive that was put back beside one failing drive then spread its orphan write, and a read was wrong with no error.
 The node cannot tell the two cases apart before it has heard both replicas, so we kept the error and not the wrong answer.

@@ -55,6 +55,7 @@ impl Change<'_> {
 
     pub(super) fn mark_clean(&mut self, id: DiskId, generation: Generation) -> Outcome {
         self.update_if_attached(id, generation, |disk| disk.unclean = false)?;
+        self.disk_mut(id).history.compared_at = self.epoch;
         if self.disk(id)?.history.exclusion.is_some() {
             self.disk_mut(id).history.exclusion = None;
             self.review_layers(id);

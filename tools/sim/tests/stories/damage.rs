@@ -249,6 +249,28 @@ fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_of_a_block_whose_d
 }
 
 #[test]
+fn a_replaced_drive_that_has_missed_no_check_keeps_the_last_good_copy_of_a_block_whose_damage_nobody_has_found()
+ {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [sound, rotten @ ..] = cluster.replicas(block);
+    let old_drive = cluster.back_up(sound);
+    cluster.wipe(sound);
+    cluster.start(sound);
+    cluster.settle();
+    for node in rotten {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(node, block);
+        cluster.start(node);
+    }
+    cluster.settle();
+    assert!(lost_blocks(&cluster).is_empty());
+
+    put_back(&mut cluster, sound, old_drive);
+
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+}
+
+#[test]
 fn a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host() {
     let (mut cluster, hostile, first) = monday(seven_nodes());
     let block = first.plus(1);
@@ -267,6 +289,18 @@ fn a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host() {
             .map(|silent| cluster.read_from(&cluster.nodes_but(&[silent]), guest, block));
         assert_eq!(words, [words[0]; 3]);
     });
+}
+
+#[test]
+fn a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_that_was_reconciled_without_it() {
+    let (mut cluster, block, layer, old_drive) =
+        reconcile_without_a_drive(give_the_first_replica_other_data());
+    let replicas @ [replaced, ..] = cluster.replicas(block);
+
+    put_back(&mut cluster, replaced, old_drive);
+    cluster.run_for(minutes(1));
+
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block).1), ["tuesday"; 3]);
 }
 
 #[test]
@@ -643,14 +677,8 @@ fn check_disk(cluster: &mut Cluster, block: Block) -> Guest {
 
 #[test]
 fn a_slot_waits_for_a_drive_that_was_put_back_and_failed_its_reads_although_its_node_is_then_out() {
-    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
-    cluster.settle();
+    let (mut cluster, guest, block, old_drive) = lose_a_block_that_a_replaced_drive_has();
     let [failing, ..] = cluster.replicas(block);
-    let old_drive = cluster.back_up(failing);
-    cluster.wipe(failing);
-    cluster.start(failing);
-    cluster.settle();
-    lose_blocks(&mut cluster, &[block]);
     cluster.restore(failing, old_drive);
     cluster.fail_reads_of(failing, block);
     cluster.launch(failing);
@@ -754,6 +782,17 @@ fn a_replaced_drive_brings_no_orphan_write_back_while_only_one_list_of_damage_is
 /// To the drive's node this looks just like the story above.
 #[test]
 fn a_replaced_drive_keeps_more_last_good_copies_than_one_list_holds_beside_a_replica_that_missed_them() {
+    let lost = blocks_lost_beyond_one_list(|cluster, block| _ = cluster.take_over(cluster.gateway(2), block));
+    expect_failure("1 lost", || assert!(lost == 0, "{lost} lost"));
+}
+
+#[test]
+fn a_replaced_drive_that_has_missed_no_check_keeps_more_last_good_copies_than_one_list_holds() {
+    assert_eq!(blocks_lost_beyond_one_list(|_, _| {}), 0);
+}
+
+/// `meanwhile` runs just before the drive is put back.
+fn blocks_lost_beyond_one_list(meanwhile: fn(&mut Cluster, Block)) -> usize {
     let (mut cluster, guest, first) = monday(seven_nodes());
     cluster.settle();
     let [sound, rotten, stale] = cluster.replicas(first);
@@ -769,12 +808,12 @@ fn a_replaced_drive_keeps_more_last_good_copies_than_one_list_holds_beside_a_rep
     cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(sound), cluster.slot_id(first)));
     cluster.wait_until(|cluster| cluster.state().damage_on(cluster.id(rotten)).len() == BlockId::MAX_LISTED);
     cluster.stop(sound, Ending::Goodbye);
+    meanwhile(&mut cluster, first);
     assert_eq!(cluster.copy_on(stale, first), Some("monday"));
 
     put_back(&mut cluster, sound, old_drive);
 
-    let lost = blocks.iter().filter(|&&block| cluster.copy_on(sound, block) != Some("tuesday")).count();
-    expect_failure("1 lost", || assert!(lost == 0, "{lost} lost"));
+    blocks.iter().filter(|&&block| cluster.copy_on(sound, block) != Some("tuesday")).count()
 }
 
 /// It has the last good copies of the next two blocks, and fails to read the first of them.
@@ -920,9 +959,13 @@ fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_beside_a_replica_t
     cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(sound), cluster.slot_id(block)));
     cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(rotten)).is_empty());
     cluster.stop(sound, Ending::Goodbye);
+    // The drive empties its slot only if it may have missed a check.
+    cluster.command(Command::TakeOver { disk: block.disk });
+    cluster.wait_until(|cluster| cluster.disk(block).unclean);
     assert_eq!(cluster.copy_on(stale, block), Some("monday"));
 
     put_back(&mut cluster, sound, old_drive);
+    let guest = cluster.take_over(cluster.gateway(2), block);
 
     assert_eq!(try_read(&mut cluster, guest, block), Ok("tuesday"));
 }

@@ -32,6 +32,54 @@ fn a_superseded_drive_is_emptied_even_while_another_replica_is_out() {
 }
 
 #[test]
+fn a_superseded_drive_is_emptied_if_a_read_has_ruled_its_orphan_write_out_and_no_check_has_ended() {
+    let (mut cluster, dead, block) = monday(seven_nodes());
+    let [replica, other, _] = cluster.replicas(block);
+    orphan_tuesday(&mut cluster, dead, block, &[replica]);
+    let first_drive = replace_drive(&mut cluster, replica);
+    cluster.settle();
+    let checks = cluster.intercept_all(Traffic::ConsistencyChecks);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    assert!(!cluster.is_clean(block));
+
+    put_back(&mut cluster, replica, first_drive);
+    cluster.release(checks);
+    cluster.settle();
+
+    assert_eq!(cluster.read_from(&[replica, other], guest, block), "monday");
+}
+
+/// The first time it keeps its slot, and records an epoch that is later than the check.
+#[test]
+fn a_superseded_drive_is_emptied_when_it_comes_back_a_second_time() {
+    let (mut cluster, dead, block) = monday(seven_nodes());
+    let [replica, emptied, _] = cluster.replicas(block);
+    orphan_tuesday(&mut cluster, dead, block, &[replica]);
+    let first_drive = replace_drive(&mut cluster, replica);
+    cluster.settle();
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.stop(replica, Ending::Goodbye);
+    cluster.wait_until(|cluster| !cluster.member(replica).state.is_present());
+    let second_drive = cluster.back_up(replica);
+    replace_drive(&mut cluster, emptied);
+    cluster.restore(replica, first_drive);
+    cluster.start(replica);
+    cluster.stop(replica, Ending::Goodbye);
+    let first_drive = cluster.back_up(replica);
+    cluster.restore(replica, second_drive);
+    cluster.start(replica);
+    cluster.settle();
+
+    put_back(&mut cluster, replica, first_drive);
+    cluster.settle();
+
+    assert_eq!(cluster.read_from(&[replica, emptied], guest, block), "monday");
+}
+
+#[test]
 fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_copy() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [replica, dead, behind] = cluster.replicas(block);
