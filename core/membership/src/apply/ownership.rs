@@ -135,7 +135,7 @@ impl Change<'_> {
         self.end_owner_claim(id, BarScope::Host);
         self.end_destination_claim(id, BarScope::ClientsIfConnected);
         let migration = self.disk_mut(id).ownership.migration();
-        if migration.is_some_and(|it| it.is_abandoned || it.from.is_some_and(|from| from != host)) {
+        if migration.is_some_and(|it| it.is_abandoned || it.from.is_some()) {
             // Otherwise the destination could take the disk from a guest that was never meant to move.
             self.end_migration(id);
         }

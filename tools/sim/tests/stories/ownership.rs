@@ -272,6 +272,21 @@ fn a_client_keeps_its_disk_when_the_gateway_hangs_up_on_its_last_connection_alth
 }
 
 #[test]
+fn a_migration_whose_guest_never_wrote_at_its_destination_does_not_let_a_second_guest_in_later() {
+    let (mut cluster, [source, destination], block) = migrating();
+    for guest in [source, destination] {
+        cluster.disconnect(guest);
+        cluster.wait_until(|it| it.disk(block).ownership.claim_of(it.gateway_id(guest.gateway)).is_none());
+    }
+
+    let restarted = cluster.open(source.gateway, block);
+
+    let second = cluster.try_open(destination.gateway, block);
+    assert!(matches!(second, Err(OpenError::InUse { .. })), "a second guest was let in");
+    cluster.write(restarted, block, "tuesday");
+}
+
+#[test]
 fn reading_at_a_destination_moves_no_disk_and_cancelling_leaves_it_with_the_source() {
     let (mut cluster, [source, destination], block) = migrating();
     cluster.stop(source.gateway, Ending::Kill);
@@ -628,4 +643,17 @@ fn a_guest_keeps_its_disk_if_its_old_connection_closes_while_the_gateway_stops()
     cluster.disconnect(old);
     cluster.run_for(MOMENT);
     assert!(cluster.disk(block).ownership.owner().is_some(), "the running guest's disk was released");
+}
+
+/// The claim may have gone to the host's next gateway process, which is waiting for the guest.
+#[test]
+fn a_gateway_that_loses_a_disk_while_it_stops_hangs_up_and_gives_no_error() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &cluster.nodes());
+    let write = cluster.begin_write(guest, block, "tuesday");
+    cluster.prepare_to_stop(guest.gateway);
+
+    cluster.command(Command::TakeOver { disk: block.disk });
+
+    assert!(cluster.stalls(write), "the write was answered");
 }
