@@ -74,6 +74,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A client that ended while its gateway was down left its disk held](client-that-ended-with-its-gateway-kept-its-disk.md)
 - [A coalesce and an inspection waited for each other for ever](coalesce-and-inspection-wait-for-each-other.md)
 - [A coalesce gave up a block that no drive could read at that moment](coalesce-gives-up-a-block-that-no-drive-can-read.md)
+- [Status showed nothing for a moment while a coalesce carried a lost block along](coalesce-hides-a-lost-block-from-status.md)
 - [After an accepted loss, a coalesce could delete the last copy of a block](coalesce-outlasts-an-accepted-loss.md)
 - [The removal of a second snapshot turned a coalesce away from the top layer, and a write was lost](coalesce-turns-away-from-the-top-layer.md)
 - [A coalesce beside an exclusion lost an acknowledged write](coalesce-under-an-exclusion-loses-a-write.md)
@@ -178,6 +179,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`maintenance begin` is refused on a busy but healthy cluster](maintenance-is-refused-on-a-busy-cluster.md)
 - [`maintenance begin` approved a wave although a node that it depends on had fallen silent](maintenance-overlooks-silent-nodes.md)
 - [A guest got EIO for blocks that had two good copies](merged-reads-fail-together.md)
+- [A migration outlived its VM, and later let a second VM take the disk](migration-outlives-its-guest.md)
 - [A node whose block device was missing stored in memory](missing-device-becomes-a-file-in-memory.md)
 - [A mistyped serial shut nobody out, and a token without a name admitted a second admin of one name](mistyped-serial-reports-success.md)
 - [A mistyped serial left a node's old key working](mistyped-serial-spares-a-node-s-old-key.md)
@@ -213,6 +215,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A node with hundreds of open events loads one snapshot after another](proposals-keep-a-node-loading-snapshots.md)
 - [A migration's source behind a proxy lost its bar when the disk was to migrate back](proxied-source-is-let-in-by-a-migration-back.md)
 - [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)
+- [A drive that was put back deleted last good copies although it could have no orphan write](put-back-drive-is-emptied-for-nothing.md)
 - [A slot moved away from a drive that had been put back, once its node was `Out`](put-back-drive-is-given-up-once-out.md)
 - [A drive that was put back deleted the last good copy while the other replicas were `Out`](put-back-drive-while-the-others-are-out.md)
 - [Two boots, or two forced histories, drew the same number once in 65,536 times](random-boots-and-terms-collide.md)
@@ -280,6 +283,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Status said "three copies", and maintenance was approved, although a write since its gateway's last heartbeat had two](status-is-a-heartbeat-behind.md)
 - [A gateway that stopped cut a large reply short](stop-cuts-a-reply-short.md)
 - [A kill or a clean stop during a rejoin left an intact drive unproven](stop-during-a-rejoin-leaves-a-drive-unproven.md)
+- [A gateway that was started while its predecessor still stopped gave a VM `EIO`](stopping-gateway-gives-an-error.md)
 - [A store that had deleted data under entries that were given up was trusted](store-deleted-data-in-an-abandoned-history.md)
 - [A store outgrew its file system's largest file, and its node never started again](store-outgrows-the-largest-file.md)
 - [A store that only recorded an epoch of an abandoned history passed for current](store-with-an-abandoned-epoch-passes-for-current.md)
@@ -311,6 +315,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`wait` succeeded just after a read of a lost block had failed](wait-passes-just-after-a-failed-read.md)
 - [`paddock wait` could succeed, and status say "three copies", while a recent write had two](wait-passes-with-two-copies.md)
 - [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
+- [Moves that wait for last good copies hold up other moves](waiting-moves-hold-up-others.md)
 - [Overwrites that waited for a coalesce kept a snapshot from being taken](waiting-overwrites-starve-a-snapshot.md)
 - [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)
