@@ -8,3 +8,6 @@ A reviewer read the tests that have real processes, and ran them while every thr
 | *nbd front end* `a_dead_gateways_socket_is_replaced_but_not_a_live_ones_nor_a_file` | It failed in 1 of 200 runs. It made its dead socket by closing a listener. But a child that another test is starting shares every descriptor until its program runs, and so kept the socket alive. | The socket's file is made with no listener. 600 runs passed. |
 | *device* `what_one_backend_wrote_the_next_reads_back`, and the others in that file that open a store again | Such a child, `mount` or `umount`, keeps a closed store locked. This was not seen by chance. With the child held up for 0.1 s, 10 of 10 runs failed. | No child is started while one of them runs. With the same delay, 30 runs passed. |
 | *cluster* `as_root_a_node_that_can_start_no_thread_answers_the_operator_and_stops_cleanly` | Such a child could keep the test's copy of the program open for writing, and Linux runs no such file. This is from reading, and was not seen. | `cp` makes the copy. |
+
+With these changes, over 800 runs of the cluster tests passed while threads were held up for as much as 220 ms. So did 179 of them in one process whose children kept its descriptors for 150 ms.
+With 600 ms, ten runs gave up waiting: one roll got no answer in time, and under load `wait` rightly kept finding a replica behind. Those tests are unchanged.
