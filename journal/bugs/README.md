@@ -19,9 +19,11 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
 - [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
+- [A snapshot stays pending while a drive that was put back fails to read](snapshot-waits-for-a-failing-drive.md)
 - [Two voters with old drives at once undo events (open)](two-old-voters-undo-events.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
+- [Moves that wait for last good copies hold up other moves](waiting-moves-hold-up-others.md)
 - [With one replica full and one away, a write gets ENOSPC although the absent one has space (open)](write-fails-while-a-replica-with-space-is-away.md)
 
 ## Fixed in part
@@ -36,6 +38,8 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
 - [Ordinary proxies were not recognised, so that their restart let a VM's disk change under it](proxies-that-were-not-recognised.md)
 - [A drive that is put back deletes the last good copy beside a stale replica](put-back-drive-beside-a-stale-replica.md)
+- [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)
+- [A drive that was put back deleted last good copies although it could have no orphan write](put-back-drive-is-emptied-for-nothing.md)
 - [A reader at a migration's source let a second VM write under the moved guest](reader-at-the-source-lets-a-second-vm-in.md)
 - [A repair hid other data from a reconciliation, and the snapshot then read two ways](repair-hides-other-data.md)
 - [A replaced VM that had named itself wrote again through another gateway](replaced-name-writes-through-another-gateway.md)
@@ -214,8 +218,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A resync asks again for pages that a slow link still carries](overtaken-page-is-asked-for-again.md)
 - [A node with hundreds of open events loads one snapshot after another](proposals-keep-a-node-loading-snapshots.md)
 - [A migration's source behind a proxy lost its bar when the disk was to migrate back](proxied-source-is-let-in-by-a-migration-back.md)
-- [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)
-- [A drive that was put back deleted last good copies although it could have no orphan write](put-back-drive-is-emptied-for-nothing.md)
 - [A slot moved away from a drive that had been put back, once its node was `Out`](put-back-drive-is-given-up-once-out.md)
 - [A drive that was put back deleted the last good copy while the other replicas were `Out`](put-back-drive-while-the-others-are-out.md)
 - [Two boots, or two forced histories, drew the same number once in 65,536 times](random-boots-and-terms-collide.md)
@@ -270,7 +272,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [While one replica was away, other hosts could not read a new snapshot](snapshot-cannot-be-read-while-a-replica-is-away.md)
 - [A snapshot ends a move's wait for the last good copy](snapshot-ends-the-wait-for-a-last-copy.md)
 - [A snapshot could stay pending while its disk's gateway was reported gone but still served](snapshot-pending-while-its-owner-is-reported-gone.md)
-- [A snapshot stays pending while a drive that was put back fails to read](snapshot-waits-for-a-failing-drive.md)
 - [An ended guest's write appeared after the other side of a migration had read the block](source-writes-after-a-cancelled-migration.md)
 - [An ended guest's write appeared between two reads at a migration's destination that had closed the disk in between](source-writes-after-the-destination-has-closed.md)
 - [A table page whose write the drive dropped is believed](stale-table-page-is-believed.md)
@@ -315,7 +316,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`wait` succeeded just after a read of a lost block had failed](wait-passes-just-after-a-failed-read.md)
 - [`paddock wait` could succeed, and status say "three copies", while a recent write had two](wait-passes-with-two-copies.md)
 - [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
-- [Moves that wait for last good copies hold up other moves](waiting-moves-hold-up-others.md)
 - [Overwrites that waited for a coalesce kept a snapshot from being taken](waiting-overwrites-starve-a-snapshot.md)
 - [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)
