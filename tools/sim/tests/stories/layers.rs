@@ -542,3 +542,27 @@ pub(crate) fn finish_transfers(cluster: &mut Cluster) {
     cluster.wait_until(|cluster| cluster.state().disks().all(|disk| !disk.history.needs_background_job()));
     cluster.run_for(MOMENT);
 }
+
+#[test]
+fn another_host_reads_a_new_snapshot_although_two_of_its_replicas_cannot_reach_each_other() {
+    paddock_known_issue::expect_failure("the read waits for the link", || {
+        let (mut cluster, _, block) = monday(crate::seven_nodes());
+        cut_link_of_transfer_node(&mut cluster, block);
+        take_snapshot(&mut cluster, block, "image");
+        let clone = cluster.clone_disk(block, "image", "web-2");
+        let guest = cluster.open(cluster.gateway(2), clone);
+
+        let read = cluster.begin_read(guest, clone);
+        assert!(
+            cluster.comes_within(crate::minutes(1), |it| it.has_ended(read)),
+            "the read waits for the link"
+        );
+        assert_eq!(cluster.finish(read), Ok("monday"));
+    });
+}
+
+/// Cuts the node that is to carry out the disk's transfers off from the block's last replica. Both stay `Up`.
+fn cut_link_of_transfer_node(cluster: &mut Cluster, block: Block) -> Interception {
+    let [first, _, last] = cluster.replicas(block);
+    cluster.intercept(Traffic::Io, &[first, last], &[first, last])
+}
