@@ -35,3 +35,5 @@ The simulated operator [now removes](../changed-tests/simulator.md#after-a-slot-
 
 A tester showed the orphan write on real processes too, and found a gap: if one other replica is damaged and the second has missed the write, the slot still moves away from the node that is `Out`, and the block is lost.
 With both others damaged the good copy was kept, through gateway crashes, snapshots, coalesces, a flattening, restarts and a drain. The refusals of the two commands were only read.
+
+The admin API had no refusal, and any removal counted as consent. That is [fixed](removal-gives-up-the-last-good-copy.md).

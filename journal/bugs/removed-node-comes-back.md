@@ -25,3 +25,5 @@ An arrival and the member's record carry the credential's serial.
 
 A node whose key had been replaced since its last start had a later credential already, and came back. A removal now records the name's highest serial. Test:
 `a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started`.
+
+So did one with a credential from `credential issue`. That is [fixed](removed-node-returns-with-an-issued-credential.md).

@@ -6,3 +6,12 @@
 
 Checked by a tester who did not write the change. The test was wrong, since it required the false success. Its replacement is as strict: `wait` gives that answer only if every node is up,
 every voter votes, and no slot is degraded or moving. It adds that status must name the loss, and all later steps are the same. The scenario passed twice on real processes.
+
+## After only a forced removal gave up a last good copy
+
+Both were changed with [the fix](../bugs/removal-gives-up-the-last-good-copy.md), before either failed. No limit, timing, workload or seed changed.
+
+| Test | Why it would fail | What is now as strict |
+| --- | --- | --- |
+| `a_move_that_waits_for_the_last_good_copy_ends_once_its_node_is_removed` | It stood for `node remove --force`, which the log could not tell from a plain removal. | It gives the forced command, and checks the same. |
+| The simulated operator's last resort | The same. | It forces the removal under the same condition, which comes from the drives, also for a destroyed node that was removed before. The removals among the faults are not forced. |

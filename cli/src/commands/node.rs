@@ -1,8 +1,6 @@
 //! `paddock node`: running, listing, adding and changing storage nodes.
 
-use paddock_admin_types::{
-    Intent, Kind, NewNode, NewToken, Node, NodeChange, NodeState, Problem, Role, VoterState,
-};
+use paddock_admin_types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, VoterState};
 use paddock_daemon::NodeConfig;
 use serde_json::json;
 
@@ -10,9 +8,6 @@ use super::host;
 use super::recovery::{self, Goal};
 use crate::context::{Confirmation, Context, Outcome};
 use crate::format::{seconds, size, table};
-
-pub(super) const BACKS_DAMAGE: &str =
-    "it may have the last good copy of blocks that are damaged on other nodes";
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -103,10 +98,7 @@ impl Command {
             Self::Drain(change) => change.make(context, &NodeChange::Intent(Intent::Drain), None),
             Self::Undrain(change) => change.make(context, &NodeChange::Intent(Intent::Serve), None),
             Self::Remove { change, force, confirmation } => {
-                if !force && !change.preview {
-                    check_removal(&context.client()?.nodes()?, &change.name)?;
-                }
-                change.make(context, &NodeChange::Intent(Intent::Remove), Some(confirmation))
+                change.make(context, &NodeChange::Intent(Intent::Remove), Some((confirmation, force)))
             }
             Self::Weight { change, weight } => change.make(context, &NodeChange::Weight(weight), None),
             Self::Zone { change, zone } => change.make(context, &NodeChange::Zone(zone), None),
@@ -147,7 +139,8 @@ impl Add {
 }
 
 impl Change {
-    fn make(self, context: &Context, change: &NodeChange, confirmation: Option<Confirmation>) -> Outcome {
+    /// A `removal` must be confirmed, and says whether it is forced.
+    fn make(self, context: &Context, change: &NodeChange, removal: Option<(Confirmation, bool)>) -> Outcome {
         let (client, name) = (context.client()?, &self.name);
         let preview = client.preview(name, change)?;
         let result = json!({ "name": name, "copies": preview.copies, "fits": preview.fits, "bytes": preview.bytes, "applied": !self.preview });
@@ -161,13 +154,14 @@ impl Change {
             context.show(&result, format!("that would move {amount}; nothing was changed"));
             return Ok(());
         }
-        if let Some(confirmation) = confirmation {
+        let force = matches!(removal, Some((_, true)));
+        if let Some((confirmation, _)) = removal {
             confirmation.ask(
                 format!("This moves {amount}, and then takes {name} out of the cluster for good."),
                 name,
             )?;
         }
-        client.change_node(name, change)?;
+        client.change_node(name, change, force)?;
         if self.wait {
             match change {
                 NodeChange::Intent(Intent::Drain | Intent::Remove) => {
@@ -181,17 +175,6 @@ impl Change {
         }
         Ok(())
     }
-}
-
-/// A node that is running hands its good copies over before it goes.
-fn check_removal(nodes: &[Node], name: &str) -> Outcome {
-    let is_absent = |node: &Node| matches!(node.state, NodeState::Away | NodeState::Out);
-    if nodes.iter().any(|node| node.name == name && is_absent(node) && node.backs_damaged_copies) {
-        return Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", format!("cannot remove {name}"))
-            .because(BACKS_DAMAGE)
-            .next("start it first; if it is gone for good, add --force"));
-    }
-    Ok(())
 }
 
 fn row(node: &Node) -> [String; 8] {

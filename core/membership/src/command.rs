@@ -49,7 +49,7 @@ pub enum Command {
         disk: DiskId,
     },
     /// Drains a node, removes it, or puts it back in service. A node that is being removed gets no grace
-    /// period.
+    /// period. An operator's removal is a [`Self::RemoveNode`], which says more.
     SetIntent {
         node: NodeId,
         intent: Intent,
@@ -67,10 +67,11 @@ pub enum Command {
     /// In bytes a second, for each receiving node.
     CapRecovery(Option<u64>),
     /// Carries out the [`LossPlan`](crate::LossPlan) for these nodes (no-silent-loss rule). Refused unless that
-    /// still has this fingerprint.
+    /// still has this fingerprint. The absent ones are removed by force, as by [`Self::RemoveNode`].
     AcceptLoss {
         nodes: Vec<NodeId>,
         fingerprint: u64,
+        clock: u64,
     },
     /// Revokes the subject's credentials with serials up to this one.
     Revoke {
@@ -201,6 +202,13 @@ pub enum Command {
         disk: DiskId,
         copy: CopyId,
         snapshot: String,
+    },
+    /// Sets the intent to remove the node, and may be repeated. Only `force` gives up a last good copy that the node may
+    /// have. `clock` covers those of its credentials that the log does not know of.
+    RemoveNode {
+        node: NodeId,
+        force: bool,
+        clock: u64,
     },
 }
 

@@ -58,7 +58,7 @@ pub struct LossPlan {
 impl LossPlan {
     /// The command that carries this plan out. Its size does not depend on the size of the loss.
     pub fn command(&self) -> Command {
-        Command::AcceptLoss { nodes: self.named.clone(), fingerprint: self.fingerprint }
+        Command::AcceptLoss { nodes: self.named.clone(), fingerprint: self.fingerprint, clock: 0 }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -32,13 +32,17 @@ pub struct Member {
     pub watermark: Watermark,
     /// The process that made that join or rejoin.
     pub session: Session,
-    /// The highest serial with which it has arrived, or that it had when it was removed.
+    /// The highest serial with which it has arrived.
     pub serial: u64,
+    /// Once it is removed and has no slots, no credential up to this serial brings it back.
+    pub removed_serial: u64,
     /// Credentials of its name with a lower serial belong to hosts that it has replaced.
     pub first_serial: u64,
     /// The latest boot in which it has asked to vote, and the entry that says so.
     pub voter_boot: (VoterBoot, Position),
     pub intent: Intent,
+    /// The operator has removed it by force since it last rejoined, so no move waits for its last good copies.
+    pub is_given_up: bool,
     /// Lasts from when the node leaves until it rejoins. Each absence has a grace period of its own.
     pub absence: Option<Absence>,
     /// How often it has rejoined since it was last `Up`.

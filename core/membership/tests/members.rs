@@ -510,6 +510,40 @@ fn a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started
 }
 
 #[test]
+fn a_removed_node_stays_gone_with_a_credential_that_the_log_never_saw_and_returns_with_a_new_token() {
+    // The issuer of a credential takes its clock, or the log's next serial if that is higher.
+    for (clock, issued) in [(2000, 1500), (0, 1001)] {
+        let mut cluster = Cluster::new(4, 4);
+        cluster.command(Command::MakeToken { invited: None, clock: 1000 }).unwrap();
+        cluster.stop("n1");
+        cluster.command(Command::RemoveNode { node: id("n1"), force: false, clock }).unwrap();
+
+        cluster.wipe("n1");
+
+        let wiped = Arrival { serial: issued, ..cluster.arrival("n1", "z1") };
+        assert_eq!(cluster.arrive(wiped.clone()), Err(Refusal::Removed { name: "n1".into() }));
+        cluster.command(Command::MakeToken { invited: Some("node/n1".into()), clock: 0 }).unwrap();
+        cluster.arrive(Arrival { serial: cluster.state.highest_serial(), ..wiped }).unwrap();
+    }
+}
+
+#[test]
+fn a_forced_removal_gives_a_node_up_only_until_it_rejoins_or_the_removal_is_cancelled() {
+    let mut cluster = Cluster::new(6, 3).with_disks(8);
+    let node = id("n1");
+    cluster.stop("n1");
+    cluster.command(Command::RemoveNode { node, force: true, clock: 0 }).unwrap();
+    assert!(cluster.member("n1").is_given_up);
+    cluster.command(Command::SetIntent { node, intent: Intent::Serve }).unwrap();
+    assert!(!cluster.member("n1").is_given_up);
+
+    cluster.command(Command::RemoveNode { node, force: true, clock: 0 }).unwrap();
+    let arrival = cluster.arrival("n1", "z1");
+    cluster.arrive(arrival).unwrap();
+    assert!(!cluster.member("n1").is_given_up);
+}
+
+#[test]
 fn a_store_is_refused_if_it_has_served_in_an_era_that_this_history_has_neither_shared_nor_skipped() {
     let mut cluster = Cluster::new(3, 3);
     let term_of = |era: u64, skipped: u64| era * Era::TERMS + skipped;

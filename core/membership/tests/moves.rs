@@ -59,6 +59,11 @@ fn status_says_that_a_move_may_wait_for_a_node_that_is_out_while_another_copy_is
     cluster.order(Event::Damaged { node: damaged, blocks: vec![(block, Stamp::default())] }).unwrap();
 
     assert!(advice(&cluster).starts_with(&format!("start {name}: ")), "{}", advice(&cluster));
+
+    cluster.command(Command::RemoveNode { node: out, force: false, clock: 0 }).unwrap();
+    assert!(advice(&cluster).ends_with("--force"), "{}", advice(&cluster));
+    cluster.command(Command::RemoveNode { node: out, force: true, clock: 0 }).unwrap();
+    assert_eq!(advice(&cluster), Code::NodesOut.next_step());
 }
 
 #[test]

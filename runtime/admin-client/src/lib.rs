@@ -249,8 +249,11 @@ impl Client {
         self.send(&Request::new(Method::POST, "/join-previews").with(node))
     }
 
-    pub fn change_node(&self, node: &str, change: &NodeChange) -> Result<()> {
-        self.send(&Request::new(Method::PATCH, format!("/nodes/{}", escaped(node))).with(change))
+    /// With `force`, a removal gives up the last good copies that the node may have.
+    pub fn change_node(&self, node: &str, change: &NodeChange, force: bool) -> Result<()> {
+        self.send(
+            &Request::new(Method::PATCH, format!("/nodes/{}?force={force}", escaped(node))).with(change),
+        )
     }
 
     /// The epochs that this node has installed. It needs no quorum.

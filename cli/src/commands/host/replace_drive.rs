@@ -16,7 +16,6 @@ use super::service::Service;
 use super::storage::StorageArgs;
 use super::{DEFAULT_NODE_CONFIG, absolute};
 use crate::commands::maintenance;
-use crate::commands::node::BACKS_DAMAGE;
 use crate::commands::recovery::{self, Goal};
 use crate::context::{Confirmation, Context, Outcome, failed};
 use crate::format::size;
@@ -169,7 +168,8 @@ impl Cluster {
     /// Any node of another zone may have one of the two copies that are left of a slot.
     fn check_other_copies(&self) -> Outcome {
         if self.me.backs_damaged_copies {
-            return Err(refusal(&self.me.name, BACKS_DAMAGE));
+            let cause = "it may have the last good copy of blocks that are damaged on other nodes";
+            return Err(refusal(&self.me.name, cause));
         }
         let is_in_doubt = |node: &&Node| {
             node.zone != self.me.zone && node.slots > 0 && (node.state != NodeState::Up || node.rebuilding)

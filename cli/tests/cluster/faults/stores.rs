@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use paddock_admin_types::{Intent, NodeChange};
 use paddock_daemon::Config;
 use paddock_dev::Options;
 use paddock_load::nbd::{self, Errno};
@@ -338,6 +339,9 @@ fn a_stopped_node_that_may_have_the_last_good_copy_is_given_up_only_by_force() {
         assert_eq!(refusal.status.code(), Some(3), "{refusal:?}");
         assert!(String::from_utf8_lossy(&refusal.stderr).contains("last good copy"), "{refusal:?}");
     }
+    let admin = paddock_admin_client::Client::open(&rig.admin_config()).unwrap();
+    let refusal = admin.change_node("n3", &NodeChange::Intent(Intent::Remove), false).unwrap_err();
+    assert_eq!(refusal.code, "unsafe_to_remove");
 
     rig.start(&["n3"]).unwrap();
     rig.settle();

@@ -6,11 +6,11 @@ use paddock_types::{NodeId, SlotId};
 use super::{Change, Outcome};
 use crate::loss::AcceptedLoss;
 use crate::tables::Role;
-use crate::{AssignedReplica, Intent, LossPlan, PlannedMove, Refusal, ReplicaSet};
+use crate::{AssignedReplica, LossPlan, PlannedMove, Refusal, ReplicaSet};
 
 impl Change<'_> {
     /// Refused unless the loss is still the one that the operator saw.
-    pub(super) fn accept_loss(&mut self, nodes: &[NodeId], fingerprint: u64) -> Outcome {
+    pub(super) fn accept_loss(&mut self, nodes: &[NodeId], fingerprint: u64, clock: u64) -> Outcome {
         let plan = self.state.plan_loss(nodes)?;
         if plan.is_empty() {
             return Err(Refusal::NothingLost);
@@ -20,7 +20,7 @@ impl Change<'_> {
         }
         for &node in nodes {
             if !self.state.is_present(node) {
-                self.set_intent(node, Intent::Remove).expect("the plan has tried that");
+                self.remove_node(node, true, clock).expect("the plan has tried that");
             }
         }
         for &slot in &plan.unverified_slots {

@@ -149,7 +149,10 @@ impl Command {
     fn voids(&self, late: &Self) -> bool {
         use Command::*;
         match (self, late) {
-            (SetIntent { node, .. }, SetIntent { node: other, .. })
+            (
+                SetIntent { node, .. } | RemoveNode { node, .. },
+                SetIntent { node: other, .. } | RemoveNode { node: other, .. },
+            )
             | (SetWeight { node, .. }, SetWeight { node: other, .. })
             | (SetZone { node, .. }, SetZone { node: other, .. }) => node == other,
             (SetGrace(_), SetGrace(_))

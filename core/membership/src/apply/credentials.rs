@@ -8,12 +8,19 @@ use crate::{EnrolledAs, Enrolment, Refusal, TokenRefusal};
 
 impl Change<'_> {
     pub(super) fn make_token(&mut self, invited: Option<&str>, clock: u64) {
+        let serial = self.draw_serial(clock);
         let credentials = &mut self.state.credentials;
-        credentials.highest_serial = clock.max(credentials.highest_serial.saturating_add(1));
-        credentials.tokens.insert(credentials.highest_serial);
+        credentials.tokens.insert(serial);
         if let Some(subject) = invited {
             credentials.subjects.entry(subject.to_owned()).or_default();
         }
+    }
+
+    /// A serial above all that the log knows, and below those of all later tokens.
+    pub(super) fn draw_serial(&mut self, clock: u64) -> u64 {
+        let highest = &mut self.state.credentials.highest_serial;
+        *highest = clock.max(highest.saturating_add(1));
+        *highest
     }
 
     pub(super) fn withdraw_tokens(&mut self, serial: Option<u64>) -> Outcome {

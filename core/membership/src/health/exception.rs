@@ -262,7 +262,7 @@ impl ExceptionList<'_> {
         });
         let awaited = state.members().filter(|&(node, member)| {
             member.state == MemberState::Out
-                && member.intent != Intent::Remove
+                && !member.is_given_up
                 && (state.backs_damaged_copies(node) || state.damage_in_slots_of(node).next().is_some())
         });
         let awaited = Vec::from_iter(awaited.map(|(node, _)| state.name_of(node)));

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use axum::Json;
 use axum::extract::{Query, State};
 use paddock_admin_types::{Kind, Loss, LossAcceptance, Problem};
+use paddock_credentials::Serial;
 use paddock_membership::words::natural;
 use paddock_membership::{Command, LossPlan, View};
 use paddock_types::NodeId;
@@ -49,7 +50,7 @@ pub(super) async fn accept(
     })?;
     let command = |view: &View| {
         let nodes = find_nodes(view, acceptance.nodes.iter().map(String::as_str))?;
-        Ok(Command::AcceptLoss { nodes, fingerprint })
+        Ok(Command::AcceptLoss { nodes, fingerprint, clock: Serial::now().0 })
     };
     cluster.command(key.with(&acceptance), command).await.map(drop)
 }

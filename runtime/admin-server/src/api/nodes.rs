@@ -3,12 +3,23 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use paddock_admin_types::{Intent, Kind, NewNode, Node, NodeChange, NodeState, Preview, Problem};
+use paddock_credentials::Serial;
 use paddock_membership::words::natural;
 use paddock_membership::{self as membership, Command, Member, MemberState, View};
 use paddock_types::{NodeId, Peer};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::{ApiError, JsonResult};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Removal {
+    /// Remove the node although it may have the last good copy of damaged blocks, and let no move wait for it.
+    #[serde(default)]
+    force: bool,
+}
 
 /// List every node, in order of name
 #[utoipa::path(
@@ -32,15 +43,35 @@ pub(crate) fn nodes_in(report: &ClusterReport) -> Vec<Node> {
 /// Drain or remove a node, or change its weight or zone
 #[utoipa::path(
     patch, path = "/nodes/{name}", operation_id = "change_node", request_body = NodeChange,
-    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK))
+    params(("name" = String, Path), Removal, IdempotencyKeyHeader), responses((status = OK))
 )]
 pub(super) async fn change(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
+    Query(Removal { force }): Query<Removal>,
     key: IdempotencyKey,
     Json(change): Json<NodeChange>,
 ) -> Result<(), ApiError> {
-    cluster.command(key.with(&change), |view| Ok(command(find_node(view, &name)?, change))).await.map(drop)
+    let key = key.with(&change);
+    let make = |view: &View| {
+        let command = command(find_node(view, &name)?, change, force);
+        if let Command::RemoveNode { node, force: false, .. } = command {
+            check_removal(view, node)?;
+        }
+        Ok(command)
+    };
+    cluster.command(key, make).await.map(drop)
+}
+
+/// A node that is running hands its good copies over before it goes. For damage that is found later, the slot waits.
+fn check_removal(view: &View, node: NodeId) -> Result<(), Problem> {
+    if !view.is_present(node) && view.backs_damaged_copies(node) {
+        let message = format!("cannot remove {}", view.name_of(node));
+        return Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", message)
+            .because("it may have the last good copy of blocks that are damaged on other nodes")
+            .next("start it first; if it is gone for good, add --force"));
+    }
+    Ok(())
 }
 
 /// Show how much a change would move, without making it
@@ -54,7 +85,7 @@ pub(super) async fn preview(
     Json(change): Json<NodeChange>,
 ) -> JsonResult<Preview> {
     let report = cluster.report(Freshness::default()).await?;
-    let command = command(find_node(&report.view, &name)?, change);
+    let command = command(find_node(&report.view, &name)?, change, false);
     let preview =
         run_blocking(move || membership::Preview::of(&report.view, &report.reports, &command)).await?;
     Ok(Json(describe_preview(preview)))
@@ -90,16 +121,11 @@ pub(super) fn find_node(view: &View, name: &str) -> Result<NodeId, Problem> {
     view.member_named(name).map(|(node, _)| node).ok_or_else(|| Problem::no_such_node(name))
 }
 
-fn command(node: NodeId, change: NodeChange) -> Command {
+fn command(node: NodeId, change: NodeChange, force: bool) -> Command {
     match change {
-        NodeChange::Intent(intent) => {
-            let intent = match intent {
-                Intent::Serve => membership::Intent::Serve,
-                Intent::Drain => membership::Intent::Drain,
-                Intent::Remove => membership::Intent::Remove,
-            };
-            Command::SetIntent { node, intent }
-        }
+        NodeChange::Intent(Intent::Serve) => Command::SetIntent { node, intent: membership::Intent::Serve },
+        NodeChange::Intent(Intent::Drain) => Command::SetIntent { node, intent: membership::Intent::Drain },
+        NodeChange::Intent(Intent::Remove) => Command::RemoveNode { node, force, clock: Serial::now().0 },
         NodeChange::Weight(weight) => Command::SetWeight { node, weight },
         NodeChange::Zone(zone) => Command::SetZone { node, zone },
     }

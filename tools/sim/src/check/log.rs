@@ -190,7 +190,13 @@ fn check_access(state: &State) -> Result<(), Violation> {
 fn changes_a_member(event: &Event) -> bool {
     matches!(
         event,
-        Event::Command(Command::SetIntent { .. } | Command::SetWeight { .. } | Command::SetZone { .. }, _)
+        Event::Command(
+            Command::SetIntent { .. }
+                | Command::RemoveNode { .. }
+                | Command::SetWeight { .. }
+                | Command::SetZone { .. },
+            _
+        )
     )
 }
 
@@ -211,6 +217,7 @@ fn has_expired(earlier: &State, later: &View, node: NodeId) -> bool {
         let departs =
             matches!(*event, Event::Retire { node: it } | Event::Leave { node: it, .. } if it == node);
         matches!(*event, Event::Command(Command::SetIntent { node: it, intent: Intent::Remove }, _) if it == node)
+            || matches!(*event, Event::Command(Command::RemoveNode { node: it, .. }, _) if it == node)
             || matches!(event, Event::Command(Command::AcceptLoss { nodes, .. }, _) if nodes.contains(&node))
             || (departs && was.intent == Intent::Remove)
     };

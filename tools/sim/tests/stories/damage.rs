@@ -987,7 +987,41 @@ fn a_move_that_waits_for_the_last_good_copy_ends_once_its_node_is_removed() {
     let sound = leave_last_good_copy_on_a_stopped_node(&mut cluster, block);
     cluster.run_for(minutes(2));
 
-    set_intent(&mut cluster, sound, Intent::Remove);
+    cluster.command(Command::RemoveNode { node: cluster.id(sound), force: true, clock: 0 });
+
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&sound));
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+}
+
+/// The node is stopped and removed before anybody has read the two rotten copies. Returns it, some minutes later.
+fn remove_last_good_copy_unawares(cluster: &mut Cluster, block: Block) -> HostId {
+    cluster.settle();
+    let [sound, rotten @ ..] = cluster.replicas(block);
+    corrupt(cluster, &rotten, block, |cluster| cluster.stop(sound, Ending::Goodbye));
+    cluster.command(Command::RemoveNode { node: cluster.id(sound), force: false, clock: 0 });
+    cluster.run_for(minutes(2));
+    sound
+}
+
+#[test]
+fn a_node_that_was_removed_without_force_can_bring_the_last_good_copy_back() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let sound = remove_last_good_copy_unawares(&mut cluster, block);
+    assert!(cluster.replicas(block).contains(&sound));
+
+    cluster.start(sound);
+
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&sound));
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+}
+
+#[test]
+fn a_removal_that_waits_for_the_last_good_copy_can_be_repeated_with_force() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let sound = remove_last_good_copy_unawares(&mut cluster, block);
+    assert!(cluster.replicas(block).contains(&sound));
+
+    cluster.command(Command::RemoveNode { node: cluster.id(sound), force: true, clock: 0 });
 
     cluster.wait_until(|cluster| !cluster.replicas(block).contains(&sound));
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
