@@ -17,7 +17,7 @@ Only the client checked, once, before its question. The log did not know whether
 
 ## Cost
 
-- A removal without `--force`, and its `--wait`, does not end while a slot waits. That slot has two copies meanwhile.
+- A removal without `--force`, and its `--wait`, does not end while a slot waits. That slot has two copies meanwhile, and many such moves can [hold up others](waiting-moves-hold-up-others.md).
 - The refusal comes after the question.
 - The log has the new command `RemoveNode`, and a member's record a new field. `PATCH /v1/nodes/NAME` has the parameter `force`.
 
@@ -25,7 +25,7 @@ Only the client checked, once, before its question. The log did not know whether
 
 `a_node_that_was_removed_without_force_can_bring_the_last_good_copy_back`, `a_removal_that_waits_for_the_last_good_copy_can_be_repeated_with_force`,
 `a_forced_removal_gives_a_node_up_only_until_it_rejoins_or_the_removal_is_cancelled`, and for the API `a_stopped_node_that_may_have_the_last_good_copy_is_given_up_only_by_force`.
-One story and the simulated operator [now force their removal](../changed-tests/lost-blocks.md#after-only-a-forced-removal-gave-up-a-last-good-copy).
+Two stories and the simulated operator [now force their removal](../changed-tests/lost-blocks.md#after-only-a-forced-removal-gave-up-a-last-good-copy).
 
 ## Attack
 
