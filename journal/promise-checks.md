@@ -327,6 +327,38 @@ The twenty more scenarios were not run. Of the audit only `hostile_gateway` ran,
 | V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
 | V23 | `mix_with_full_stores` | A migration's source refused its guest, and the run ended there. The gateway had hung up on two of its connections at 17.21 s, and it had reopened one. The replay of the seed shows that it closed a connection at 17.32 s, when its answers stopped. | [The checker's fault](#two-failures-that-the-checker-caused), although without those hang-ups the guest would have had another connection. |
 
+## At `b65583a3` again, with the audit and the outside reproductions
+
+The unchanged checker ran 32 scenarios with seed 9200, and the eight with loss of power with seeds 9210 to 9212, under a load average of 50 to 160 on 32 cores. 47 of 56 runs held. With loss of power, two runs of `old_drives`
+and all three of `mix_with_old_drives` needed the operator. **None of 359,410 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.** A first start was ended within a minute: the checker could not write its records to the folder that it was given.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V6, V7 | `mix_with_old_drives` with loss of power, seeds 9210 and 9212 | **One disk's guests got `EIO` from `accept-loss`, although only one drive was bad.** Their gateway had crashed while one replica was away. A second replica then lost power, and the third came back empty or old. No other disk got an error. | Taken for [a fix's cost](bugs/exclusion-rules-out-the-last-copy.md#cost), as at `81323db`. Not proved, since the checker records no exclusions. |
+| V17, V32 | `requests` and `full_stores` | The gateway hung up, as at `9870e01`, and logged that. The first run ended there, as inconclusive. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| V23 | `mix_with_old_drives` with loss of power, seed 9211 | A migration's source refused its guest. The replay of the seed shows that the guest had closed a connection just before, and it seems to have had only one. | [The checker's fault](#two-failures-that-the-checker-caused). |
+| V23 | `mix` with loss of power, seed 9210 | A take-over succeeded while a new guest's first open still waited on a host that was down. That guest then got the disk, and the checker's second one was refused. | Taken for a race in the checker: no guest that had been served was replaced. A staged case does the same with a disk that nobody has claimed, and keeps the first guest out if it had the disk. |
+| None | `reboots` and `old_drives` with loss of power, seed 9211 | Inconclusive: a node answered none of the checker's direct reads, as at `97d92ebb`. | A race in the checker, which asks for the generation only once. Of 2,160 staged searches 22 failed, and the generation had changed in each. A copy that asks again held in both scenarios. |
+
+The twenty more scenarios ran once each with seed 9220, and all held, with 264,374 reads. All 126 scenarios of the audit passed (seeds 9950 to 10075), with 8,611,747 requests.
+
+**Not checked: V9 and V10 at full size.** No cluster could have over 30 nodes, so `join_storm` and `false_alarm` were left out. Copies held in which 27 nodes join three, and 10 of 30 are reported gone.
+
+The outside scripts of all seven sections ran, those for old drives and voters also with loss of power, and so did the eight attacks on a voter's note. 154 of 167 runs behaved. The script for a slow zone had 30 nodes instead of 60.
+That for a backlog was left out, since it needs stores on a real drive.
+
+| Runs | What happened | Outcome |
+| --- | --- | --- |
+| 1 | Damage that a gateway forged on its own disk made `wait` fail, and status named the disk but not the gateway. That breaks V61. The script behaved at `81323db`. | [A known issue](bugs/wait-passes-with-lost-blocks.md#what-remains). |
+| 7 | Six scripts can no longer stage their bugs, for reasons that were met at `81323db`, and one of them ran in both modes. | The earlier ports were not at hand. Six new ones behaved, but were neither reviewed nor run against the old program. |
+| 1 | The script for a gateway that never said hello uses an old encoding of events. | **Not checked.** A new port proves nothing, since its control attaches no disk either. |
+| 2 | With loss of power and one empty drive, three nodes waited for `force-quorum`. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). In a further run of each, that and `accept-loss` gave the waiting guest all its data. |
+| 1 | A voter that was reverted with its memory began a second history. | [It has no cure](bugs/voter-reverted-with-its-memory.md). |
+| 1 | Small writes filled a whole device. | [A known issue](../README.md#misleading-answers-to-the-operator). |
+
+The script for a stale epoch behaved, which proves nothing, as at `6f78de8`. Nor was it checked that the scripts which forge frames still fit the protocol.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
@@ -337,7 +369,8 @@ None of these tests was changed.
 | `a_gateway_that_is_stopped_and_started_*`, and the same for `killed` | A gateway took over a second to start, so QEMU's second try came too early, and its third after 3 s. That happened in 4 of about 270 runs, all beside builds or seeds. | Most likely [`paddock dev` waited for a compiler](bugs/dev-waits-for-other-programs.md), which is fixed. |
 | `a_small_month_*`, `hostile_clients_neither_exhaust_*` | Each missed a bound on time once more, under a load average of over 200. | Taken for a lack of CPU; not proved. |
 | `a_guest_migrates_there_and_back_*` | It failed twice more under load, and both messages were lost. 61 further loaded runs passed. | Its bound of 200 ms [counted the wait for a processor](changed-tests/vhost-and-migration.md#bounds-on-pauses). |
-| `an_import_that_loses_its_terminal_*` | The import outlived its `SIGHUP`, once. | That run of the tests had been started under `nohup`, so the import inherited an ignored `SIGHUP`. |
+| `an_import_that_loses_its_terminal_*` | The import outlived its `SIGHUP`, once. | That run of the tests had been started under `nohup`, so the import inherited an ignored `SIGHUP`. But the test had [two races](bugs/copy-ignores-a-late-interruption.md) as well, and later failed in CI. |
+| `a_small_month_*`, `no_guest_waits_for_a_zone_that_limps` | Each failed once among 3,500 runs of 448 tests and test programs, under a load average of 150. The first was refused its maintenance since a replica was behind, and the second missed a bound on time. | Taken for a lack of CPU; not proved. |
 | Any | Two clusters got the same addresses, once. | The subnet's lock ended before the nodes listened. It is now held, and has no test. |
 | `a_paused_gateway_that_wakes_*` | The paused gateway vanished, once. | Not found. `paddock dev` now logs the signal that ended a process. |
 
