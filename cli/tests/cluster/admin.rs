@@ -123,3 +123,14 @@ fn a_command_that_no_entry_could_hold_is_refused_and_not_retried_for_ever() {
     let refusal = rig.admin().create_disk(&"x".repeat(1_800_000), 1 << 20).unwrap_err();
     assert_eq!((refusal.kind, refusal.code.as_str()), (Kind::Invalid, "too_large"));
 }
+
+#[test]
+fn a_request_for_one_node_is_not_answered_by_another_that_has_its_address() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 3, ..rig::options() });
+    let misplaced = paddock_admin_types::Node { address: rig.member("n2").address, ..rig.member("n1") };
+    let admin = rig.admin();
+
+    assert!(admin.start_scrub(&misplaced).is_err());
+    assert!(admin.boot_of(&misplaced).is_err());
+    assert!(admin.epochs_of(&misplaced).is_err());
+}

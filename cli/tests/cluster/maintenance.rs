@@ -420,3 +420,18 @@ fn a_resumed_roll_does_not_claim_the_nodes_of_its_interrupted_wave_that_were_bac
     assert_eq!(asked(&rig), rig.nodes());
     assert!(said.contains("rebooted 2 nodes, and skipped 1"), "{said}");
 }
+
+#[test]
+fn a_roll_neither_uses_nor_removes_the_progress_of_another_cluster() {
+    let (rig, other) = (Rig::with(&Options { nodes: 3, ..rig::options() }), after_a_failed_roll());
+    let file = other.admin_config().with_file_name("roll.json");
+    let progress = fs::read(&file).unwrap();
+
+    for options in ["", "--restart"] {
+        let mut roll = roll(&rig, &format!("{options} --progress {}", file.display()), "false");
+        let refusal = roll.stderr(Stdio::piped()).output().unwrap();
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("another cluster"), "{refusal:?}");
+    }
+    assert_eq!(asked(&rig), [""; 0]);
+    assert_eq!(fs::read(&file).unwrap(), progress);
+}

@@ -383,7 +383,8 @@ impl Client {
     }
 
     fn ask_node<T: DeserializeOwned>(&self, node: &Node, request: &Request) -> Result<T> {
-        let answer = self.ask(&Contacts::new(vec![node.address.clone()], None), request, NODE_TIMEOUT);
+        let contacts = Contacts::new(vec![node.address.clone()], None);
+        let answer = self.ask(&contacts, &request.addressed_to(&node.name), NODE_TIMEOUT);
         answer.map_err(|problem| match problem.kind {
             Kind::Unreachable => Problem { message: format!("{} did not answer", node.name), ..problem }
                 .next("paddock node list"),

@@ -66,6 +66,8 @@ pub(crate) struct Request {
     body: Bytes,
     idempotency_key: u128,
     seen: Option<u64>,
+    /// The only node that may get the request. Another may have been given its address.
+    addressee: Option<String>,
 }
 
 /// What several nodes have said, without a quorum.
@@ -84,7 +86,8 @@ enum NodeFailure {
 
 impl Request {
     pub(crate) fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), body: Bytes::new(), idempotency_key: rand::random(), seen: None }
+        let (path, idempotency_key) = (path.into(), rand::random());
+        Self { method, path, body: Bytes::new(), idempotency_key, seen: None, addressee: None }
     }
 
     pub(crate) fn get(path: impl Into<String>) -> Self {
@@ -105,6 +108,10 @@ impl Request {
 
     pub(crate) fn seen_at(&self, position: u64) -> Self {
         Self { seen: Some(position), ..self.clone() }
+    }
+
+    pub(crate) fn addressed_to(&self, node: &str) -> Self {
+        Self { addressee: Some(node.to_owned()), ..self.clone() }
     }
 
     pub(crate) fn with(self, body: &impl Serialize) -> Self {
@@ -262,7 +269,7 @@ impl Transport {
         address: &str,
         request: &Request,
     ) -> Result<Result<Bytes, Problem>, NodeFailure> {
-        let response = match time::timeout(ATTEMPT_TIMEOUT, exchange(&self.http, address, request)).await {
+        let response = match time::timeout(ATTEMPT_TIMEOUT, self.deliver(address, request)).await {
             Ok(Ok(response)) => response,
             Ok(Err(error)) if is_revoked(&*error) => {
                 let problem = Problem::new(Kind::Failed, "revoked", "this admin's credential was revoked");
@@ -286,6 +293,27 @@ impl Transport {
                 Ok(answer)
             }
         }
+    }
+
+    /// A node that is not the request's addressee is refused in the handshake, and so never sees the request.
+    async fn deliver(
+        &self,
+        address: &str,
+        request: &Request,
+    ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
+        let Some(addressee) = request.addressee.clone() else {
+            return exchange(&self.http, address, request).await;
+        };
+        let stranger = Arc::new(OnceLock::new());
+        let (shown, revoked) = (Arc::clone(&stranger), Arc::clone(&self.revoked));
+        let tls = self.credential.client_config_without(move |node| {
+            if node.name != addressee {
+                _ = shown.set(node.name.clone());
+            }
+            node.name != addressee || revoked.contains(node)
+        });
+        let response = exchange(&http_client(tls), address, request).await;
+        stranger.get().map_or(response, |name| Err(format!("{name} answers there").into()))
     }
 }
 

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use paddock_admin_types::{Kind, Node, NodeState, Problem};
+use paddock_types::ClusterId;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Outcome;
@@ -14,6 +15,8 @@ use crate::context::Outcome;
 pub(super) struct Progress {
     #[serde(skip)]
     path: PathBuf,
+    /// Whose nodes these are. Another cluster may have the same names.
+    cluster: Option<ClusterId>,
     /// The command by which the nodes in `done` were rebooted.
     #[serde(default)]
     command: String,
@@ -58,13 +61,18 @@ impl Reboot {
 }
 
 impl Progress {
-    pub(super) fn load(path: PathBuf) -> Outcome<Self> {
+    pub(super) fn load(path: PathBuf, cluster: ClusterId) -> Outcome<Self> {
         let progress = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::default()),
             json => json.and_then(|json| Ok(serde_json::from_slice(&json)?)),
         };
         let progress = progress.map_err(|error| unusable(&path, &error))?;
-        Ok(Self { path, ..progress })
+        if progress.cluster.is_some_and(|noted| noted != cluster) {
+            let message = format!("{} has the progress of a roll of another cluster", path.display());
+            return Err(Problem::new(Kind::Conflict, "progress_file", message)
+                .next("name another file with --progress"));
+        }
+        Ok(Self { path, cluster: Some(cluster), ..progress })
     }
 
     pub(super) fn wave(&self) -> Vec<String> {

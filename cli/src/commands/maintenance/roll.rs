@@ -53,7 +53,7 @@ impl Roll {
     pub(super) fn run(&self, context: &Context, client: &Client) -> Outcome {
         let _only_roll = lock(context.config())?;
         let path = self.progress.clone().unwrap_or_else(|| context.config().with_file_name("roll.json"));
-        let mut progress = Progress::load(path)?;
+        let mut progress = Progress::load(path, client.cluster())?;
         if self.no_reboot {
             progress.expect_no_reboot();
         }
