@@ -181,6 +181,15 @@ impl Command {
                         "the token is from another cluster",
                     ));
                 }
+                if new.identity().serial <= old.identity().serial {
+                    return Err(Problem::new(
+                        Kind::Invalid,
+                        "bad_token",
+                        "the token is no newer than the credential",
+                    )
+                    .because("revoking the old key would revoke the new one too")
+                    .next("paddock token create"));
+                }
                 save(context, &new, &file)?;
                 let old = old.identity();
                 eprintln!("  next:  paddock credential revoke {old} --through {}", old.serial.0);

@@ -769,3 +769,15 @@ fn keys_can_still_be_changed_after_a_thief_has_revoked_through_the_highest_seria
 
     site.run(&format!("credential revoke admin ada --through {serial} --yes"));
 }
+
+#[test]
+fn a_credential_is_not_replaced_by_one_that_its_revocation_would_cover() {
+    let site = Site::with_nodes(1);
+    let token = site.run("token create --role admin --name alice");
+    site.run("credential issue admin alice alice.pem --authority n1/authority.pem");
+    let issued = site.run("credential show alice.pem");
+
+    assert!(site.refusal(&token, "credential replace alice.pem").contains("no newer"));
+    assert_eq!(site.run("credential show alice.pem"), issued);
+    site.run_with(&site.run("token create --role admin --name alice"), "credential replace alice.pem");
+}
