@@ -85,6 +85,8 @@ A migration [ends if its source opens the disk anew](bugs/migration-outlives-its
 
 - A copy [names its cluster](bugs/import-overwrites-another-cluster-s-disk.md), and so needs a gateway that knows that form of name.
 - A roll with a corrected command [reboots its finished nodes again](bugs/roll-skips-nodes-in-silence.md). One that is killed as it gets a reservation [leaves that to the operator](bugs/roll-ends-another-s-reservation.md).
+- A roll's progress file [names its cluster](bugs/roll-uses-another-cluster-s-progress.md), and `credential replace` [needs a token that is newer](bugs/replaced-credential-is-revoked-with-the-old.md) than the credential.
+- `maintenance begin` [waits for a leader outside the wave](bugs/maintenance-approves-beside-a-cut.md). If it refuses then, the operator must end the reservation.
 - Diffs have [a new format](bugs/diff-that-is-pieced-together-is-applied.md), and earlier ones are refused.
 - A removal without `--force` [waits for an absent node](bugs/removal-gives-up-the-last-good-copy.md) that may have a last good copy. The log has a new command for it, and a member's record two new fields.
 - A token that was made before a removal [does not bring that node back](bugs/removed-node-returns-with-an-issued-credential.md).

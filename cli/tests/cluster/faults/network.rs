@@ -85,6 +85,24 @@ fn a_gateway_that_says_that_a_node_misses_its_writes_holds_up_wait_only_for_the_
 }
 
 #[test]
+fn the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 6, ..rig::options() });
+    rig.settle();
+    let mut leader = None;
+    rig::until("a node leads", || {
+        leader = rig.admin().nodes().unwrap().into_iter().find(|it| it.voter == Some(VoterState::Leading));
+        leader.is_some()
+    });
+    let mut zones = ["z1", "z2", "z3"];
+    zones.sort_by_key(|&zone| leader.as_ref().is_some_and(|leader| leader.zone != zone));
+    let [wave, one, other] = zones.map(|zone| rig.zone(zone));
+    let _partition = Partition::between(&rig.addresses(&one), &rig.addresses(&other)).unwrap();
+
+    let refusal = rig.attempt(&format!("maintenance begin {}", wave.join(" ")));
+    assert_eq!(refusal.status.code(), Some(3), "{refusal:?}");
+}
+
+#[test]
 fn the_minority_side_of_a_partition_acknowledges_nothing() {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(DISKS);

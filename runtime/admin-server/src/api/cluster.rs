@@ -251,6 +251,10 @@ impl ClusterReport {
         self.view.settings().lease.min(MAX_HEARTBEAT_WAIT)
     }
 
+    pub(super) fn leader(&self) -> Option<NodeId> {
+        self.quorum_status.leader
+    }
+
     /// Whether the leader knows the voter's log to be durable up to `position`.
     pub(super) fn has_written(&self, voter: NodeId, position: Position) -> bool {
         self.quorum_status.written.get(&voter).is_some_and(|&written| written >= position)
@@ -303,7 +307,7 @@ fn logged_refusal(mut problem: Problem) -> Command {
     Command::Refuse(serde_json::to_string(&problem).expect("the API's types are all JSON"))
 }
 
-fn no_quorum() -> Problem {
+pub(super) fn no_quorum() -> Problem {
     Problem::new(Kind::Unreachable, "no_quorum", "the cluster has no quorum")
         .because("no node that answered can reach a majority of the voters")
         .next("paddock status")

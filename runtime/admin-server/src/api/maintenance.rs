@@ -1,18 +1,21 @@
 //! Planning waves of reboots, and maintenance reservations for the nodes of a wave.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use paddock_admin_types::{Kind, MaintenancePlan, MaintenanceReservation, Problem, Wave};
+use paddock_admin_types::{Kind, MaintenancePlan, MaintenanceReservation, Problem, VoterState, Wave};
 use paddock_membership::{Command, View, reason_not_to_stop, relied_on_without};
 use paddock_types::{NodeId, Peer};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader};
+use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, IdempotencyKeyHeader, no_quorum};
 use super::{ApiError, JsonResult, nodes};
 
 const VOTER_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a voter that stays may be silent to the leader, once the wave is reserved.
+const VOTER_SILENCE_LIMIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Split the cluster into waves that are safe to stop, one at a time
@@ -48,11 +51,8 @@ pub(super) async fn begin(
         Err(ApiError(problem)) if problem.kind == Kind::Unreachable => return Err(problem.into()),
         verdict => verdict,
     };
-    cluster.command(key.with(&request), |view| verdict.and_then(|()| begin(view))).await?;
-    // The reservation makes the leader move the voters out of the wave. Stopping the wave is safe before that
-    // has happened, but may cost an election.
-    let _ = timeout(VOTER_MOVE_TIMEOUT, await_voters_placed(&cluster)).await;
-    Ok(())
+    let reserved = cluster.command(key.with(&request), |view| verdict.and_then(|()| begin(view))).await?;
+    await_voters_placed(&cluster, &reserved, &request).await
 }
 
 /// Waits until heartbeats that were sent after the request began show that the other zones have every write
@@ -65,8 +65,6 @@ async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) 
     let began = Instant::now();
     let view = cluster.view().await?;
     let (barrier, wave) = (view.position(), find_nodes(&view, &request.nodes)?);
-    let refusal =
-        |code| Problem::new(Kind::Unsafe, code, format!("cannot stop {}", request.nodes.join(", ")));
     loop {
         let waited = began.elapsed();
         let report = cluster.report(Freshness { last_known: true }).await?;
@@ -77,7 +75,7 @@ async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) 
         let is_stuck = |node| view.is_voter(node) && !report.has_written(node, barrier);
         let waited_in_all = Duration::from_millis(request.waited_ms) + waited;
         let problem = if let Some((&silent, why)) = needed.iter().find(|&(&node, _)| !is_heard(node)) {
-            refusal("unsafe_to_stop")
+            refusal(request, "unsafe_to_stop")
                 .because(format!("{}, {why}, has fallen silent", view.name_of(silent)))
                 .next("paddock wait")
         } else if !request.force
@@ -87,7 +85,7 @@ async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) 
                     Some(format!("{}, a voter {why}, does not write its event log", view.name_of(stuck)))
                 })
         {
-            refusal(MaintenanceReservation::REPLICA_BEHIND)
+            refusal(request, MaintenanceReservation::REPLICA_BEHIND)
                 .because(reason)
                 .next("paddock status; with --force, guests may wait or get errors while the nodes are down")
         } else {
@@ -100,11 +98,63 @@ async fn await_other_zones(cluster: &Cluster, request: &MaintenanceReservation) 
     }
 }
 
-async fn await_voters_placed(cluster: &Cluster) {
-    while !cluster.report(Freshness { last_known: true }).await.is_ok_and(|report| report.voters_are_placed())
-    {
+/// The reservation makes the leader move the voters, and the lead, out of the wave. Stopping the wave is safe before the
+/// voters have moved. But only a leader outside the wave can show that the voters that stay reach it.
+///
+/// A refusal leaves the reservation in place, since another copy of the request may have been approved.
+async fn await_voters_placed(
+    cluster: &Cluster,
+    reserved: &View,
+    request: &MaintenanceReservation,
+) -> Result<(), ApiError> {
+    let began = Instant::now();
+    let wave = Vec::from_iter(request.nodes.iter().filter_map(|name| Some(reserved.member_named(name)?.0)));
+    let needed = if request.force { BTreeMap::new() } else { relied_on_without(reserved, &wave) };
+    // The voters that each leader was seen to hear, and since when none outside the wave has heard all.
+    let (mut heard, mut in_doubt_since) = (BTreeSet::new(), None);
+    loop {
+        let report = cluster.report(Freshness { last_known: true }).await?;
+        let is_late = began.elapsed() > VOTER_MOVE_TIMEOUT;
+        let Some(leader) = report.leader() else {
+            // This node may be among those that are cut off from the new leader.
+            if is_late {
+                return Err(no_quorum().with_unknown_outcome().into());
+            }
+            sleep(POLL_INTERVAL).await;
+            continue;
+        };
+        let voters = || needed.keys().copied().filter(|&node| report.view.is_voter(node));
+        if !wave.contains(&leader) {
+            let voting = voters().filter(|&voter| report.voter_state(voter).is_some_and(VoterState::votes));
+            heard.extend(voting.map(|voter| (leader, voter)));
+        }
+        match voters().find(|&voter| !heard.contains(&(leader, voter))) {
+            None if is_late || report.voters_are_placed() => return Ok(()),
+            None => in_doubt_since = None,
+            Some(_) if wave.contains(&leader) && in_doubt_since.is_none() => {
+                if is_late {
+                    return Ok(());
+                }
+            }
+            Some(silent) => {
+                if in_doubt_since.get_or_insert_with(Instant::now).elapsed() > VOTER_SILENCE_LIMIT {
+                    return Err(cut_off(request, &reserved.name_of(silent)).into());
+                }
+            }
+        }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+fn cut_off(request: &MaintenanceReservation, voter: &str) -> Problem {
+    let nodes = request.nodes.join(" ");
+    refusal(request, "unsafe_to_stop")
+        .because(format!("{voter}, a voter that stays, does not answer a leader that stays"))
+        .next(format!("paddock maintenance end {nodes}, which stay reserved; then check the network"))
+}
+
+fn refusal(request: &MaintenanceReservation, code: &'static str) -> Problem {
+    Problem::new(Kind::Unsafe, code, format!("cannot stop {}", request.nodes.join(", ")))
 }
 
 /// End the maintenance reservation of nodes

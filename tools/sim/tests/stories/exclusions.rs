@@ -2,7 +2,7 @@
 //! orphan write on that replica (unclean-disk rule).
 
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Code, Command, Event, History, Intent, MemberState};
+use paddock_membership::{Code, Command, Event, History, Intent, MemberState, reason_not_to_stop};
 use paddock_sim::story::{
     Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Thread, Traffic,
 };
@@ -1041,4 +1041,20 @@ fn a_replica_that_has_not_heard_of_an_exclusion_answers_no_read_that_relies_on_i
     assert!(!cluster.has_ended(read), "one of the two stores has not recorded the exclusion");
     cluster.release(events);
     assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
+fn no_wave_is_approved_until_the_exclusion_of_a_closed_disk_has_ended() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [stopping, staying, excluded] = cluster.replicas(block);
+    let guest = take_over_without(excluded, &mut cluster, old, block);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    start_unchecked(&mut cluster, excluded, block);
+    assert!(is_excluded(&cluster, block));
+
+    let (reports, lease) = (cluster.reports(staying), cluster.lease());
+    let reason = reason_not_to_stop(cluster.state(), &reports, &[cluster.id(stopping)], lease, lease);
+    assert!(reason.is_some_and(|it| it.contains("do not reach")));
 }

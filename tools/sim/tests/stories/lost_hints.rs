@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Health, reason_not_to_stop};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
@@ -161,6 +162,27 @@ fn no_wave_is_approved_between_a_write_that_a_replica_has_missed_and_its_gateway
         let reason = reason_not_to_stop(story.cluster.state(), &reports, &wave, ago, ago);
         assert!(reason.is_some(), "the write is left with one copy after {ago:?}");
     });
+}
+
+#[test]
+fn no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [stopping, staying, unreached] = cluster.replicas(block);
+    let cut = cluster.intercept(Traffic::Io, &[guest.gateway], &[unreached]);
+    let lease = cluster.lease();
+    let is_approved = |cluster: &mut Cluster| {
+        for _ in 0..32 {
+            assert_eq!(cluster.read(guest, block), "monday");
+            cluster.run_for(lease / 8);
+        }
+        let reports = cluster.reports(staying);
+        reason_not_to_stop(cluster.state(), &reports, &[cluster.id(stopping)], lease, lease).is_none()
+    };
+    let is_approved_beside_the_cut = is_approved(&mut cluster);
+
+    cluster.lose(cut);
+    assert!(is_approved(&mut cluster), "refused although the cut has healed");
+    expect_failure("reads would wait", || assert!(!is_approved_beside_the_cut, "reads would wait"));
 }
 
 /// The request comes right after the write, and `check` is told how long ago that was. The gateway may die at once.

@@ -1,0 +1,38 @@
+# `maintenance begin` approved a stop beside a partial partition that no write had shown
+
+## How it showed
+
+Found by a tester of the operator's tools, on real processes, with six nodes in three zones. No data was harmed. Status showed no exception in either case.
+
+- Two zones could not reach each other, and the leader's zone reached both. That zone was approved. Once it stopped there was no quorum, and all I/O waited.
+- A gateway whose guest only read could not reach one zone. Another zone was approved. Once it stopped, the guest's reads waited.
+
+## Cause
+
+The check asked only whether the present leader hears each node, and whether a gateway owes hints. Nothing showed whether the voters that stay reach each other, or which nodes a gateway cannot reach.
+
+## Fix
+
+Only the first case is fixed. A reservation moves the lead out of the wave. The command now waits until one such leader has heard every voter of the other zones, and refuses after five seconds without that.
+A node that knows of no leader by then approves nothing. `--force` skips the check.
+
+The nodes stay reserved after this refusal, and the error says so. To end the reservation would be unsafe, since another copy of the request may have been approved.
+
+### What remains
+
+If the lead has not left the wave after five seconds, the wave is approved as before. Nor are links between nodes checked that carry nothing to the leader.
+
+The second case is open. We tried two cures in the simulator:
+
+- The gateway counted each silent replica as a hint that it owes. Its reads avoid such a replica, so it never saw the cut heal, and maintenance stayed refused in a healthy cluster.
+- It also pinged such replicas, and counted only those that failed a ping. That ended the refusal in time. But status said `WRITES_MISSED` where no write was missed, which failed a story.
+
+Both missed a cut from the third replica, which reads do not ask. A cure needs every gateway to probe every node of its disks, and a new field in its heartbeats.
+
+## Cost
+
+`maintenance begin` and each wave of a roll wait for the new leader, normally for a fraction of a second. After this refusal the operator must run `maintenance end`, also before resuming a roll.
+
+## Test
+
+`the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other`. For what remains, expected to fail: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone`.
