@@ -53,6 +53,10 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 
 A query that is lost is [repeated one round trip later](bugs/overtaken-page-is-asked-for-again.md).
 
+## Snapshots
+
+A reconciliation that takes over ten seconds is [also run by two other nodes](bugs/one-link-stalls-new-snapshots.md#cost), so its blocks may be read three times.
+
 ## Known damage
 
 A slot with a block that is damaged on two replicas [waits for the third](bugs/last-good-copy-is-given-up.md), even once that is `Out`, until the operator removes it.

@@ -11,8 +11,36 @@ A reconciliation must hear every replica that is present. It falls to one node, 
 
 ## Fix
 
-None yet. Stop one of the two nodes, or mend the link.
+If a reconciliation has not ended after ten seconds, the other present replicas of the disk's first slot run it too, as *stand-ins*. One of the three is at neither end of a broken link. The advice of `DISKS_WAITING` now names the network between nodes.
+
+It gives no wrong answer:
+
+- A stand-in hears the same replicas, by the same rules, and its end is checked in the same way. A store shows it only what is durable.
+- It writes nothing. Two nodes that repair at once could pick different data for the next stamp, if a copy rots between their reads. It tries such a block again each second, and so passes it only once the owner's repair is on a quorum.
+  That is just what the owner does when it repeats a step.
+- Coalesces, flattenings and inspections get no stand-in.
+
+## Cost
+
+A stand-in cannot see whether the owner makes progress. So a reconciliation that takes over ten seconds, which is about 1 GiB or a backlog, may read its blocks three times. Each gateway thread keeps to its 96 MiB a second,
+and gives a stand-in only what its own reconciliations leave. This was not measured. The steps that wait for the broken link, up to 16 for each snapshot, stay in memory until it is mended or an epoch begins. No format or protocol changes.
+
+## What remains
+
+The reads still wait for the link, and `paddock wait` does not show it, in two cases. Mend the link, or stop one of the two nodes.
+
+- The layer needs a write: a gateway has lied, or a replica is away and one of the other two lacks a block. To let a stand-in write, the log would have to hand the work over, which takes a new event.
+- So many links are broken that none of the three nodes reaches every replica of the disk.
+
+From reading, an inspection also waits for such a link.
 
 ## Test
 
-`another_host_reads_a_new_snapshot_although_two_of_its_replicas_cannot_reach_each_other`, which is expected to fail.
+`another_host_reads_a_new_snapshot_although_two_of_its_replicas_cannot_reach_each_other`, which fails without the fix, and `a_stand_in_neither_repairs_nor_passes_a_snapshot_whose_replicas_differ`, with a mutant.
+`a_snapshot_that_needs_a_repair_is_reconciled_although_two_of_its_replicas_cannot_reach_each_other` is expected to fail.
+
+On real processes the tester's reads were answered after ten seconds, with one link broken and with two zones apart. 2,000 fresh seeds had no failure, and nor had 1,318 with snapshots in which the stand-ins began at once.
+
+## Attack
+
+Not yet.

@@ -2,12 +2,12 @@
 
 use std::ops::RangeInclusive;
 
-use paddock_membership::{Disk, Transfer};
-use paddock_types::{DiskId, GatewayId};
+use paddock_membership::Transfer;
+use paddock_types::DiskId;
 
 use super::Gateway;
 use crate::IoError;
-use crate::jobs::transfer::{Copier, Step};
+use crate::jobs::transfer::{Copier, Role, Step};
 use crate::operation::piece::PieceResult;
 use crate::operation::table::Requester;
 use crate::operation::target::IoTarget;
@@ -15,10 +15,10 @@ use crate::operation::target::IoTarget;
 impl Gateway {
     /// Begins those of the disk's transfers that fall to this node and have not begun.
     pub(super) fn begin_transfers(&mut self, disk: DiskId) {
-        for transfer in self.own_transfers(disk) {
+        for (transfer, role) in self.own_transfers(disk) {
             if self.copiers.range(of_disk(disk)).all(|(_, copier)| copier.transfer != transfer) {
                 self.copiers_begun += 1;
-                self.copiers.insert((disk, self.copiers_begun), Copier::new(&self.cx.view, transfer));
+                self.copiers.insert((disk, self.copiers_begun), Copier::new(&self.cx, transfer, role));
                 self.advance_transfers(disk);
             }
         }
@@ -27,7 +27,7 @@ impl Gateway {
     /// Ends the transfers that the view no longer gives this node, and begins the same disks' next ones.
     pub(super) fn review_transfers(&mut self) {
         let is_over = |(&key @ (disk, _), copier): (&(DiskId, u64), &Copier)| {
-            (!self.own_transfers(disk).contains(&copier.transfer)).then_some(key)
+            (!self.own_transfers(disk).contains(&(copier.transfer, copier.role))).then_some(key)
         };
         let over = Vec::from_iter(self.copiers.iter().filter_map(is_over));
         for key in &over {
@@ -68,13 +68,13 @@ impl Gateway {
         }
     }
 
-    fn own_transfers(&self, disk: DiskId) -> Vec<Transfer> {
-        let view = &self.cx.view;
-        let is_own = |disk: &&Disk| {
-            let node = view.transfer_node(disk).and_then(|node| view.member(node));
-            node.is_some_and(|node| GatewayId::of(&node.name) == self.cx.me.gateway)
-        };
-        view.disk(disk).filter(is_own).into_iter().flat_map(|disk| view.ready_transfers(disk)).collect()
+    fn own_transfers(&self, disk: DiskId) -> Vec<(Transfer, Role)> {
+        let Some(disk) = self.cx.view.disk(disk) else { return Vec::new() };
+        match Role::of(&self.cx, disk) {
+            Some(role @ Role::Owner) => self.cx.view.ready_transfers(disk).map(|it| (it, role)).collect(),
+            Some(role @ Role::StandIn) => Vec::from_iter(disk.history.reconciliation.map(|it| (it, role))),
+            None => Vec::new(),
+        }
     }
 }
 

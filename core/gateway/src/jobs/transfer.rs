@@ -18,7 +18,7 @@ use std::time::Duration;
 use std::{iter, mem};
 
 use paddock_membership::{Disk, Event, Outsider, State, Transfer, TransferSource};
-use paddock_types::{BlockRange, DiskId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
+use paddock_types::{BlockRange, DiskId, GatewayId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
 
 use crate::IoError;
 use crate::context::Context;
@@ -59,10 +59,31 @@ impl ReconciliationPace {
     }
 }
 
+/// What a node has to do with a disk's transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Owner,
+    /// It begins the reconciliation late, and ends it if the replicas agree. It writes nothing: two nodes that repair
+    /// a block at once could give different data one stamp.
+    StandIn,
+}
+
+impl Role {
+    pub(crate) fn of(cx: &Context, disk: &Disk) -> Option<Self> {
+        let is_me = |node| cx.view.member(node).is_some_and(|it| GatewayId::of(&it.name) == cx.me.gateway);
+        if cx.view.transfer_node(disk).is_some_and(is_me) {
+            Some(Self::Owner)
+        } else {
+            cx.view.stand_ins(disk).any(is_me).then_some(Self::StandIn)
+        }
+    }
+}
+
 /// The progress of one transfer.
 #[derive(Debug)]
 pub(crate) struct Copier {
     pub transfer: Transfer,
+    pub role: Role,
     /// The lineages whose slots are yet to be listed, the next one last.
     ///
     /// A base may itself be a clone, and be flattened meanwhile. That copies objects up into the base, and
@@ -92,11 +113,12 @@ pub(crate) enum Step {
 }
 
 impl Copier {
-    pub(crate) fn new(state: &State, transfer: Transfer) -> Self {
-        let lineages = sources(state, transfer).map(|(lineage, _)| lineage).collect();
+    pub(crate) fn new(cx: &Context, transfer: Transfer, role: Role) -> Self {
+        let lineages = sources(&cx.view, transfer).map(|(lineage, _)| lineage).collect();
         let (steps, listed, outsiders) = Default::default();
         Self {
             transfer,
+            role,
             lineages,
             steps,
             listed,
@@ -104,7 +126,7 @@ impl Copier {
             running: 0,
             passes: 0,
             has_skipped: false,
-            resume_at: Time::ZERO,
+            resume_at: if role == Role::StandIn { cx.now + cx.tuning.stand_in_delay } else { Time::ZERO },
         }
     }
 
@@ -116,7 +138,7 @@ impl Copier {
     pub(crate) fn next(&mut self, cx: &Context, pace: &mut ReconciliationPace) -> Option<(Step, Piece)> {
         if self.has_skipped && self.is_pass_over() {
             let (passes, resume_at) = (self.passes + 1, cx.now + cx.tuning.repropose);
-            *self = Self { passes, resume_at, ..Self::new(&cx.view, self.transfer) };
+            *self = Self { passes, resume_at, ..Self::new(cx, self.transfer, self.role) };
         }
         while self.running == 0 && self.steps.is_empty() {
             if let Some(lineage) = self.lineages.pop() {
@@ -135,6 +157,11 @@ impl Copier {
         let most =
             if let Step::List { .. } = self.steps.last()? { MAX_RUNNING_LISTINGS } else { MAX_RUNNING_STEPS };
         if self.running >= most || cx.now < self.resume_at {
+            return None;
+        }
+        // The owner is most likely only busy, so a stand-in gets just the rate that this node's own work leaves.
+        if self.role == Role::StandIn && pace.paid_at > cx.now + BURST {
+            self.resume_at = cx.now + cx.tuning.repropose;
             return None;
         }
         let (step, transfer) = (self.steps.pop()?, self.transfer);

@@ -17,6 +17,7 @@ use super::piece::{Piece, PieceResult, Purpose};
 use super::{Operation, Phase};
 use crate::IoError;
 use crate::context::Context;
+use crate::jobs::transfer::Role;
 use crate::quorum::comparison::{Comparison, Suspects, outrank};
 use crate::quorum::participants::Participants;
 use crate::quorum::tracker::ReplicaTracker;
@@ -165,7 +166,9 @@ impl Operation {
         cx: &Context,
         blocks: Option<Blocks>,
     ) -> Result<Option<PieceResult>, IoError> {
+        let role = || Role::of(cx, cx.view.disk(self.io_target.disk())?);
         match (blocks, &self.piece.purpose) {
+            (Some(_), _) if role() != Some(Role::Owner) => Err(IoError::Fenced),
             (Some(blocks), &Purpose::Transfer { transfer, .. }) => {
                 self.write(cx, blocks, WriteCause::Transfer(transfer.into), None).map(|()| None)
             }

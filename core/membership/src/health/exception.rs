@@ -69,7 +69,7 @@ codes! {
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
     HostSpansZones = "HOST_SPANS_ZONES", Warning, "give the nodes of one host one zone, with paddock node zone";
     RecoveryPaused = "RECOVERY_PAUSED", Warning, "paddock recovery resume";
-    DisksWaiting = "DISKS_WAITING", Ok, "nothing if it passes; if not, look at their limits and their gateway's network";
+    DisksWaiting = "DISKS_WAITING", Ok, "nothing if it passes; if not, look at their limits, and the network to and between nodes";
     Rebalancing = "REBALANCING", Ok, "nothing; to follow it, paddock recovery watch";
     Drained = "DRAINED", Ok, "remove them, or put them back in service";
     Upgrading = "UPGRADING", Ok, "upgrade or start them, or take `hold_format` out of their configuration";

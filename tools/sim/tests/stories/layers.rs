@@ -1,6 +1,7 @@
 //! Nodes coalesce and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
 
 use paddock_gateway::WaitReason;
+use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Event, Transfer, TransferSource};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Interception, Sim, Thread, Traffic};
 use paddock_types::{
@@ -9,7 +10,7 @@ use paddock_types::{
 };
 use paddock_wire::{FencingToken, Refusal, ReplyBody, RequestBody, Target, WriteKind};
 
-use crate::{MOMENT, monday};
+use crate::{MOMENT, minutes, monday, seven_nodes};
 
 const OBJECT: u64 = OBJECT_BYTES / BLOCK_BYTES as u64;
 
@@ -545,24 +546,64 @@ pub(crate) fn finish_transfers(cluster: &mut Cluster) {
 
 #[test]
 fn another_host_reads_a_new_snapshot_although_two_of_its_replicas_cannot_reach_each_other() {
-    paddock_known_issue::expect_failure("the read waits for the link", || {
-        let (mut cluster, _, block) = monday(crate::seven_nodes());
-        cut_link_of_transfer_node(&mut cluster, block);
-        take_snapshot(&mut cluster, block, "image");
-        let clone = cluster.clone_disk(block, "image", "web-2");
-        let guest = cluster.open(cluster.gateway(2), clone);
+    for other in [1, 2] {
+        let (mut cluster, _, block) = monday(seven_nodes());
+        let replicas = cluster.replicas(block);
+        let ends = [replicas[0], replicas[other]];
+        let link = cluster.intercept(Traffic::Io, &ends, &ends);
+        let (guest, clone) = open_clone_elsewhere(&mut cluster, block);
 
         let read = cluster.begin_read(guest, clone);
-        assert!(
-            cluster.comes_within(crate::minutes(1), |it| it.has_ended(read)),
-            "the read waits for the link"
-        );
+        assert!(cluster.comes_within(minutes(1), |it| it.has_ended(read)), "the read waits for the link");
         assert_eq!(cluster.finish(read), Ok("monday"));
-    });
+        assert!(cluster.has_intercepted(link));
+
+        cluster.release(link);
+        cluster.settle();
+        assert_eq!(cluster.read(guest, clone), "monday");
+    }
 }
 
-/// Cuts the node that is to carry out the disk's transfers off from the block's last replica. Both stay `Up`.
-fn cut_link_of_transfer_node(cluster: &mut Cluster, block: Block) -> Interception {
-    let [first, _, last] = cluster.replicas(block);
-    cluster.intercept(Traffic::Io, &[first, last], &[first, last])
+#[test]
+fn a_stand_in_neither_repairs_nor_passes_a_snapshot_whose_replicas_differ() {
+    let (mut cluster, block, link) = forgery_behind_a_broken_link();
+    let (layer, replicas) = (take_snapshot(&mut cluster, block, "daily"), cluster.replicas(block));
+    let _resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let before = replicas.map(|node| cluster.layer_at(node, layer, block));
+
+    cluster.run_for(minutes(1));
+    assert!(!cluster.state().is_reconciled(layer));
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block)), before);
+
+    cluster.lose(link);
+    finish_transfers(&mut cluster);
+}
+
+#[test]
+fn a_snapshot_that_needs_a_repair_is_reconciled_although_two_of_its_replicas_cannot_reach_each_other() {
+    let (mut cluster, block, _link) = forgery_behind_a_broken_link();
+    let layer = take_snapshot(&mut cluster, block, "daily");
+
+    let ends = cluster.comes_within(minutes(1), |cluster| cluster.state().is_reconciled(layer));
+
+    expect_failure("it waits for the link", || assert!(ends, "it waits for the link"));
+}
+
+/// The replicas have different data under one stamp, and the first, which is to reconcile them, cannot reach the last.
+fn forgery_behind_a_broken_link() -> (Cluster, Block, Interception) {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let replicas @ [first, _, last] = cluster.replicas(block);
+    cluster.allow_forgeries(block);
+    for (node, word) in replicas.into_iter().zip(["one", "two", "two"]) {
+        let forgery = cluster.forgery(block, word);
+        assert!(cluster.forge(guest.gateway, node, forgery).is_done());
+    }
+    let link = cluster.intercept(Traffic::Io, &[first, last], &[first, last]);
+    (cluster, block, link)
+}
+
+fn open_clone_elsewhere(cluster: &mut Cluster, block: Block) -> (Guest, Block) {
+    take_snapshot(cluster, block, "image");
+    let clone = cluster.clone_disk(block, "image", "web-2");
+    (cluster.open(cluster.gateway(2), clone), clone)
 }
