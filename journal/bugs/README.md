@@ -178,6 +178,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Status said "three copies" while lost blocks that a scrub had found were still lost](lost-blocks-beyond-the-list-are-forgotten.md)
 - [A lost last block could never be overwritten if the disk ended within it](lost-last-block-cannot-be-overwritten.md)
 - [Queries that were lost for long slow down every move afterwards](lost-queries-count-as-slow.md)
+- [`maintenance begin` approved a stop beside a partial partition that no write had shown](maintenance-approves-beside-a-cut.md)
 - [`maintenance begin` and `replace-drive` ignored the missed writes of a guest that runs on a node](maintenance-ignores-a-node-s-own-gateway.md)
 - [`maintenance begin` approves a reboot that stalls guests](maintenance-ignores-a-replica-that-is-behind.md)
 - [`maintenance begin` is refused on a busy but healthy cluster](maintenance-is-refused-on-a-busy-cluster.md)
@@ -208,6 +209,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [One bad sector in the write-ahead log cost a restarting node all its slots](one-bad-sector-costs-every-slot.md)
 - [One empty drive and plain restarts ended in `DATA_LOST`, although all the data existed](one-empty-drive-and-restarts-need-an-operator.md)
 - [One failed read of a drive that was put back deleted the last good copy](one-failed-read-costs-the-last-good-copy.md)
+- [One broken link between two nodes made reads of new snapshots wait for ever](one-link-stalls-new-snapshots.md)
 - [One crash with an old drive gave a stale read, or lost an acknowledged write for good](one-old-drive-gives-a-stale-read.md)
 - [After one long pause of a replica, moves stay slow for four times as long](one-pause-slows-recovery-for-long.md)
 - [One token admitted two hosts as the same node](one-token-admits-twin-nodes.md)
@@ -229,13 +231,16 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [An epoch that a drive had recorded still counted after a forced quorum](recorded-epoch-after-a-forced-quorum.md)
 - [The record of an epoch stalled a node whose file system was full](recorded-epoch-stalls-a-full-node.md)
 - [A refused vhost-user client held the disk for as long as its process lived](refused-hypervisor-holds-the-disk.md)
+- [A removal without `--force` gives up the last good copy of a block](removal-gives-up-the-last-good-copy.md)
 - [A removed node joins again when its drive is emptied](removed-node-comes-back.md)
+- [A removed node comes back with a credential from `credential issue`](removed-node-returns-with-an-issued-credential.md)
 - [In a full cluster, removing a snapshot freed nothing](removed-snapshot-frees-nothing-in-a-full-cluster.md)
 - [A repair at a migration's source could change a block that the destination had read](repair-undoes-what-a-destination-has-read.md)
 - [A repeated request got another answer once its disk had been removed](repeated-request-gets-another-answer.md)
 - [Over vhost-user-blk, a write that had been read and overwritten came back after the gateway was killed](repeated-vhost-write-comes-back.md)
 - [While epochs follow each other, a gateway's repeats fill its slow link](repeats-fill-a-slow-link.md)
 - [`replace-drive` does not check the other copies](replace-drive-checks-nothing.md)
+- [`credential replace` could print a revocation that covered the new key too](replaced-credential-is-revoked-with-the-old.md)
 - [A replaced VM wrote again once its host had joined under another name](replaced-guest-writes-at-a-renamed-host.md)
 - [A replaced VM wrote again over TCP or through a proxy, and a proxy's close released its disk](replaced-guest-writes-over-tcp-or-a-proxy.md)
 - [A replaced process still voted, so two hosts of one name split the cluster](replaced-host-still-votes.md)
@@ -259,8 +264,10 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A resumed roll ended another operator's reservation, and rebooted other zones under it](roll-ends-another-s-reservation.md)
 - [A roll skipped the nodes that a failed one had finished, and said that it had rebooted them](roll-skips-nodes-in-silence.md)
 - [A roll takes a hang for a reboot, and has two zones down at once](roll-takes-a-hang-for-a-reboot.md)
+- [A roll skipped the nodes whose namesakes in another cluster had been rebooted](roll-uses-another-cluster-s-progress.md)
 - [A disk that is rolled back to an unreconciled snapshot could read two ways](rollback-to-an-unreconciled-snapshot-reads-two-ways.md)
 - [Two bad sectors in the last commit lost an acknowledged write silently](rot-in-the-last-commit-loses-a-write.md)
+- [`scrub` gave an all-clear for a stopped node, after checking another at its address](scrub-checks-another-node.md)
 - [`scrub` finds no damage if the node restarts](scrub-gives-a-false-all-clear.md)
 - [`scrub` missed a restart if somebody else had scrubbed the node since](scrub-reports-another-s-result-after-a-restart.md)
 - [Two processes of one host could write one disk by accident](second-process-wrote-a-disk.md)

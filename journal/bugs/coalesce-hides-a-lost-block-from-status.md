@@ -23,3 +23,7 @@ Status shows `WRITES_MISSED` for a few seconds whenever a lost block is copied, 
 
 `a_lost_block_is_never_missing_from_status_while_a_coalesce_carries_it_along` and `a_full_list_of_lost_blocks_is_never_missing_from_status_while_a_coalesce_carries_them_along`.
 With the tester's script the drain's wait succeeded in three runs of three before the fix, and in none of six after it.
+
+## Attack
+
+On real processes, with 8, 64 or 100 lost blocks, a tester removed snapshots, flattened clones and removed their origins, and killed all three replicas just after a snapshot's removal. Each of about 2,200 looks at status showed `BLOCKS_LOST` or `WRITES_MISSED`, and `wait` failed afterwards. Nothing was found.

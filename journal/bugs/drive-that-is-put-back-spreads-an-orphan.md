@@ -47,3 +47,5 @@ So is `a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_of_a_block_who
 
 A tester put such a drive back on real processes: with 63 lost blocks, under a removed snapshot, beside an absent, `Out` or emptied replica, and with a kill at each of its first writes. No orphan spread, except with full lists. The third case was only read.
 But at 75304a6d the last good copy was deleted in two ways: when the drive failed a single read of it, which the fix had newly made fatal, and when one of the others was still stale rather than damaged. The second is [fixed](put-back-drive-beside-a-stale-replica.md).
+
+At dcecb09d no orphan spread in four random runs on real processes with 414 unanswered writes, nor when the drive came back while both other replicas were `Out`. After a forced quorum the slot showed `DATA_LOST`, and the orphan stayed hidden after `accept-loss`.

@@ -23,3 +23,7 @@ The state has a new encoding. The event log has format 7, and control messages h
 
 `a_drive_that_is_put_back_counts_although_another_replica_was_given_an_old_image_twice`.
 `a_drive_that_is_put_back_waits_for_the_one_that_shared_a_write_with_its_replacement` shows the other side.
+
+## Attack
+
+On real processes the image was put back three times, and the slot recovered with no operator and read right from each pair of replicas. When A's own drive had shared a write with B's replacement, the slot showed `DATA_LOST` until that drive was back too, and the write was then read. Nothing was found.

@@ -38,3 +38,5 @@ Nothing in the state tells a stale replica from a sound one, so one damaged copy
 
 On real processes the drive now saved one block, or 60, beside a stale replica. The case of an untrusted replica was only read.
 But at 97d92ebb it saved only 64 of 100, if it came back before the stale replica had listed them: one full list does not keep the slot. The tester reported that.
+
+At dcecb09d a drive that had missed no check kept all 100 good copies while both other replicas were `Out`. The case of a stale replica was not run again.

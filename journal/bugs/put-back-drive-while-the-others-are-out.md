@@ -23,3 +23,8 @@ The list of a node that is `Out` cannot change. So a drive that fails to read a 
 
 `a_replaced_drive_that_fails_to_read_a_last_good_copy_keeps_it_although_the_other_replicas_go_out`, `a_replaced_drive_that_is_put_back_while_the_other_replicas_are_out_keeps_the_last_good_copy`,
 `a_replaced_drive_stops_waiting_for_a_block_once_the_nodes_that_listed_it_are_removed`
+
+## Attack
+
+On real processes, with both other replicas `Out`, the drive saved 20 or 60 lost blocks and brought no orphan write back. A node that returned with a list that was out of date, also after its disk had been removed, did not keep `wait` from succeeding.
+But at dcecb09d it saved only 64 of 100, where it keeps all if those nodes are `Away`: the full list of a node that is `Out` did not count as full. The tester reported that.

@@ -48,3 +48,5 @@ For the move, `a_reconciled_snapshot_has_one_content_although_two_copies_rot_dur
 
 On real processes, a tester used a gateway's credential to give replicas different data under one stamp, corrupted some of the copies, scrubbed, and took a snapshot. In three runs of 48 blocks it read the same with each replica cut off in turn, and in one run of random faults with bit rot every scrub succeeded and every read was right.
 A resync's late answer and the wait for an unreadable copy were only read, and nothing was found. The wait during a move has not been attacked.
+
+On real processes a snapshot with eight lost blocks was taken during a slow move. It was not reconciled until the move ended or was called off, and then at once, and its other blocks read right. Different data under one stamp was not staged during a move.

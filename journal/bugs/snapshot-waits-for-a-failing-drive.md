@@ -26,3 +26,7 @@ None.
 
 `a_snapshot_after_a_take_over_does_not_wait_for_a_drive_that_was_put_back_and_fails_to_read` is expected to fail.
 `an_orphan_write_on_the_replacement_of_a_drive_that_fails_to_read_stays_hidden` failed with the change that we tried.
+
+## Attack
+
+Not attacked, since nothing was changed.

@@ -54,3 +54,5 @@ At 97d92ebb, on real processes, `node drain --wait` failed as it should for a no
 With a developer's build of the cure, those cases failed as they should. Once, just after the first `EIO` and while snapshots came and went, a drain still succeeded, and the cause was not found.
 At 7406a7ea another tester found the same on real processes: those three cases failed as they should, but while snapshots came and went, a drain succeeded in 3 of 4 runs.
 Status then shows neither `BLOCKS_LOST` nor `WRITES_MISSED` for about half a second, and the wait ends at its first such look. That is [fixed](coalesce-hides-a-lost-block-from-status.md).
+
+At dcecb09d the earlier tester's drain among snapshots failed with `blocks_lost`, as it should, in one run on real processes.
