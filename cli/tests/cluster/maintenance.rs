@@ -38,6 +38,14 @@ pub(crate) fn await_command(admin_config: &Path, node: &str) {
     });
 }
 
+/// Runs a roll with a time limit, which must end in the wait for these reboots. A later wait has the same exit code.
+pub(crate) fn assert_waits_for(nodes: &str, roll: &mut Command) {
+    let output = roll.stderr(Stdio::piped()).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(7), "{said}");
+    assert!(said.contains(&format!("{nodes} did not come back from a reboot")), "{said}");
+}
+
 /// An action that kills the roll, which so never learns how its command has ended.
 const KILL_THE_ROLL: &str = "kill -9 $PPID";
 
@@ -55,7 +63,7 @@ fn a_roll_does_not_take_a_hang_for_a_reboot() {
     drop(first);
 
     // With its time limit, the resumed roll has looked at the wave for certain.
-    assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
+    assert_waits_for("n1", &mut roll(&rig, "--timeout 1s", ""));
     assert_eq!(asked(&rig), ["n1"], "the next zone was rebooted before n1 was");
 }
 
@@ -77,7 +85,7 @@ fn resuming_a_roll_neither_ends_the_longer_grace_of_its_wave_nor_reboots_it_agai
     rig.resume(&["n3"]).unwrap();
     rig.until_status("only n1 is absent", |status| status.nodes.up == 5);
 
-    assert_eq!(roll(&rig, "--grace 1h --timeout 1s", "").status().unwrap().code(), Some(7));
+    assert_waits_for("n1 and n2", &mut roll(&rig, "--grace 1h --timeout 1s", ""));
     assert!(grace_left() > Some(3000), "n1 has lost its longer grace");
     assert_eq!(asked(&rig), ["n1", "n2"], "each has had its command");
 }
@@ -100,7 +108,7 @@ fn a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued() {
     await_command(&rig.admin_config(), "n1");
     drop(first);
 
-    assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
+    assert_waits_for("n1", &mut roll(&rig, "--timeout 1s", ""));
     assert_eq!(asked(&rig), ["n1"], "its reboot is queued twice");
 
     rig.stop(&["n1"]).unwrap();
@@ -128,7 +136,7 @@ fn a_resumed_roll_does_not_repeat_a_command_that_was_cut_short_after_it_had_queu
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     assert_eq!(roll(&rig, "", KILL_THE_ROLL).status().unwrap().code(), None);
 
-    assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
+    assert_waits_for("n1", &mut roll(&rig, "--timeout 1s", ""));
     expect_failure("queued twice", || assert_eq!(asked(&rig), ["n1"], "its reboot is queued twice"));
 }
 
@@ -313,7 +321,7 @@ fn a_roll_does_not_take_a_restart_from_before_its_command_for_the_reboot() {
     drop(waiting);
 
     rig.settle();
-    assert_eq!(roll(&rig, "--timeout 1s", "").status().unwrap().code(), Some(7));
+    assert_waits_for("n1", &mut roll(&rig, "--timeout 1s", ""));
     assert_eq!(asked(&rig), ["n1", "n1"], "the next zone was rebooted before n1 was");
 }
 

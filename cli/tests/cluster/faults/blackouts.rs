@@ -114,16 +114,19 @@ fn with_an_unnoticed_old_drive(scene: impl Fn() -> bool) {
     assert!((0..5).any(|_| scene()), "the old drive was noticed every time");
 }
 
-/// A read waits for `node`. Returns false, and leaves it waiting, if `old` is known to have lost data.
+/// A read waits for `node`. Returns false if `old` is known to have lost data, and the read may then go on waiting.
 fn waits_for(rig: &Rig, probe: &mut Client, old: &str, node: &str) -> bool {
     probe.timeout = rig::options().lease;
     let answer = probe.read(0, 4096).map(|data| data[0]);
     assert!(matches!(answer, Err(nbd::Error::TimedOut(_))), "{answer:?}");
-    if rig.status().exceptions.iter().any(|it| it.code == "REBUILDING" && it.names == [old]) {
-        return false;
-    }
+    let is_noticed = rig.status().exceptions.iter().any(|it| it.code == "REBUILDING" && it.names == [old]);
 
     rig.start(&[node]).unwrap();
+    if is_noticed {
+        rig.until_status("every node is back", |status| status.nodes.away == 0);
+        assert!(probe.wait().ok().is_none_or(|data| data == NEW), "the write was lost");
+        return false;
+    }
     probe.timeout = WAIT_TIMEOUT;
     assert_eq!(probe.wait().unwrap(), NEW);
     rig.settle();

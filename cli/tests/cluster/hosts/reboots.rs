@@ -4,6 +4,7 @@ use std::fs;
 use std::process::{Command, Stdio};
 
 use super::Site;
+use crate::maintenance::assert_waits_for;
 use crate::rig::{Background, PADDOCK, until};
 
 impl Site {
@@ -51,7 +52,7 @@ fn as_root_a_roll_does_not_take_a_restart_of_the_process_for_its_host_s_reboot()
     drop(first);
 
     // With its time limit, a resumed roll has looked at the wave for certain.
-    assert_eq!(site.roll("--timeout 1s").status().unwrap().code(), Some(7));
+    assert_waits_for("n1", &mut site.roll("--timeout 1s"));
     assert_eq!(site.asked(), "n1 ", "the next zone was rebooted before n1 was");
 
     site.restart_in_boot("n1", "second");
@@ -77,6 +78,6 @@ fn as_root_a_roll_waits_for_the_reboot_of_a_host_whose_node_was_away_when_its_co
     drop(resumed);
     site.start_in_boot("n1", "first");
 
-    assert_eq!(site.roll("--timeout 1s").status().unwrap().code(), Some(7));
+    assert_waits_for("n1", &mut site.roll("--timeout 1s"));
     assert_eq!(site.asked(), "n1 ", "the next zone was rebooted before n1 was");
 }

@@ -677,7 +677,18 @@ fn check_disk(cluster: &mut Cluster, block: Block) -> Guest {
 
 #[test]
 fn a_slot_waits_for_a_drive_that_was_put_back_and_failed_its_reads_although_its_node_is_then_out() {
-    let (mut cluster, guest, block, old_drive) = lose_a_block_that_a_replaced_drive_has();
+    wait_for_a_failing_drive_that_is_out(lose_a_block_that_a_replaced_drive_has());
+}
+
+#[test]
+fn a_slot_waits_for_a_drive_that_has_missed_no_check_and_failed_its_reads_although_its_node_is_then_out() {
+    let (mut cluster, guest, block, old_drive) = replace_the_first_drive();
+    lose_blocks(&mut cluster, &[block]);
+    wait_for_a_failing_drive_that_is_out((cluster, guest, block, old_drive));
+}
+
+fn wait_for_a_failing_drive_that_is_out(scene: (Cluster, Guest, Block, Backup)) {
+    let (mut cluster, guest, block, old_drive) = scene;
     let [failing, ..] = cluster.replicas(block);
     cluster.restore(failing, old_drive);
     cluster.fail_reads_of(failing, block);
@@ -743,14 +754,20 @@ fn a_replaced_drive_stops_waiting_for_a_block_once_the_nodes_that_listed_it_are_
 
 /// The first replica has stopped. The drive that it had before its present one is returned.
 fn lose_a_block_that_a_replaced_drive_has() -> (Cluster, Guest, Block, Backup) {
-    let (mut cluster, _, block) = monday(seven_nodes().grace(minutes(1)));
+    let (mut cluster, _, block, old_drive) = replace_the_first_drive();
+    let guest = check_disk(&mut cluster, block);
+    lose_blocks(&mut cluster, &[block]);
+    (cluster, guest, block, old_drive)
+}
+
+fn replace_the_first_drive() -> (Cluster, Guest, Block, Backup) {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    cluster.settle();
     let [replaced, ..] = cluster.replicas(block);
     let old_drive = cluster.back_up(replaced);
     cluster.wipe(replaced);
     cluster.start(replaced);
     cluster.settle();
-    let guest = check_disk(&mut cluster, block);
-    lose_blocks(&mut cluster, &[block]);
     (cluster, guest, block, old_drive)
 }
 
@@ -950,6 +967,17 @@ fn a_damaged_stamp_on_the_incoming_replica_does_not_end_the_wait_for_a_drive_tha
 
 #[test]
 fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_beside_a_replica_that_missed_the_write() {
+    put_back_beside_a_stale_replica(true);
+}
+
+#[test]
+fn a_replaced_drive_that_has_missed_no_check_keeps_the_last_good_copy_beside_a_replica_that_missed_the_write()
+{
+    put_back_beside_a_stale_replica(false);
+}
+
+/// The drive empties its slot only if it may have missed a check, as after a take-over.
+fn put_back_beside_a_stale_replica(is_taken_over: bool) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [_, rotten, stale] = cluster.replicas(block);
     let sound = leave_last_good_copy_beside_a_stale_replica(&mut cluster, guest, block);
@@ -959,13 +987,14 @@ fn a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_beside_a_replica_t
     cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(sound), cluster.slot_id(block)));
     cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(rotten)).is_empty());
     cluster.stop(sound, Ending::Goodbye);
-    // The drive empties its slot only if it may have missed a check.
-    cluster.command(Command::TakeOver { disk: block.disk });
-    cluster.wait_until(|cluster| cluster.disk(block).unclean);
+    if is_taken_over {
+        cluster.command(Command::TakeOver { disk: block.disk });
+        cluster.wait_until(|cluster| cluster.disk(block).unclean);
+    }
     assert_eq!(cluster.copy_on(stale, block), Some("monday"));
 
     put_back(&mut cluster, sound, old_drive);
-    let guest = cluster.take_over(cluster.gateway(2), block);
+    let guest = if is_taken_over { cluster.take_over(cluster.gateway(2), block) } else { guest };
 
     assert_eq!(try_read(&mut cluster, guest, block), Ok("tuesday"));
 }
