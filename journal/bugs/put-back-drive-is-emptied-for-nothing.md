@@ -39,7 +39,7 @@ Having it wait for a scrub of the others would not help with more blocks than a 
 
 These show that the slot is still emptied, and each has a mutant: `a_superseded_drive_is_emptied_even_while_another_replica_is_out`, `a_superseded_drive_is_emptied_if_a_read_has_ruled_its_orphan_write_out_and_no_check_has_ended`,
 `a_superseded_drive_is_emptied_when_it_comes_back_a_second_time`, `a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_that_was_reconciled_without_it`.
-Three earlier stories of an emptied slot now have a take-over, so that the drive still empties it.
+Three earlier stories of an emptied slot [now have a take-over](../changed-tests/lost-blocks.md#after-a-drive-that-has-missed-no-check-began-to-keep-its-slots), so that the drive still empties it.
 
 ## Attack
 

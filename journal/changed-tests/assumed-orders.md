@@ -11,3 +11,13 @@ A reviewer read the tests that have real processes, and ran them while every thr
 
 With these changes, over 800 runs of the cluster tests passed while threads were held up for as much as 220 ms. So did 179 of them in one process whose children kept its descriptors for 150 ms.
 With 600 ms, ten runs gave up waiting: one roll got no answer in time, and under load `wait` rightly kept finding a replica behind. Those tests are unchanged.
+
+## Review
+
+By somebody who wrote none of these changes.
+
+- **The blackout tests were wrong.** If the old drive is known to have lost data, the other copy's verifier has returned without its data, and promise 7 asks for an operator. With a sleep before the blackout, 30 of 30 scenes ended in that wait.
+- **Staging the scene anew is no rerun until it passes.** Only that one report of status ends a scene early. Any failed check fails the test at once, and so do five such scenes, as both tests did with the sleep.
+- **They were weaker in one way, which is mended.** A scene that was given up never started the other copy's node, so it would have missed old data that is served after its return. It now does, and the read may wait or bring the new data, but no other.
+- **One gap remains.** The test takes status's word that the drive was noticed. A fault that distrusts such a drive without cause, and only now and then, would pass. It would cost a wait, and no data.
+- **The other three** keep their assertions. The dead socket is the same to `bind` and `connect`, and the lock only keeps tests apart.

@@ -14,3 +14,5 @@ A copy that attacks only the control lane got 492, 4,987 and 6,700 answers in ve
 That demand counts both lanes together, so the test would still not notice if one of them fell silent.
 
 The lanes are now counted apart. That demand stays, and before the revocation each lane must also have answered ten messages, for which it gets up to a minute more.
+
+A reviewer who did not write that found it stricter, and it passed two runs. The attacker speaks version 5 now, as the nodes do.

@@ -31,3 +31,12 @@ These were changed with [the fix](../bugs/roll-commands-a-node-twice.md), before
 | `a_roll_does_not_take_a_hang_for_a_reboot`, `resuming_a_roll_neither_ends_*`, `a_roll_does_not_take_a_restart_from_before_*`, and both in `hosts/reboots.rs` | Their lists of commands included the repeat, which is the bug. | The lists are still exact, without it. The first roll is killed once it has noted its command's end, and not as soon as that has begun. |
 | `a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued` | It killed the roll either before or after the command's end, by chance. | It waits for that end, and passes. The other order is a new expected failure. |
 | `a_resumed_roll_does_not_reboot_a_node_again_that_has_gone_down_*` | After a command that has ended well, it would pass without its own fix. | The command kills the roll. Its assertions are the same. |
+
+### Review
+
+By somebody who did not write the change. The old lists were wrong: the second command is the bug.
+
+But five tests had become weaker. The repeat had also shown that the resumed roll still waited for that node. Without it they had only exit code 7, which a roll also gives if it has taken the node for rebooted, and runs out of time before the next wave.
+They now require the message that names the nodes which have not come back. So do the two tests of a queued reboot.
+
+The fixes behind these tests were undone one at a time: the note of a command's end, the boot id, the boot id of a node that is away, the session at the time of the command, and the question to a node that is listed as up. Each time its tests failed.

@@ -8,4 +8,9 @@ The first drafts of two new stories of [a drive that is put back](../bugs/put-ba
 - `a_drive_that_is_put_back_waits_for_an_absent_replica_s_checksum` read the replicas while an epoch began, and was refused as stale. It now lets a minute pass first, as its neighbours do.
 - `a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_although_no_checksum_is_left` is expected to fail. Its draft settled the cluster, whose audit found the other data before the story's own assertion did. It now lets a minute pass instead.
 
-Nobody else has checked these changes yet.
+## Review
+
+By somebody who did not write these changes.
+
+- **The story of a move** was made wrong by the fix, whose point is that wait. Without the fix it still fails: the copies were "forged", "tuesday" and "forged". With it, the reconciliation must still end, and the comparison is no longer expected to fail.
+- **The two drafts** were judged by this account. The first story still requires all three copies. The second accepts no failure but its own assertion's.

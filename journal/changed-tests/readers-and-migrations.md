@@ -15,5 +15,6 @@ By a tester who did not write these changes, from reading. The simulator was not
   Another tester read that change (21e5dcfe). It only narrows the excuse, by the simulator's own record of acknowledged writes. A guest that has yet to write is still excused.
   A third agrees. The check is still a little weaker than the one that was wrong, in those two cases. Either could hide a needless `ReadOnly`, and neither a wrong read or a lost write.
   Both cases are now closed. The destination's claim must have protected the disk when the connection was admitted, and its client must not be the last that the host admitted for writing, whether or not it wrote.
+  A fourth reader checked that: it only adds two conditions to the excuse.
 - **The story was wrongly failed, and is as strict about the bug.** `History::begin_write` voids any write of a generation below the last reader's, although this one began after the read had ended. The story still requires `ReadOnly`, the old data at both hosts, and a write by the moved guest.
   What it no longer does passed on real processes: after a restart of the source's gateway and the reader's read, the moved guest wrote that block and read it back, and the reader then got an error.

@@ -123,6 +123,11 @@ The check of liveness is a little weaker than the table says. The operator remov
 The operator now waits until the node's other slots have moved. In that form seed 234 of `second-losses` failed, and showed [a bug](../bugs/waiting-moves-hold-up-others.md), which is open and has an expected failure.
 So one case is still excused, as it was before: a slot whose move has not begun, while enough others are open to reach a bound of the balancer.
 
+### Review
+
+By somebody who did not write that change, from reading. It only adds a condition, so it excuses nothing new. The excuse is somewhat wider than the bug: it counts all open moves, and not those into one node, and takes the bound for moves that are not urgent.
+It was left so. A narrower one would have to repeat the balancer's choice of a target.
+
 ## After the seeds at e61fb9a5 and 91714674
 
 No workload or seed changed, nor any usual timeout.
