@@ -163,3 +163,11 @@ Checked by a tester who did not write cd422b5e, by reading and by running both: 
 
 - **The fetches.** The story fails if they never begin, and it still compares all three copies.
 - **The hostile host.** A take-over hides the bug, and a failure of promise 2 is another matter. Any failure but one of promise 6 still fails the story. It shows the bug only for a block that was never written.
+
+## After stand-ins began to finish a reconciliation
+
+`another_host_reads_a_new_snapshot_although_two_of_its_replicas_cannot_reach_each_other` is no longer expected to fail, since [the bug](../bugs/one-link-stalls-new-snapshots.md) is fixed.
+
+### Review
+
+By somebody who did not write the change, from reading. It is stricter. It keeps its link and its limit, tries a second link too, and reads again once the link is mended.
