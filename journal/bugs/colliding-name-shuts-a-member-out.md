@@ -31,3 +31,5 @@ Such a node needs another name, or a new credential. Among 600 names, any collis
 On real processes, a tester brought the colliding name in with a token, with a credential from `credential issue`, and as a gateway, and revoked it each time. Both nodes were refused.
 The member kept running and voting, and a guest went on writing with another node down.
 On real processes, a node that first started under the other name's revocation stayed out, and joined with a new credential. But it logged only that no contact had answered, and not the refusal. With the tester's script it now logs the reason.
+
+On real processes, the node logged the other name after ten seconds, although one node was paused and another killed, and it stopped at once on SIGTERM. With a new credential it logged no such warning during 24 seconds without a quorum, and then joined. Nothing was found.

@@ -19,3 +19,7 @@ None. The commands now refuse in that case, as they do for any other gateway.
 ## Test
 
 `a_wave_is_advised_against_while_the_writes_of_a_node_s_own_gateway_miss_a_replica`
+
+## Attack
+
+On real processes, with a guest on a node that was cut off from one zone, `maintenance begin` and `replace-drive` refused, and `roll` waited until its timeout. `begin` also refused once the guest was idle or had closed, and when it ran on the leader. It approved with no cut, and after the cut had healed.

@@ -10,12 +10,27 @@ Only a write or `--finish` completes a migration. One that was left over ended w
 
 ## Fix
 
-It ends when any host begins a new claim as the owner, the source too. A guest that only reconnects keeps its claim, and so its migration.
+It ends when any host begins a new claim as the owner, the source too. It also ends when the source's claim gets a new writer, which the first fix missed. A guest that only reconnects keeps its claim, and so its migration.
 
 ## Cost
 
-Give `disk migrate` while the VM runs. If the disk is attached to a host and its VM starts only afterwards, or the VM closes and reopens the disk, the destination is refused until the command is repeated.
+Give `disk migrate` while the VM runs. If the disk is attached to a host and its VM starts only afterwards, or the VM closes and reopens the disk, or its proxy is restarted and it has no name, the destination is refused until the command is repeated.
+
+## What remains
+
+A new VM can have the old one's identity: the same address or proxy, or a name that is used again. If the source still awaits the old one, the new one passes for it, and the migration stays.
+The gateways and the log then see just what they see when a migration fails, its guest reconnects, and the operator [tries again](../../docs/snapshots.md#live-migration): a client comes and goes at the destination, the awaited identity writes at the source, and a client opens at the destination.
+The last must be refused in one case and admitted in the other. Two stories run those same steps, one for each demand.
+
+Ending the migration when the destination's last client closes was not tried. It would let a mere look at the destination end a migration, and would not help one whose destination was never opened.
 
 ## Test
 
-*sim* `a_migration_whose_guest_never_wrote_at_its_destination_does_not_let_a_second_guest_in_later`
+*sim* `a_migration_whose_guest_never_wrote_at_its_destination_does_not_let_a_second_guest_in_later`, `a_leftover_migration_ends_when_a_new_guest_replaces_one_that_was_killed_at_its_source`, `a_leftover_migration_ends_when_a_new_guest_joins_a_reader_that_has_stayed_at_its_source`
+
+For what remains: `a_failed_migration_can_be_tried_again_although_its_guest_has_reconnected` passes, and `a_leftover_migration_ends_although_the_new_guest_at_its_source_has_the_old_one_s_identity` is expected to fail.
+
+## Attack
+
+On real processes, the second VM was refused once the source's QEMU had closed, on the Unix socket and with a name over TCP. But the migration still survived, and a second VM took the disk, if the source's claim had never become empty. That happened when its named QEMU was killed and the hold ran out, when a reader stayed there, and when its QEMU behind a proxy had only read since a gateway's restart.
+The first two are now fixed, and the third [remains](#what-remains).

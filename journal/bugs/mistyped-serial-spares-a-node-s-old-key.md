@@ -19,3 +19,7 @@ The state keeps eight bytes for each credential that a node has started with. Re
 ## Test
 
 `a_mistyped_serial_is_refused_for_a_node_whose_key_was_replaced_while_it_runs`
+
+## Attack
+
+On real processes, a tester mistyped the serial in four ways for the first node, for one whose key was replaced twice, and for two with a credential from `credential issue`. None reported success while the old key worked, and the right serial shut only the old key out. For an issued credential that the node had never started with, the command that `credential replace` prints was refused until `--force` was added.

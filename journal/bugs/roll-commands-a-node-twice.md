@@ -35,3 +35,5 @@ For what remains, expected to fail: `a_resumed_roll_does_not_repeat_a_command_th
 
 On real processes, with `--no-reboot`, a tester resumed a roll just after its node was killed, also one that was back at once, and the node got one command. With the node paused, the roll timed out, and finished when run again.
 But if the first command exits with an error although its restart happens, the resumed roll repeats it for the node that is down, and two zones were then down at once, in two runs of two.
+
+On real processes, a tester interrupted three rolls with `--no-reboot` 49 times at random, with SIGINT, SIGTERM and SIGKILL, while the command only queued a restart. Each node got one command, and no two zones were stopped together. After a command that did nothing, the roll timed out even with a corrected `--exec`, as it says, and `--restart` finished it.

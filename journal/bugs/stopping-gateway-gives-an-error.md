@@ -19,3 +19,7 @@ A client that really loses its disk during a stop learns that only when it recon
 ## Test
 
 *sim* `a_gateway_that_loses_a_disk_while_it_stops_hangs_up_and_gives_no_error`. The simulator runs one process for each host, so there a take-over ends the claim.
+
+## Attack
+
+On real processes, the overlapping restart gave no error in four runs, and still gave one with the earlier program. A tester also took the disk from a VM whose write waited at a stopping gateway, by `take-over`, by `remove --force` and by a migration, each on the Unix socket, over TCP and with a name. In all nine the VM got an error and the successor's data stayed; vhost-user-blk was not tried.

@@ -19,3 +19,7 @@ Such a token is dead even if nobody withdraws it. Make another. Until it expires
 ## Test
 
 `a_token_that_the_log_does_not_know_is_dead_once_all_are_withdrawn`
+
+## Attack
+
+On real processes, a token whose making a forced quorum had given up was refused, with and without `token withdraw --all`, and a new one worked. A token that was made before all six nodes were killed still worked afterwards. Nothing was found.

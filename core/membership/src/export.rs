@@ -51,6 +51,9 @@ pub struct AbsentClient {
 impl State {
     /// The clients that the state lists for this process's host, except those that are sure to be connected
     /// to the process. The gateway watches for their end, so that it can release their claims and bars.
+    ///
+    /// It does not while the whole host is barred. The host's name may have gone to another machine, to which a
+    /// process of the first looks like one from before a reboot.
     pub fn perhaps_absent_clients(&self, process: Attachment) -> Vec<AbsentClient> {
         let (host, mut absent) = (process.gateway, Vec::new());
         let is_connected = |claim: &Claim| {
@@ -70,7 +73,7 @@ impl State {
             }
         }
         for export in self.bars.keys() {
-            if let Some(bar) = self.bar(export, host) {
+            if let Some(bar) = self.bar(export, host).filter(|bar| !bar.covers_host) {
                 note(export, &bar.clients);
             }
         }

@@ -145,7 +145,8 @@ pub enum Hold {
 /// beforehand, so only the destination's first write, or the operator, moves the disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Migration {
-    /// The source host, if one is known. The migration then ends if any host begins a new claim as the owner.
+    /// The source host, if one is known. The migration then ends if any host begins a new claim as the owner, or
+    /// the source gets a new writer.
     pub from: Option<GatewayId>,
     pub to: GatewayId,
     /// The source's claim. `None` once its clients have closed, or the disk was taken from them.

@@ -72,6 +72,10 @@ pub enum DiffError {
     Foreign,
     #[error("the diff is damaged or cut short\n  next:  export it again")]
     Damaged,
+    #[error(
+        "the file goes on after the diff's end\n  next:  keep each diff in a file of its own, and apply them one by one"
+    )]
+    Overlong,
     #[error(transparent)]
     File(io::Error),
 }
@@ -143,7 +147,11 @@ impl<R: Read> Reader<R> {
             {
                 Ok(Some(change))
             }
-            Ok(Record::End) => Ok(None),
+            Ok(Record::End) => match read_bytes(&mut self.file, 1) {
+                Ok(_) => Err(DiffError::Overlong),
+                Err(DiffError::Damaged) => Ok(None),
+                Err(error) => Err(error),
+            },
             _ => Err(DiffError::Damaged),
         }
     }
@@ -205,6 +213,14 @@ mod tests {
         for cut in 0..old.len() {
             let mixed = [&old[..cut], &new[cut..]].concat();
             assert_eq!(check(&mixed).is_ok(), mixed == old || mixed == new, "cut at byte {cut}");
+        }
+    }
+
+    #[test]
+    fn a_diff_with_more_bytes_after_its_end_is_refused() {
+        let first = write("tuesday", &[]);
+        for rest in [vec![0], write("wednesday", &[])] {
+            assert!(check(&[&first[..], &rest].concat()).is_err());
         }
     }
 

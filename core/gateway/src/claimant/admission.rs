@@ -85,7 +85,8 @@ impl Claimant {
                 Decision::Admit(admission, claim_since) => {
                     answers.opened.push((id, Ok(admission)));
                     // Another program may share the guest's address or its proxy, so there only a write counts.
-                    let is_shared = identity.is_address() || self.connections[index].is_proxied();
+                    let is_shared = identity.is_address()
+                        || (identity.is_process() && self.connections[index].kind.is_relayed());
                     let is_back = !is_shared || !admission.may_write;
                     if is_back && self.awaited.remove(&identity) && admission.may_write {
                         self.note_proxied_comeback(cx);

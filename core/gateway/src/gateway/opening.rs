@@ -117,6 +117,10 @@ impl Gateway {
     ) {
         self.cx.now = now;
         let Some(Client { export, .. }) = self.clients.get(&client) else { return };
+        // As in `State::perhaps_absent_clients`, no end counts while the whole host is barred.
+        if self.cx.view.is_barred(export, self.cx.me.gateway) {
+            return;
+        }
         let Some(claimant) = self.claimants.get_mut(export) else { return };
         let exited = Vec::from_iter(claimant.awaited().filter(|&identity| has_exited(identity)));
         for &identity in &exited {

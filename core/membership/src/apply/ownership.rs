@@ -92,18 +92,8 @@ impl Change<'_> {
             {
                 self.end_migration(id);
             }
-        } else if let Some(owner) = disk.ownership.claim_of(host) {
-            // A new writer at a migration's source conflicts with a guest that may already run at the
-            // destination. So does any new client, unless it joins one that is connected.
-            let has_new_writer =
-                list.writer.is_some_and(|it| it != ClientIdentity::Proxied && owner.writer != Some(it));
-            let has_new_client = self.state.connected_owner(disk).is_none()
-                && list.clients.iter().any(|&it| disk.ownership.conflicting_claim(host, it).is_some());
-            if let Some(rival) = disk.ownership.destination().filter(|_| has_new_writer || has_new_client) {
-                require(!rival.protects())?;
-                self.end_destination_claim(id, BarScope::Host);
-            }
-            self.change_ownership(id, |ownership| _ = ownership.replace_owner(claim));
+        } else if disk.ownership.claim_of(host).is_some() {
+            self.change_owner_claim(list, claim)?;
         } else if let Some(claim) = claim {
             self.become_owner(id, claim);
         }
@@ -113,6 +103,28 @@ impl Change<'_> {
         self.fence_former_source(id);
         // Even a list that changes nothing makes the gateway's earlier ones void, should they still arrive.
         self.disk_mut(id).ownership_changed = self.state.position;
+        Ok(())
+    }
+
+    /// Applies a list of the host that is the owner already.
+    fn change_owner_claim(&mut self, list: &ClientList, claim: Option<Claim>) -> Outcome {
+        let (id, host, disk) = (list.disk, list.by.gateway, self.disk(list.disk)?);
+        let writer = disk.ownership.owner().and_then(|owner| owner.writer);
+        // A new writer at a migration's source conflicts with a guest that may already run at the
+        // destination. So does any new client, unless it joins one that is connected.
+        let has_new_writer =
+            list.writer.is_some_and(|it| it != ClientIdentity::Proxied && writer != Some(it));
+        let has_new_client = self.state.connected_owner(disk).is_none()
+            && list.clients.iter().any(|&it| disk.ownership.conflicting_claim(host, it).is_some());
+        if let Some(rival) = disk.ownership.destination().filter(|_| has_new_writer || has_new_client) {
+            require(!rival.protects())?;
+            self.end_destination_claim(id, BarScope::Host);
+        }
+        if has_new_writer && self.disk(id)?.ownership.migration().is_some() {
+            // As for a new claim: this is not the guest that was meant to move.
+            self.end_migration(id);
+        }
+        self.change_ownership(id, |ownership| _ = ownership.replace_owner(claim));
         Ok(())
     }
 

@@ -17,6 +17,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     let Some(header) = Dictionary::default().generate::<Header>(input) else { return reached };
     let mut file = Vec::new();
     let mut writer = Writer::new(&mut file, header.clone()).expect("it writes to memory");
+    let mut ends_early = false;
     for _ in 0..input.below(4) {
         let (offset, length) = (input.integer(), input.below(8));
         let record = match input.byte() {
@@ -25,10 +26,16 @@ pub fn run(bytes: &[u8]) -> Reached {
             240..248 => Record::Header(header.clone()),
             248.. => Record::End,
         };
+        ends_early |= matches!(record, Record::End);
         writer.push(&record).expect("it writes to memory");
     }
     writer.finish().expect("it writes to memory");
     let sound = changes(&file);
+    if ends_early {
+        // Cutting this file short could leave a whole diff.
+        assert_eq!(sound, None, "the records after a diff's end were ignored");
+        return reached;
+    }
     reached.extend(sound.as_ref().filter(|changes| !changes.is_empty()).map(|_| "a change is accepted"));
 
     let at = input.below(file.len().min(1 << 16));

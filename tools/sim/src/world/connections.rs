@@ -41,6 +41,9 @@ enum State {
     Dead,
 }
 
+/// A proxy's process whose open files the gateway cannot see.
+pub(crate) const UNSEEN_PROXY: ClientIdentity = ClientIdentity::Process { boot: 0, pid: u32::MAX };
+
 /// The identity of a client that is a process of its own, made from the simulator's number for that client.
 pub(crate) fn process_identity(number: u64) -> ClientIdentity {
     ClientIdentity::Process { boot: 0, pid: number.try_into().expect("runs are short") }

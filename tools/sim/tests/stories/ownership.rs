@@ -286,6 +286,69 @@ fn a_migration_whose_guest_never_wrote_at_its_destination_does_not_let_a_second_
     cluster.write(restarted, block, "tuesday");
 }
 
+/// A client opens and closes the disk at the destination of a migration, and writes nothing.
+fn visit_destination(cluster: &mut Cluster, block: Block) -> HostId {
+    let gateway = cluster.gateway(2);
+    order(cluster, Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(gateway)) });
+    let visitor = cluster.open(gateway, block);
+    cluster.close(visitor);
+    cluster.wait_until(|it| it.disk(block).ownership.destination().is_none());
+    gateway
+}
+
+fn is_refused_as_in_use(cluster: &mut Cluster, gateway: HostId, block: Block) -> bool {
+    matches!(cluster.try_open(gateway, block), Err(OpenError::InUse { .. }))
+}
+
+#[test]
+fn a_leftover_migration_ends_when_a_new_guest_replaces_one_that_was_killed_at_its_source() {
+    let (mut cluster, old, block) = named_guest();
+    let destination = visit_destination(&mut cluster, block);
+    cluster.break_connection(old);
+    cluster.run_for(minutes(3));
+
+    let restarted = cluster.open_as(2, old.gateway, "web-1").unwrap();
+
+    assert!(is_refused_as_in_use(&mut cluster, destination, block), "a second guest was let in");
+    cluster.write(restarted, block, "tuesday");
+}
+
+#[test]
+fn a_leftover_migration_ends_when_a_new_guest_joins_a_reader_that_has_stayed_at_its_source() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    cluster.try_open(old.gateway, block).unwrap();
+    let destination = visit_destination(&mut cluster, block);
+    cluster.close(old);
+    cluster.wait_until(|it| it.disk(block).ownership.owner().is_some_and(|owner| owner.writer.is_none()));
+
+    let restarted = cluster.open(old.gateway, block);
+
+    assert!(is_refused_as_in_use(&mut cluster, destination, block), "a second guest was let in");
+    cluster.write(restarted, block, "tuesday");
+}
+
+/// The source's client is awaited, and one of the same identity then writes. Either a migration has failed and is about
+/// to be tried again, or its guest has moved and ended, and this is a new one. Returns whether the destination refuses.
+fn destination_refuses_after_a_write_from_the_source_s_address() -> bool {
+    let (mut cluster, old, block) = monday_over_tcp();
+    let destination = visit_destination(&mut cluster, block);
+    cluster.break_connection(old);
+    let writer = cluster.open_from(1, old.gateway, "web-1").unwrap();
+    cluster.write(writer, block, "tuesday");
+    is_refused_as_in_use(&mut cluster, destination, block)
+}
+
+#[test]
+fn a_failed_migration_can_be_tried_again_although_its_guest_has_reconnected() {
+    assert!(!destination_refuses_after_a_write_from_the_source_s_address());
+}
+
+#[test]
+fn a_leftover_migration_ends_although_the_new_guest_at_its_source_has_the_old_one_s_identity() {
+    let refuses = destination_refuses_after_a_write_from_the_source_s_address();
+    expect_failure("a second guest was let in", || assert!(refuses, "a second guest was let in"));
+}
+
 #[test]
 fn reading_at_a_destination_moves_no_disk_and_cancelling_leaves_it_with_the_source() {
     let (mut cluster, [source, destination], block) = migrating();
@@ -532,6 +595,74 @@ fn a_replaced_guest_that_has_named_itself_stays_out_at_every_gateway_until_it_is
     assert_eq!(cluster.open_as(1, other, "web-1").err(), refusal);
     order(&mut cluster, Command::Readmit { host, disk: None, force: true });
     cluster.open_as(1, other, "web-1").unwrap();
+}
+
+#[test]
+fn a_look_through_a_proxy_that_the_gateway_cannot_see_into_releases_no_disk() {
+    let mut cluster = Sim::new().start();
+    let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
+    let guest = cluster.open_through_proxy(gateway, "web-1").unwrap();
+    cluster.write(guest, block, "monday");
+    cluster.stop(gateway, Ending::Kill);
+    cluster.launch(gateway);
+
+    let look = cluster.open_through_proxy(gateway, "web-1").unwrap();
+    assert_eq!(cluster.read(look, block), "monday");
+    cluster.disconnect(look);
+    assert!(cluster.try_open(cluster.gateway(2), block).is_err(), "the look has released the disk");
+
+    let guest = cluster.open_through_proxy(gateway, "web-1").unwrap();
+    cluster.write(guest, block, "tuesday");
+    cluster.disconnect(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership == Ownership::Free);
+}
+
+/// Another machine starts a gateway under the name of the guest's host, and takes the guest's process for ended, as
+/// after a reboot. Returns the guest, whose own machine has joined as the second gateway.
+fn give_the_host_s_name_away(cluster: &mut Cluster, mut guest: Guest) -> Guest {
+    cluster.end_process(guest);
+    cluster.launch(guest.gateway);
+    guest.gateway = cluster.gateway(2);
+    guest
+}
+
+#[test]
+fn a_replaced_guest_stays_out_at_its_renamed_host_although_another_machine_has_got_the_old_name() {
+    let (mut cluster, old, block) = gateway_down();
+    let host = cluster.gateway_id(old.gateway);
+    order(&mut cluster, Command::Evict { host, force: false });
+    let renamed = give_the_host_s_name_away(&mut cluster, old);
+    assert_host_is_barred(cluster.try_open(old.gateway, block));
+
+    let reconnected = cluster.reconnect(renamed, "web-1");
+    assert!(matches!(reconnected, Err(OpenError::ClientBarred { .. })), "the replaced guest was let in");
+
+    cluster.end_process(old);
+    cluster.readmit(old.gateway, block);
+    cluster.wait_until(|cluster| cluster.state().bar("web-1", host).is_none());
+}
+
+#[test]
+fn a_replaced_guest_stays_out_at_its_renamed_host_although_the_machine_with_the_old_name_is_not_barred() {
+    for is_readmitted in [true, false] {
+        let (mut cluster, old, block) = gateway_down();
+        let host = cluster.gateway_id(old.gateway);
+        if is_readmitted {
+            order(&mut cluster, Command::Evict { host, force: false });
+            cluster.readmit(old.gateway, block);
+        }
+        let renamed = give_the_host_s_name_away(&mut cluster, old);
+        cluster.wait_until(|it| it.disk(block).ownership == Ownership::Free);
+        let successor = cluster.open(old.gateway, block);
+        cluster.write(successor, block, "tuesday");
+        cluster.close(successor);
+        cluster.wait_until(|it| it.disk(block).ownership == Ownership::Free);
+
+        let is_refused = cluster.reconnect(renamed, "web-1").is_err();
+        expect_failure("the replaced guest was let in", || {
+            assert!(is_refused, "the replaced guest was let in")
+        });
+    }
 }
 
 #[test]
