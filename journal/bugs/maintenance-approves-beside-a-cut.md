@@ -20,7 +20,11 @@ The nodes stay reserved after this refusal, and the error says so. To end the re
 
 ### What remains
 
-If the lead has not left the wave after five seconds, the wave is approved as before. Nor are links between nodes checked that carry nothing to the leader.
+If the lead has not left the wave after five seconds, the wave is approved unchecked, as before. That has no test.
+
+The check covers only the links between one leader and the voters that stay. But every node needs a lease from a majority of all voters, and those in the wave grant none. So a wave is still approved
+beside [other broken links](#attack), and guests wait until the link is mended or the wave is back. No fix was tried. A cure must show that every node that stays is heard by such a majority outside the wave,
+since the request began. The leader's report does not say which voters hear a node, so that takes a change on the wire. The voters' reports of silence would not do alone, since a fresh cut is not in them yet.
 
 The second case is open. We tried two cures in the simulator:
 
@@ -35,4 +39,13 @@ Both missed a cut from the third replica, which reads do not ask. A cure needs e
 
 ## Test
 
-`the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other`. For what remains, expected to fail: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone`.
+`the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other`. For what remains, expected to fail: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone`
+and `no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other`.
+
+## Attack
+
+A tester who attacked the fix, on real processes, found two scenes in which a wave is still approved. The code before the fix does the same. No data was harmed.
+
+- Six nodes, and one broken link between two voters that stay. Status showed no exception. Once the wave had stopped, an end of the link reached three voters of six, and had no lease.
+  Too few voters missed it to report it gone. The guest wrote nothing until the link was mended. With eight voters, two of them in the wave, one link was not enough.
+- Fifteen nodes, of which one that is no voter could not reach the zone that the lead moved to. The guest stalled in the same way.

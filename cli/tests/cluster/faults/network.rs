@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use paddock_admin_types::{Kind, VoterState};
 use paddock_dev::Partition;
+use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri, nbd};
 
 use super::{DISKS, NEW, OLD, crowded};
@@ -100,6 +101,24 @@ fn the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other() 
 
     let refusal = rig.attempt(&format!("maintenance begin {}", wave.join(" ")));
     assert_eq!(refusal.status.code(), Some(3), "{refusal:?}");
+}
+
+/// Without the wave, each end of the link would reach three voters of six, and so hold no lease.
+#[test]
+fn no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 6, ..rig::options() });
+    rig.settle();
+    // The leader stays, and hears everyone.
+    let nodes = rig.admin().nodes().unwrap();
+    let leader = nodes.iter().find(|it| it.voter == Some(VoterState::Leading)).unwrap_or(&nodes[0]);
+    let mut zones = ["z1", "z2", "z3"];
+    zones.sort_by_key(|&zone| leader.zone != zone);
+    let [mut one, other, wave] = zones.map(|zone| rig.zone(zone));
+    one.retain(|node| *node != leader.name);
+    let _link = Partition::between(&rig.addresses(&one), &rig.addresses(&other[..1])).unwrap();
+
+    let answer = rig.attempt(&format!("maintenance begin {}", wave.join(" ")));
+    expect_failure("writes would wait", || assert!(!answer.status.success(), "writes would wait"));
 }
 
 #[test]
