@@ -12,6 +12,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
 - [The loans of many coalesces can take all of a store's reserve (open)](loans-of-many-coalesces-have-no-bound.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
+- [One broken link keeps a snapshot pending, if the disk's gateway has died (open)](one-link-stalls-snapshots-of-unclean-disks.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
 - [In a full cluster, overwrites that get ahead of a coalesce get ENOSPC (open if it takes over 20 s)](overwrites-get-ahead-of-a-coalesce.md)
@@ -33,15 +34,19 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A drive that was put back spread an orphan write](drive-that-is-put-back-spreads-an-orphan.md)
 - [A destination's request for the disk outlived the guest whose write made it](ended-guest-s-switch-over-is-not-withdrawn.md)
 - [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
+- [`maintenance begin` approved a stop beside a partial partition that no write had shown](maintenance-approves-beside-a-cut.md)
+- [A migration outlived its VM, and later let a second VM take the disk](migration-outlives-its-guest.md)
 - [A reader that had named itself got another snapshot after its proxy restarted](named-reader-gets-another-snapshot.md)
 - [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
 - [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
+- [One broken link between two nodes made reads of new snapshots wait for ever](one-link-stalls-new-snapshots.md)
 - [Ordinary proxies were not recognised, so that their restart let a VM's disk change under it](proxies-that-were-not-recognised.md)
 - [A drive that is put back deletes the last good copy beside a stale replica](put-back-drive-beside-a-stale-replica.md)
 - [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)
 - [A drive that was put back deleted last good copies although it could have no orphan write](put-back-drive-is-emptied-for-nothing.md)
 - [A reader at a migration's source let a second VM write under the moved guest](reader-at-the-source-lets-a-second-vm-in.md)
 - [A repair hid other data from a reconciliation, and the snapshot then read two ways](repair-hides-other-data.md)
+- [A replaced VM wrote again once its host had joined under another name](replaced-guest-writes-at-a-renamed-host.md)
 - [A replaced VM that had named itself wrote again through another gateway](replaced-name-writes-through-another-gateway.md)
 - [A restart just after a failed read hid the lost block](restart-hides-a-lost-block.md)
 - [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
@@ -178,13 +183,11 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Status said "three copies" while lost blocks that a scrub had found were still lost](lost-blocks-beyond-the-list-are-forgotten.md)
 - [A lost last block could never be overwritten if the disk ended within it](lost-last-block-cannot-be-overwritten.md)
 - [Queries that were lost for long slow down every move afterwards](lost-queries-count-as-slow.md)
-- [`maintenance begin` approved a stop beside a partial partition that no write had shown](maintenance-approves-beside-a-cut.md)
 - [`maintenance begin` and `replace-drive` ignored the missed writes of a guest that runs on a node](maintenance-ignores-a-node-s-own-gateway.md)
 - [`maintenance begin` approves a reboot that stalls guests](maintenance-ignores-a-replica-that-is-behind.md)
 - [`maintenance begin` is refused on a busy but healthy cluster](maintenance-is-refused-on-a-busy-cluster.md)
 - [`maintenance begin` approved a wave although a node that it depends on had fallen silent](maintenance-overlooks-silent-nodes.md)
 - [A guest got EIO for blocks that had two good copies](merged-reads-fail-together.md)
-- [A migration outlived its VM, and later let a second VM take the disk](migration-outlives-its-guest.md)
 - [A node whose block device was missing stored in memory](missing-device-becomes-a-file-in-memory.md)
 - [A mistyped serial shut nobody out, and a token without a name admitted a second admin of one name](mistyped-serial-reports-success.md)
 - [A mistyped serial left a node's old key working](mistyped-serial-spares-a-node-s-old-key.md)
@@ -209,7 +212,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [One bad sector in the write-ahead log cost a restarting node all its slots](one-bad-sector-costs-every-slot.md)
 - [One empty drive and plain restarts ended in `DATA_LOST`, although all the data existed](one-empty-drive-and-restarts-need-an-operator.md)
 - [One failed read of a drive that was put back deleted the last good copy](one-failed-read-costs-the-last-good-copy.md)
-- [One broken link between two nodes made reads of new snapshots wait for ever](one-link-stalls-new-snapshots.md)
 - [One crash with an old drive gave a stale read, or lost an acknowledged write for good](one-old-drive-gives-a-stale-read.md)
 - [After one long pause of a replica, moves stay slow for four times as long](one-pause-slows-recovery-for-long.md)
 - [One token admitted two hosts as the same node](one-token-admits-twin-nodes.md)
@@ -241,7 +243,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [While epochs follow each other, a gateway's repeats fill its slow link](repeats-fill-a-slow-link.md)
 - [`replace-drive` does not check the other copies](replace-drive-checks-nothing.md)
 - [`credential replace` could print a revocation that covered the new key too](replaced-credential-is-revoked-with-the-old.md)
-- [A replaced VM wrote again once its host had joined under another name](replaced-guest-writes-at-a-renamed-host.md)
 - [A replaced VM wrote again over TCP or through a proxy, and a proxy's close released its disk](replaced-guest-writes-over-tcp-or-a-proxy.md)
 - [A replaced process still voted, so two hosts of one name split the cluster](replaced-host-still-votes.md)
 - [A TCP client that reconnected before the gateway saw the break stayed awaited](replaced-tcp-connection-stayed-awaited.md)

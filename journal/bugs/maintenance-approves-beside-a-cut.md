@@ -44,7 +44,7 @@ and `no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other`.
 
 ## Attack
 
-A tester who attacked the fix, on real processes, found two scenes in which a wave is still approved. The code before the fix does the same. No data was harmed.
+With two zones apart, a tester on real processes was refused on three, five and nine nodes. But the tester found two scenes in which a wave is still approved. The code before the fix does the same. No data was harmed.
 
 - Six nodes, and one broken link between two voters that stay. Status showed no exception. Once the wave had stopped, an end of the link reached three voters of six, and had no lease.
   Too few voters missed it to report it gone. The guest wrote nothing until the link was mended. With eight voters, two of them in the wave, one link was not enough.

@@ -38,7 +38,5 @@ In one run on real processes, a drive that was put back restored 20 blocks of a 
 
 ## Attack
 
-Not attacked yet.
-
 On real processes a drive saved 20 lost blocks of a snapshot while both other replicas were down. The wait ended and all 20 came back, also if those two had lost power, if the waiting node lost power, or if the snapshot was removed meanwhile.
 Nothing was found. No hostile gateway was staged, so the dropping of a block that differs was only read.

@@ -29,4 +29,5 @@ Two stories and the simulated operator [now force their removal](../changed-test
 
 ## Attack
 
-Not yet attacked.
+A tester repeated the first four cases, and removed the node without `--force` beside a snapshot, a coalesce, a flattening, a loss of power, a restart of all other nodes, joins, a second removal, a replica that had missed the write, and a forced removal that was cancelled.
+Each time the removal was refused or the slot waited, and the block read right once the node was started.

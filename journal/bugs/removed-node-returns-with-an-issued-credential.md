@@ -25,4 +25,5 @@ A token that was made before the removal, or before it was repeated, does not br
 
 ## Attack
 
-Not yet attacked.
+On real processes a removed node with an empty folder stayed out with a credential that was issued just before the removal, with one issued between a cancelled removal and a second, and with one from an earlier token.
+It came back with a new token, or after `node undrain`. Wrong clocks were not tried.

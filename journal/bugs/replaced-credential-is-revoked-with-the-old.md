@@ -19,3 +19,8 @@ The operator needs a new token then. A credential that was issued by a fast cloc
 ## Test
 
 `a_credential_is_not_replaced_by_one_that_its_revocation_would_cover`
+
+## Attack
+
+For a node and a gateway, a tester tried the same token again, an older one, and one from before a `credential issue`; all were refused. After a proper replacement, the printed revocation shut out the old key and left the new one working.
+If the old credential was issued and never used, the printed command is refused, and says that it needs `--force`.

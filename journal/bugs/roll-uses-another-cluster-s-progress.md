@@ -20,3 +20,8 @@ The second roll needs `--progress` while the first is unfinished. The file has a
 ## Test
 
 `a_roll_neither_uses_nor_removes_the_progress_of_another_cluster`
+
+## Attack
+
+A tester started the rolls of two clusters at the same moment from one folder, and let one or both fail; no roll that succeeded had skipped a node.
+But both pass the check while there is no file yet, and one then overwrites or removes the other's progress. That roll cannot be resumed, and is refused until the operator ends its reservation.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 `a_request_for_one_node_is_not_answered_by_another_that_has_its_address`
+
+## Attack
+
+A tester restarted one member at the address of another, which was stopped. `scrub`, `epochs` and `web` for the stopped one failed and said who answers, and `scrub` and `epochs` for the one that had moved worked. A roll's question about a boot was not tried.

@@ -589,6 +589,24 @@ fn a_snapshot_that_needs_a_repair_is_reconciled_although_two_of_its_replicas_can
     expect_failure("it waits for the link", || assert!(ends, "it waits for the link"));
 }
 
+#[test]
+fn an_unclean_disk_gets_its_snapshot_although_two_of_its_replicas_cannot_reach_each_other() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [first, _, last] = cluster.replicas(block);
+    let link = cluster.intercept(Traffic::Io, &[first, last], &[first, last]);
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.command(Command::TakeOver { disk: block.disk });
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+
+    let is_taken = |cluster: &Cluster| cluster.state().snapshot_named("web-1@daily").is_some();
+    let is_in_time = cluster.comes_within(minutes(1), is_taken);
+    cluster.lose(link);
+    cluster.wait_until(is_taken);
+    expect_failure("it waits for the link", || assert!(is_in_time, "it waits for the link"));
+}
+
 /// The replicas have different data under one stamp, and the first, which is to reconcile them, cannot reach the last.
 fn forgery_behind_a_broken_link() -> (Cluster, Block, Interception) {
     let (mut cluster, guest, block) = monday(seven_nodes());

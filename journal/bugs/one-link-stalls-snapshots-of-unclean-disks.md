@@ -1,0 +1,22 @@
+# One broken link keeps a snapshot pending, if the disk's gateway has died (open)
+
+## How it showed
+
+Found by a tester who attacked [a sibling's fix](one-link-stalls-new-snapshots.md), on real processes. Two nodes could not reach each other, and both stayed `Up`. A gateway died with its guests.
+`disk snapshot` then did not return for 4 of 12 disks. Status and `paddock wait` showed nothing. The snapshots were taken as soon as the link was mended, or a guest opened the disk.
+
+## Cause
+
+The disk is unclean, and its check must hear every replica that is present. With no guest, the check falls to the first replica of the disk's first slot, which keeps it even if it cannot reach another.
+
+## Fix
+
+None was tried. A stand-in would not do here: the check writes, under the disk's one attachment. Moving that attachment to the next replica needs a rule in the log for when it has made no progress.
+
+## Cost
+
+None.
+
+## Test
+
+`an_unclean_disk_gets_its_snapshot_although_two_of_its_replicas_cannot_reach_each_other` is expected to fail.
