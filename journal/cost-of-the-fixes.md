@@ -65,6 +65,7 @@ A backfill [reads its own stamps once more](bugs/snapshot-ends-the-wait-for-a-la
 A drive that is put back beside an untrusted replica [keeps a whole slot, with any orphan write](bugs/put-back-drive-beside-a-stale-replica.md#cost), for one damaged copy.
 A replaced drive that is put back [saves only the blocks that are listed as damaged](bugs/drive-that-is-put-back-spreads-an-orphan.md), and the lists carry stamps. If others must be verified against it, `accept-loss` cuts their guests off.
 The state [dates each disk's last check](bugs/put-back-drive-is-emptied-for-nothing.md#cost), and a node that gets such a drive looks at every disk once.
+It also [notes when a wiped node's former drive stopped serving](bugs/check-that-saw-the-drive-empties-it.md#cost).
 Its node [serves nothing](bugs/one-failed-read-costs-the-last-good-copy.md#cost) while the drive fails to read one of those blocks.
 That includes [the blocks that a node listed before it went `Out`](bugs/put-back-drive-while-the-others-are-out.md#cost).
 Nor does it serve until another replica [has checked those of a snapshot](bugs/put-back-drive-changes-a-snapshot.md#cost), which may take a grace period if that one is away.

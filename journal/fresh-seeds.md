@@ -397,3 +397,13 @@ The failures at the first three commits are above. Nearly all at 91714674 came f
 
 `one_old_drive_and_any_number_of_lost_ones_undo_nothing` ran with the seeds from 7,000,000 on. None gave a second history. Two failed, 7084172 and 7086110, because four voters waited for `force-quorum` after one bad drive, which the test allows only for three.
 Each had four nodes, and one of those had changed hosts. In the first the fourth voter was still being added. [The guide](../docs/operating.md#how-many-nodes) lists that wait for four nodes. We looked only at how these runs ended, and the check is unchanged.
+
+## Three waits for a silent node, at dcecb09d
+
+Each failed with "I/O waited for … to be reported gone", as it does at b65583a3. None is a new bug. No check was changed, so they still fail at those commits.
+
+| Seed | Cause | Outcome |
+| --- | --- | --- |
+| 91000132 | Only n3 stored a write of g1, which was then killed. n3 was away, was excluded, and returned as n2 hung. It showed its orphan, and n4 showed the block as unwritten. The disk had had a snapshot, so the orphan might have hidden a sealed block that n4 had missed. | [The known bug](bugs/read-beneath-an-orphan-needs-both-others.md). It needs no data beneath the orphan, and its description now says so. |
+| 480011043 | Only n3 got a write of n4, which lost power 6 ms later. n3 was away, was excluded, and returned just after n1 had hung. It showed its orphan, and n2 a version from a snapshot. The message also names a request of the snapshot load that waits for the verifier n1, but the check looks at the read. | The same bug. |
+| 480023726 (`late-rollbacks`) | A write of 256 blocks went in slices of 16, one at a time, beside the paused n1. n2 and n3 answered each in 17 to 170 ms, while their tiny stores also served a coalesce of that disk. From the fifth on, none was even sent to n1. The check gave up after half a lease, 1 s, with the 15th slice under way. | Slow, and not stuck: nothing waited for n1. The check allows 31 ms for a slice, and nothing for a background job on the same drives. |

@@ -10,6 +10,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [If both drives that acknowledged a write lose it, the older data is read (open)](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
 - [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
+- [A drive that is put back while both other replicas are `Out` saves only 64 last good copies (open)](full-lists-of-out-nodes-keep-no-slot.md)
 - [The loans of many coalesces can take all of a store's reserve (open)](loans-of-many-coalesces-have-no-bound.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
 - [One broken link keeps a snapshot pending, if the disk's gateway has died (open)](one-link-stalls-snapshots-of-unclean-disks.md)
@@ -30,6 +31,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 ## Fixed in part
 
 - [`accept-loss` said that nothing was known to be lost, although blocks would stay unreadable](accept-loss-hides-blocks-without-data.md)
+- [A drive that was put back was emptied for a comparison that it had taken part in](check-that-saw-the-drive-empties-it.md)
 - [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
 - [A drive that was put back spread an orphan write](drive-that-is-put-back-spreads-an-orphan.md)
 - [A destination's request for the disk outlived the guest whose write made it](ended-guest-s-switch-over-is-not-withdrawn.md)

@@ -27,4 +27,4 @@ The list of a node that is `Out` cannot change. So a drive that fails to read a 
 ## Attack
 
 On real processes, with both other replicas `Out`, the drive saved 20 or 60 lost blocks and brought no orphan write back. A node that returned with a list that was out of date, also after its disk had been removed, did not keep `wait` from succeeding.
-But at dcecb09d it saved only 64 of 100, where it keeps all if those nodes are `Away`: the full list of a node that is `Out` did not count as full. The tester reported that.
+But at dcecb09d it saved only 64 of 100, where it keeps all if those nodes are `Away`: the full list of a node that is `Out` did not count as full. That is [still open](full-lists-of-out-nodes-keep-no-slot.md).

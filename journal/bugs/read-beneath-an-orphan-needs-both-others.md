@@ -3,10 +3,11 @@
 ## How it showed
 
 Seed 300034885 at 81323db2. A node was killed with an unanswered write on its own replica, and was excluded. It returned just after another replica of that slot had hung. A read of the block then waited for the hung one, although two answered.
+[Later seeds](../fresh-seeds.md#three-waits-for-a-silent-node-at-dcecb09d) failed in the same way. In one, the other replica had no version of the block at all.
 
 ## Cause
 
-A replica shows only its newest version of a block. The excluded one's is an orphan, and the other's is from a snapshot. An exclusion compares only top layers, so that other replica may have missed a later write in a snapshot, which the orphan hides.
+A replica shows only its newest version of a block. The excluded one's is an orphan, and the other's is from a snapshot, or it has none. An exclusion compares only top layers, so that other replica may have missed a later write in a snapshot, which the orphan hides.
 The read therefore [needs both replicas that are not excluded](../exclusions.md). So does the check that would end the exclusion. The answer is right once the third replica is back.
 
 ## What was tried

@@ -271,6 +271,52 @@ fn a_replaced_drive_that_has_missed_no_check_keeps_the_last_good_copy_of_a_block
 }
 
 #[test]
+fn a_replaced_drive_that_took_part_in_the_last_comparison_keeps_the_last_good_copy() {
+    for compare in [reconcile, |cluster: &mut Cluster, block| _ = check_disk(cluster, block)] {
+        assert_eq!(read_from_a_drive_that_left_after(compare, Ending::Goodbye), Ok("monday"));
+    }
+}
+
+#[test]
+fn a_replaced_drive_that_lost_power_after_the_last_comparison_keeps_the_last_good_copy() {
+    let answer = read_from_a_drive_that_left_after(reconcile, Ending::PowerLoss);
+    expect_failure("Damaged", || assert_eq!(answer, Ok("monday")));
+}
+
+/// The drive is replaced, the other copies rot unnoticed, and it is put back.
+fn read_from_a_drive_that_left_after(
+    compare: fn(&mut Cluster, Block),
+    ending: Ending,
+) -> Result<&'static str, IoError> {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [sound, rotten @ ..] = cluster.replicas(block);
+    compare(&mut cluster, block);
+    cluster.settle();
+    cluster.stop(sound, ending);
+    let old_drive = cluster.back_up(sound);
+    cluster.wipe(sound);
+    cluster.start(sound);
+    cluster.settle();
+    for node in rotten {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(node, block);
+        cluster.start(node);
+    }
+    cluster.settle();
+    assert!(lost_blocks(&cluster).is_empty());
+
+    put_back(&mut cluster, sound, old_drive);
+
+    let guest = cluster.take_over(cluster.gateway(1), block);
+    try_read(&mut cluster, guest, block)
+}
+
+fn reconcile(cluster: &mut Cluster, block: Block) {
+    take_snapshot(cluster, block);
+    cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
+}
+
+#[test]
 fn a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host() {
     let (mut cluster, hostile, first) = monday(seven_nodes());
     let block = first.plus(1);
@@ -296,6 +342,41 @@ fn a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_that_was_reconc
     let (mut cluster, block, layer, old_drive) =
         reconcile_without_a_drive(give_the_first_replica_other_data());
     let replicas @ [replaced, ..] = cluster.replicas(block);
+
+    put_back(&mut cluster, replaced, old_drive);
+    cluster.run_for(minutes(1));
+
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block).1), ["tuesday"; 3]);
+}
+
+#[test]
+fn a_drive_that_was_closed_before_a_reconciliation_brings_no_other_data_into_the_snapshot() {
+    let (mut cluster, block) = give_the_first_replica_other_data();
+    let replicas @ [replaced, ..] = cluster.replicas(block);
+    let layer = cluster.disk(block).top;
+    cluster.stop(replaced, Ending::Goodbye);
+    let old_drive = cluster.back_up(replaced);
+    cluster.wipe(replaced);
+    cluster.start(replaced);
+    cluster.settle();
+    reconcile(&mut cluster, block);
+
+    put_back(&mut cluster, replaced, old_drive);
+    cluster.run_for(minutes(1));
+
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block).1), ["tuesday"; 3]);
+}
+
+#[test]
+fn an_earlier_drive_does_not_pass_for_the_one_that_took_part_in_a_reconciliation() {
+    let (mut cluster, block, layer, old_drive) =
+        reconcile_without_a_drive(give_the_first_replica_other_data());
+    let replicas @ [replaced, ..] = cluster.replicas(block);
+    cluster.settle();
+    cluster.stop(replaced, Ending::Goodbye);
+    cluster.wipe(replaced);
+    cluster.start(replaced);
+    cluster.settle();
 
     put_back(&mut cluster, replaced, old_drive);
     cluster.run_for(minutes(1));
@@ -738,6 +819,34 @@ fn a_replaced_drive_that_is_put_back_while_the_other_replicas_are_out_keeps_the_
 }
 
 #[test]
+fn a_replaced_drive_keeps_more_last_good_copies_than_the_lists_of_replicas_that_are_out_hold() {
+    let (mut cluster, guest, block) = put_back_beside_full_lists_of_nodes_that_are_out();
+    let lost = (1..=NEIGHBOURS).filter(|&it| try_read(&mut cluster, guest, block.plus(it)).is_err()).count();
+    expect_failure("1 lost", || assert!(lost == 0, "{lost} lost"));
+}
+
+/// To keep the whole slot would cure the story above, and fail this one.
+#[test]
+fn a_replaced_drive_brings_no_orphan_write_back_while_the_replicas_with_full_lists_are_out() {
+    let (mut cluster, guest, block) = put_back_beside_full_lists_of_nodes_that_are_out();
+    assert_eq!(cluster.read_from(&cluster.replicas(block)[..2], guest, block), "monday");
+}
+
+fn put_back_beside_full_lists_of_nodes_that_are_out() -> (Cluster, Guest, Block) {
+    let (mut cluster, guest, block, sound, old_drive) =
+        replace_a_drive_with_an_orphan_write_in(seven_nodes().grace(minutes(1)));
+    let [_, damaged @ ..] = cluster.replicas(block);
+    lose_blocks(&mut cluster, &Vec::from_iter((1..=NEIGHBOURS).map(|offset| block.plus(offset))));
+    stop_until_out(&mut cluster, &damaged);
+
+    cluster.restore(sound, old_drive);
+    cluster.start(sound);
+    damaged.into_iter().for_each(|node| cluster.start(node));
+    cluster.settle();
+    (cluster, guest, block)
+}
+
+#[test]
 fn a_replaced_drive_stops_waiting_for_a_block_once_the_nodes_that_listed_it_are_removed() {
     let (mut cluster, _, block, old_drive) = lose_a_block_that_a_replaced_drive_has();
     let [failing, damaged @ ..] = cluster.replicas(block);
@@ -850,7 +959,11 @@ const NEIGHBOURS: u64 = BlockId::MAX_LISTED as u64 + 1;
 /// The first replica's old drive has an orphan write, which a guest has since read the block without. It also has the
 /// blocks that follow.
 fn replace_a_drive_with_an_orphan_write() -> (Cluster, Guest, Block, HostId, Backup) {
-    let (mut cluster, dead, block) = monday(Sim::new());
+    replace_a_drive_with_an_orphan_write_in(Sim::new())
+}
+
+fn replace_a_drive_with_an_orphan_write_in(sim: Sim) -> (Cluster, Guest, Block, HostId, Backup) {
+    let (mut cluster, dead, block) = monday(sim);
     for offset in 1..=NEIGHBOURS {
         cluster.write(dead, block.plus(offset), "neighbour");
     }
