@@ -11,17 +11,17 @@ Both used `roll.json` in that folder, and the file did not say whose it was.
 
 ## Fix
 
-The file names its cluster. A roll of another cluster is refused, also with `--restart`, and leaves the file alone.
+Each configuration has its own file, such as `admin.roll.json`, and the file names its cluster. A roll of another cluster is refused, also with `--restart`, and leaves the file alone.
 
 ## Cost
 
-The second roll needs `--progress` while the first is unfinished. The file has a new field. One without it is taken to be this cluster's.
+The file has a new name, so a roll that an earlier program began needs `--progress roll.json`. It also has a new field. One without it is taken to be this cluster's.
 
 ## Test
 
-`a_roll_neither_uses_nor_removes_the_progress_of_another_cluster`
+`a_roll_neither_uses_nor_removes_the_progress_of_another_cluster` and `the_rolls_of_two_clusters_whose_configurations_share_a_folder_keep_their_progress_apart`
 
 ## Attack
 
 A tester started the rolls of two clusters at the same moment from one folder, and let one or both fail; no roll that succeeded had skipped a node.
-But both pass the check while there is no file yet, and one then overwrites or removes the other's progress. That roll cannot be resumed, and is refused until the operator ends its reservation.
+But at first they still shared one file. Both passed the check while there was none yet, and one then overwrote or removed the other's progress. That is why each has its own.

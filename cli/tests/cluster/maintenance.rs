@@ -32,7 +32,7 @@ fn asked(rig: &Rig) -> Vec<String> {
 /// Waits until the roll of the admin with this configuration has noted that the node's command has ended well.
 pub(crate) fn await_command(admin_config: &Path, node: &str) {
     until("the roll has noted the end of its command", || {
-        let file = fs::read(admin_config.with_file_name("roll.json")).unwrap_or_default();
+        let file = fs::read(admin_config.with_extension("roll.json")).unwrap_or_default();
         serde_json::from_slice::<serde_json::Value>(&file)
             .is_ok_and(|it| it["wave"][node]["succeeded"] == true)
     });
@@ -404,7 +404,7 @@ fn a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_h
 fn a_roll_that_has_noted_no_reservation_does_not_take_somebody_else_s_for_its_own() {
     let rig = after_a_failed_roll();
     // So the file is left by a roll that is killed before it has noted its reservation.
-    let file = rig.admin_config().with_file_name("roll.json");
+    let file = rig.admin_config().with_extension("roll.json");
     let mut progress: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
     progress["reservations"] = json!({});
     fs::write(file, progress.to_string()).unwrap();
@@ -432,7 +432,7 @@ fn a_resumed_roll_does_not_claim_the_nodes_of_its_interrupted_wave_that_were_bac
 #[test]
 fn a_roll_neither_uses_nor_removes_the_progress_of_another_cluster() {
     let (rig, other) = (Rig::with(&Options { nodes: 3, ..rig::options() }), after_a_failed_roll());
-    let file = other.admin_config().with_file_name("roll.json");
+    let file = other.admin_config().with_extension("roll.json");
     let progress = fs::read(&file).unwrap();
 
     for options in ["", "--restart"] {
@@ -442,4 +442,18 @@ fn a_roll_neither_uses_nor_removes_the_progress_of_another_cluster() {
     }
     assert_eq!(asked(&rig), [""; 0]);
     assert_eq!(fs::read(&file).unwrap(), progress);
+}
+
+#[test]
+fn the_rolls_of_two_clusters_whose_configurations_share_a_folder_keep_their_progress_apart() {
+    let (rig, other) = (Rig::with(&Options { nodes: 3, ..rig::options() }), after_a_failed_roll());
+    let beside = other.admin_config().with_file_name("second.toml");
+    AdminConfig::load(&rig.admin_config()).unwrap().save(&beside).unwrap();
+    fs::write(rig.dir().join("broken"), "").unwrap();
+
+    succeed(roll(&rig, "", &restart_unless_broken(&rig)).env("PADDOCK_CONFIG", beside));
+    succeed(&mut roll(&other, "", &restart_unless_broken(&other)));
+
+    assert_eq!(asked(&rig), rig.nodes());
+    assert!(!asked(&other).contains(&"n1".to_owned()), "the first roll has lost its progress");
 }
