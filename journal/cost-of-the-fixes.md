@@ -52,6 +52,7 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 ## Resyncs
 
 A query that is lost is [repeated one round trip later](bugs/overtaken-page-is-asked-for-again.md).
+A rebuild that does not fit [still fetches the blocks of which it has older data](bugs/stamps-replace-an-acknowledged-write.md), and reads that wait for it wait for those too.
 
 ## Snapshots
 

@@ -85,6 +85,28 @@ pub(crate) fn missing(ours: &Blocks, theirs: &Blocks, page_blocks: u16) -> Missi
     Missing { to_fetch, without_data }
 }
 
+/// For a rebuild that stores stamps alone: the blocks to fetch all the same, and the source's other versions.
+///
+/// A stamp must not replace good data, which may be a copy of an acknowledged write while the newer one is an orphan.
+/// The newer data takes the place of the older, so it needs no space.
+pub(crate) fn split_overwrites(
+    ours: &Blocks,
+    theirs: &Blocks,
+    page_blocks: u16,
+) -> (Vec<BlockRange>, Blocks) {
+    let (mut overwrites, mut others) = (Vec::new(), BlocksBuilder::new(theirs.start));
+    for (block, (ours, theirs)) in iter::zip(theirs.start.., iter::zip(ours.versions(), theirs.versions())) {
+        if ours.has_data() && theirs.has_data() && theirs > ours {
+            overwrites.push(block);
+            others.push(Version::UNWRITTEN, None);
+        } else {
+            others.push(theirs, None);
+        }
+    }
+    let to_fetch = BlockRange::covering(overwrites.into_iter(), page_blocks).collect();
+    (to_fetch, Blocks { has_unreadable: theirs.has_unreadable, ..others.finish() })
+}
+
 /// Whether a block is damaged in both copies.
 pub(crate) fn share_damage(ours: &Blocks, theirs: &Blocks) -> bool {
     iter::zip(ours.versions(), theirs.versions())

@@ -210,15 +210,16 @@ impl Session {
                     theirs = compare::good_copies_of_damage(&ours, &theirs);
                 }
                 if self.is_stamps_only {
-                    return self.store(cx, object, theirs);
+                    let (to_fetch, stamps) = compare::split_overwrites(&ours, &theirs, cx.tuning.page_blocks);
+                    self.fetch(object, to_fetch);
+                    return self.store(cx, object, stamps);
                 }
                 if self.reason == Reason::Backfill && compare::share_damage(&ours, &theirs) {
                     self.saw_damage = true;
                     self.saw_unreadable |= theirs.has_unreadable;
                 }
                 let missing = compare::missing(&ours, &theirs, cx.tuning.page_blocks);
-                let fetches = missing.to_fetch.into_iter().rev();
-                self.queries.extend(fetches.map(|range| Query::Blocks { object, range, with_data: true }));
+                self.fetch(object, missing.to_fetch);
                 if let Some(without_data) = missing.without_data {
                     self.store(cx, object, without_data)?;
                 }
@@ -236,6 +237,11 @@ impl Session {
         }
         self.find_local_damage(cx);
         Ok(())
+    }
+
+    fn fetch(&mut self, object: ObjectId, ranges: Vec<BlockRange>) {
+        let fetches = ranges.into_iter().rev();
+        self.queries.extend(fetches.map(|range| Query::Blocks { object, range, with_data: true }));
     }
 
     /// A gateway can write a damaged stamp to an incoming replica, as a reconciliation does. Equal digests then hide the
@@ -360,11 +366,10 @@ impl Session {
                 span.version = Version::UNWRITTEN;
             }
         }
-        if self.is_stamps_only {
+        if self.is_stamps_only && blocks.data.is_empty() {
             for span in blocks.spans.iter_mut().filter(|span| span.version.has_data()) {
                 span.version.content = Content::Damaged;
             }
-            blocks.data.clear();
         }
         self.write(cx, object, blocks)
     }

@@ -545,6 +545,57 @@ fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_over
     assert_eq!(cluster.read(guest, erased), "wednesday");
 }
 
+/// Two small replicas are rebuilt after an accepted loss, and meanwhile acknowledge the write, if any. A later write
+/// reaches only the third, whose drive is replaced once the rebuilds have ended with stamps alone.
+fn read_after_rebuilds_that_do_not_fit(acknowledged: Option<&'static str>) -> Result<&'static str, IoError> {
+    let (mut cluster, guest, first) = monday(seven_nodes());
+    for number in 1..=100 {
+        cluster.write(guest, first.plus(number), "monday");
+    }
+    cluster.settle();
+    let ([large, small @ ..], slot, block) =
+        (cluster.replicas(first), cluster.slot_id(first), first.plus(101));
+    for node in small {
+        cluster.wipe(node);
+    }
+    for node in small {
+        cluster.set_capacity(node, SMALL_BYTES);
+    }
+    let rebuilds = cluster.intercept(Traffic::Resyncs, &small, &cluster.nodes());
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.accept_loss();
+    cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
+    let guest = cluster.open(cluster.gateway(2), block);
+    if let Some(word) = acknowledged {
+        cluster.write(guest, block, word);
+    }
+    cluster.run_for(MOMENT);
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &small);
+    cluster.begin_write(guest, block, "tuesday");
+    cluster.wait_for_copy(large, block, "tuesday");
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.release(rebuilds);
+    cluster.wait_until(|cluster| small.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
+    assert_eq!(small.map(|node| cluster.copy_on(node, first.plus(99))), [None; 2]);
+
+    wipe_and_rebuild(&mut cluster, large, block);
+    let guest = cluster.take_over(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.finish(read)
+}
+
+#[test]
+fn a_write_outlasts_rebuilds_that_do_not_fit_and_the_loss_of_one_drive() {
+    let read = read_after_rebuilds_that_do_not_fit(Some("wednesday"));
+    assert!(matches!(read, Ok("wednesday" | "tuesday")), "{read:?}");
+}
+
+#[test]
+fn an_unwritten_block_stays_readable_after_rebuilds_that_do_not_fit_and_the_loss_of_one_drive() {
+    let read = read_after_rebuilds_that_do_not_fit(None);
+    expect_failure("Err(Damaged)", || assert!(matches!(read, Ok("" | "tuesday")), "{read:?}"));
+}
+
 #[test]
 fn accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left() {
     let (mut cluster, erased, replicas @ [last, ..]) = with_the_data_on_one_replica();

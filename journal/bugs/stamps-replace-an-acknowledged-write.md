@@ -1,0 +1,35 @@
+# A rebuild that did not fit replaced an acknowledged write by a stamp without data
+
+## How it showed
+
+After an accepted loss, n2 and n3 were being rebuilt on full drives, and both acknowledged a write. A later write to the block failed with `ENOSPC`, and reached only n5.
+When the rebuilds had ended, only n5 had any data of the block. Had its drive died, the block would have read as `EIO`.
+Found by [a fresh seed](../fresh-seeds.md), 480036608, at dcecb09d and b65583a3.
+
+## Cause
+
+A rebuild that does not fit [stores the stamps alone](reads-hang-beside-a-wiped-node-in-a-full-cluster.md), as those of damaged blocks. It did so for every newer stamp, also where the store had good data
+under an older one. The store keeps the higher version, so it dropped that data.
+
+## Fix
+
+Such a rebuild fetches and stores the newer data of each block that has good data here. An overwrite takes no space.
+
+## Cost
+
+The rebuild fetches those blocks, and reads that wait for it wait that much longer. It no longer frees the space of their older data. No format or protocol changes.
+
+## Test
+
+`a_write_outlasts_rebuilds_that_do_not_fit_and_the_loss_of_one_drive`, and the mutant `stamps_replace_good_data`. With the fix the seed takes the same course up to the rebuilds, and passes.
+
+## What remains
+
+A block that has no data in the later write's layer still gets the stamp alone, because the data would need space. If the only drive with that data then dies, the block reads as `EIO` until it is overwritten.
+`an_unwritten_block_stays_readable_after_rebuilds_that_do_not_fit_and_the_loss_of_one_drive` is expected to fail. No cure was tried: without the stamp, a read could miss a write that was acknowledged.
+
+By reading, the same holds for a block that is discarded, or that only a snapshot holds. We tried to stage both after the accepted loss, but neither a discard nor a snapshot ended while both replicas were being rebuilt.
+
+## Attack
+
+Not yet attacked.
