@@ -22,7 +22,18 @@ A new VM can have the old one's identity: the same address or proxy, or a name t
 The gateways and the log then see just what they see when a migration fails, its guest reconnects, and the operator [tries again](../../docs/snapshots.md#live-migration): a client comes and goes at the destination, the awaited identity writes at the source, and a client opens at the destination.
 The last must be refused in one case and admitted in the other. Two stories run those same steps, one for each demand.
 
-Ending the migration when the destination's last client closes was not tried. It would let a mere look at the destination end a migration, and would not help one whose destination was never opened.
+## Attempts that failed
+
+Three rules were built, and run against the stories of migrations and six more that were written for this. None was kept.
+
+| The migration ends when | It cured | It broke |
+| --- | --- | --- |
+| the destination's last client closes while the source has no connected writer | Only the case in which the source's connection breaks first. The story that is expected to fail still failed, since its destination closes first. | A guest that had moved and not written could not restart at its destination: the disk was held for the killed source, or still attached to it. A look at the destination, while an idle guest had yet to reconnect to its restarted gateway, ended the migration. |
+| a writer that is no process comes back to the source after the log has shown it absent, and the destination has had the disk open and closed it | The same case alone. The log shows no absence if the new guest comes at once, or before the old connection is seen to break. | Nothing in those stories. But by its rule, a look at the destination and then a longer absence of the source's guest end the migration. |
+| the same, but at any new connection to the source, whether or not the log has shown an absence | Every case that was run, and the story that is expected to fail. | A look at the destination, and then a restart of the source's gateway, ended a named guest's migration. So did a reconnection before a second try. |
+
+A look is one more client that comes and goes at the destination. So any rule that refuses the second VM in that story also refuses a migration after a look and a reconnection, although the source's gateway [may restart meanwhile](../../docs/snapshots.md#live-migration).
+None of the three helps a migration whose destination was never opened.
 
 ## Test
 
