@@ -11,7 +11,7 @@ Both used `roll.json` in that folder, and the file did not say whose it was.
 
 ## Fix
 
-Each configuration has its own file, such as `admin.roll.json`, and the file names its cluster. A roll of another cluster is refused, also with `--restart`, and leaves the file alone.
+Each cluster has its own file, `roll-CLUSTER-ID.json`, which also names the cluster inside. A roll that is given another cluster's is refused, also with `--restart`, and leaves the file alone.
 
 ## Cost
 
@@ -19,9 +19,10 @@ The file has a new name, so a roll that an earlier program began needs `--progre
 
 ## Test
 
-`a_roll_neither_uses_nor_removes_the_progress_of_another_cluster` and `the_rolls_of_two_clusters_whose_configurations_share_a_folder_keep_their_progress_apart`
+`a_roll_neither_uses_nor_removes_the_progress_of_another_cluster` and `the_rolls_of_two_clusters_whose_configurations_share_a_folder_keep_their_progress_apart`, and `a_roll_is_resumed_under_another_name_of_its_configuration`
 
 ## Attack
 
 A tester started the rolls of two clusters at the same moment from one folder, and let one or both fail; no roll that succeeded had skipped a node.
 But at first they still shared one file. Both passed the check while there was none yet, and one then overwrote or removed the other's progress. That is why each has its own.
+The file was next named after the configuration. Another tester showed that a link to the configuration then got a second file, whose leftovers made a later roll skip nodes. That is why it is named after the cluster.

@@ -1,11 +1,12 @@
 //! Maintenance approves only what is safe, and a roll can be resumed whatever became of its wave.
 
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use paddock_admin_client::AdminConfig;
+use paddock_admin_client::{AdminConfig, Client};
 use paddock_admin_types::{NodeState, VoterState};
 use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
@@ -29,10 +30,14 @@ fn asked(rig: &Rig) -> Vec<String> {
     asked
 }
 
+fn progress_file(admin_config: &Path) -> PathBuf {
+    admin_config.with_file_name(format!("roll-{}.json", Client::open(admin_config).unwrap().cluster()))
+}
+
 /// Waits until the roll of the admin with this configuration has noted that the node's command has ended well.
 pub(crate) fn await_command(admin_config: &Path, node: &str) {
     until("the roll has noted the end of its command", || {
-        let file = fs::read(admin_config.with_extension("roll.json")).unwrap_or_default();
+        let file = fs::read(progress_file(admin_config)).unwrap_or_default();
         serde_json::from_slice::<serde_json::Value>(&file)
             .is_ok_and(|it| it["wave"][node]["succeeded"] == true)
     });
@@ -404,7 +409,7 @@ fn a_resumed_roll_neither_ends_nor_takes_over_a_reservation_that_somebody_else_h
 fn a_roll_that_has_noted_no_reservation_does_not_take_somebody_else_s_for_its_own() {
     let rig = after_a_failed_roll();
     // So the file is left by a roll that is killed before it has noted its reservation.
-    let file = rig.admin_config().with_extension("roll.json");
+    let file = progress_file(&rig.admin_config());
     let mut progress: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
     progress["reservations"] = json!({});
     fs::write(file, progress.to_string()).unwrap();
@@ -432,7 +437,7 @@ fn a_resumed_roll_does_not_claim_the_nodes_of_its_interrupted_wave_that_were_bac
 #[test]
 fn a_roll_neither_uses_nor_removes_the_progress_of_another_cluster() {
     let (rig, other) = (Rig::with(&Options { nodes: 3, ..rig::options() }), after_a_failed_roll());
-    let file = other.admin_config().with_extension("roll.json");
+    let file = progress_file(&other.admin_config());
     let progress = fs::read(&file).unwrap();
 
     for options in ["", "--restart"] {
@@ -456,4 +461,15 @@ fn the_rolls_of_two_clusters_whose_configurations_share_a_folder_keep_their_prog
 
     assert_eq!(asked(&rig), rig.nodes());
     assert!(!asked(&other).contains(&"n1".to_owned()), "the first roll has lost its progress");
+}
+
+#[test]
+fn a_roll_is_resumed_under_another_name_of_its_configuration() {
+    let rig = after_a_failed_roll();
+    let alias = rig.admin_config().with_file_name("alias.toml");
+    symlink(rig.admin_config(), &alias).unwrap();
+
+    succeed(roll(&rig, "", &restart_unless_broken(&rig)).env("PADDOCK_CONFIG", alias));
+
+    assert!(!asked(&rig).contains(&"n1".to_owned()), "the roll began anew");
 }

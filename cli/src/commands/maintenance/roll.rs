@@ -39,7 +39,7 @@ pub(crate) struct Roll {
     /// How long a wave may take to rejoin and catch up
     #[arg(long, default_value = "30m", value_name = "TIME", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Where to note the progress [default: admin.roll.json beside admin.toml]
+    /// Where to note the progress [default: roll-CLUSTER-ID.json beside the configuration]
     #[arg(long, value_name = "FILE")]
     progress: Option<PathBuf>,
     /// Forget an interrupted roll, and begin with the first wave
@@ -52,7 +52,8 @@ pub(crate) struct Roll {
 impl Roll {
     pub(super) fn run(&self, context: &Context, client: &Client) -> Outcome {
         let _only_roll = lock(context.config())?;
-        let path = self.progress.clone().unwrap_or_else(|| context.config().with_extension("roll.json"));
+        let usual = || context.config().with_file_name(format!("roll-{}.json", client.cluster()));
+        let path = self.progress.clone().unwrap_or_else(usual);
         let mut progress = Progress::load(path, client.cluster())?;
         if self.no_reboot {
             progress.expect_no_reboot();
