@@ -36,4 +36,4 @@ These show that the slot is still emptied, and each has a mutant: `a_drive_that_
 
 ## Attack
 
-Not attacked yet.
+On real processes, a tester put cleanly stopped drives with orphan writes back 36 times, after stops that raced a check or a snapshot, followed an absence, or came beside broken links. None of about 35,000 block reads was stale, and no write came back after a read had gone without it. A drive that had returned for the check kept its last good copies, where the earlier program lost them; one that had not, or an earlier image of it, brought no orphan back and lost those copies, as described.

@@ -26,3 +26,5 @@ A second program that *writes* there [still passes for the VM](clients-at-one-ad
 
 On real processes, the disk stayed held behind a forking proxy, behind a restarted one, and through two restarts of the gateway with a look after each. But a look still released it when the gateway could not see the proxy's open files, as the packaged one cannot for another user's. Another host then wrote the disk, and the VM went on with no error.
 That is now fixed.
+
+On real processes, with a gateway that cannot see into the proxy, the disk stayed held after a look, also through two restarts of the gateway. It was still released when that proxy itself was restarted, as with the earlier program, which is the known issue of proxies that the gateway cannot recognise.

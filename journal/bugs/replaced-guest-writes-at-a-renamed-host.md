@@ -35,3 +35,5 @@ Expected to fail: *sim* `a_replaced_guest_stays_out_at_its_renamed_host_although
 
 On real processes, the old QEMU stayed out at the renamed host after an expired hold, a plain `readmit`, a removal and re-creation, a `disk migrate` to that host, and as the reader of a replaced snapshot. New clients got in, and a VM whose disk nobody had taken went on. But it wrote again if its host's old name had first gone to a machine with another boot id, whose gateway takes the process for ended.
 That is now fixed [while the old name is barred](#what-remains).
+
+On real processes, the old QEMU stayed out at its renamed host although a machine with another boot id had the old name. After an eviction, a new VM got in once the host was readmitted or the disk attached to it, also if the old VM had ended during the bar or the gateway was down at `readmit`. No write of an old VM that still ran was answered.
