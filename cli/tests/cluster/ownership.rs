@@ -4,8 +4,8 @@ use std::io::Write;
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::fs::symlink;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::process::Stdio;
-use std::time::Duration;
+use std::process::{Command, Stdio};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fs, thread};
 
 use paddock_admin_types::{Disk, Gateway};
@@ -37,7 +37,11 @@ fn two_hosts(hold: Duration) -> Rig {
 
 impl Rig {
     fn open_at(&self, gateway: &str) -> Result<Client, String> {
-        Client::open(&Uri::unix(self.process(gateway).socket, "vm"), WAIT_TIMEOUT)
+        self.open_disk_at(gateway, "vm")
+    }
+
+    fn open_disk_at(&self, gateway: &str, disk: &str) -> Result<Client, String> {
+        Client::open(&Uri::unix(self.process(gateway).socket, disk), WAIT_TIMEOUT)
             .map_err(|error| error.to_string())
     }
 
@@ -53,6 +57,24 @@ impl Rig {
     fn start_gateway(&self, name: &str) {
         self.start(&[name]).unwrap();
         self.await_service().unwrap();
+    }
+
+    /// Starts a gateway in a mount namespace with this boot id, and with a machine id that was made at that time.
+    fn start_on(&self, name: &str, (machine, made): (&str, SystemTime), boot: &str) -> Background {
+        let probe = format!("{name}-{machine}-{boot}");
+        let (process, ids) = (self.process(name), self.dir().join(&probe));
+        fs::create_dir(&ids).unwrap();
+        fs::write(ids.join("boot"), boot).unwrap();
+        fs::write(ids.join("machine"), machine).unwrap();
+        fs::File::open(ids.join("machine")).unwrap().set_modified(made).unwrap();
+        let script = "mount --bind boot /proc/sys/kernel/random/boot_id && mount --bind machine /etc/machine-id && exec \"$@\"";
+        let log = fs::File::options().append(true).open(&process.log).unwrap();
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", script, "sh"]).args(&process.command);
+        let gateway = Background::spawn(command.current_dir(ids).stderr(log));
+        self.run(&format!("disk create {probe} 16M"));
+        until("the gateway serves", || self.open_disk_at(name, &probe).is_ok());
+        gateway
     }
 
     /// Neither a command nor another host can change the disk.
@@ -165,6 +187,60 @@ fn a_replaced_guest_stays_out_although_another_gateway_has_taken_over_its_socket
 
     assert_fails(&mut guest, "write -P 3 0 4k");
     assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [2]);
+}
+
+#[test]
+fn a_replaced_guest_stays_out_at_its_renamed_host_although_another_machine_has_the_old_name_and_is_not_barred()
+ {
+    for is_evicted in [true, false] {
+        let rig = two_hosts(LONG_HOLD);
+        rig.kill(&["g1", "g2"]).unwrap();
+        let first = rig.start_on("g1", ("a", UNIX_EPOCH), "1");
+        let socket = rig.dir().join("socket");
+        symlink(rig.process("g1").socket, &socket).unwrap();
+        let mut guest = QemuIo::open_through(&socket, "vm", SHORT_RECONNECT);
+        guest.run("write -q -P 1 0 4k");
+        guest.signal(Signal::STOP);
+        drop(first);
+        if is_evicted {
+            rig.run("gateway evict g1 --yes");
+            rig.run("gateway readmit g1");
+        }
+        let _other_machine = rig.start_on("g1", ("b", UNIX_EPOCH), "2");
+        if !is_evicted {
+            assert!(rig.open_at("g1").unwrap().write(0, &[2]).is_err(), "the guest was taken for ended");
+            until("the disk is taken", || rig.attempt("disk take-over vm --yes").status.success());
+            rig.run("gateway readmit g1");
+        }
+        rig.open_at("g1").unwrap().write(0, &[2]).unwrap();
+        until("the successor has closed", || !rig.vm().in_use);
+
+        // The guest's machine is set up again without a reboot, and even gets a new id.
+        let _renamed = rig.start_on("g2", ("c", SystemTime::now()), "1");
+        fs::remove_file(&socket).unwrap();
+        symlink(rig.process("g2").socket, &socket).unwrap();
+        guest.signal(Signal::CONT);
+
+        assert_fails(&mut guest, "write -P 3 0 4k");
+        assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [2]);
+    }
+}
+
+#[test]
+fn a_rebooted_host_releases_its_disks_even_if_it_makes_a_new_machine_id_at_each_boot() {
+    for (made, next_id) in [(UNIX_EPOCH, "a"), (SystemTime::now(), "b")] {
+        let rig = two_hosts(LONG_HOLD);
+        rig.kill(&["g1"]).unwrap();
+        let gateway = rig.start_on("g1", ("a", made), "1");
+        // It stands for whichever process has the guest's process id after the reboot.
+        let guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
+        guest.signal(Signal::STOP);
+        drop(gateway);
+
+        let _rebooted = rig.start_on("g1", (next_id, made), "2");
+
+        until("the disk is free", || rig.vm().attached_to.is_none());
+    }
 }
 
 #[test]

@@ -45,7 +45,9 @@
 //!
 //! The transitions are in `apply/ownership.rs` and `apply/migration.rs`.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 
 use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
@@ -55,8 +57,8 @@ use crate::{Attachment, CopyId, Disk, Refusal, Session, SnapshotId, State};
 /// How a gateway recognises a client that reconnects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ClientIdentity {
-    /// A process on the gateway's host. `boot` is a hash of the host's boot id.
-    Process { boot: u32, pid: u32 },
+    /// A process on the gateway's host.
+    Process { boot: MachineBoot, pid: u32 },
     /// A hash of a network address. Several clients may share it.
     Address(u32),
     /// An import, an export or an apply, which shares its disk with nobody and never reconnects.
@@ -67,6 +69,44 @@ pub enum ClientIdentity {
     /// Whoever writes through a proxy on the gateway's host and gives no name. It is listed beside the proxy's
     /// process, which it may outlive, and is treated like an address.
     Proxied,
+}
+
+/// One boot of one machine: a hash of the machine id in the upper half, and one of the boot id in the lower.
+///
+/// Only the boot id's half is compared. A machine can get a new id while it runs, and a barred process must not become
+/// a new client by that.
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct MachineBoot(pub u32);
+
+impl MachineBoot {
+    /// `machine` is `None` if the machine may have another id at its next boot.
+    pub fn new(machine: Option<NonZeroU16>, boot: u16) -> Self {
+        Self(u32::from(machine.map_or(0, NonZeroU16::get)) << 16 | u32::from(boot))
+    }
+
+    /// Whether the machine that is now in `present` must take this for one of its own earlier boots.
+    pub fn is_before(self, present: Self) -> bool {
+        self != present && [0, present.0 >> 16].contains(&(self.0 >> 16))
+    }
+}
+
+impl Ord for MachineBoot {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.0 & 0xffff).cmp(&(other.0 & 0xffff))
+    }
+}
+
+impl PartialOrd for MachineBoot {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for MachineBoot {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
 }
 
 /// Which hosts have claims on a disk.

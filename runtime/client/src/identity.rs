@@ -6,10 +6,13 @@
 
 use std::fs;
 use std::net::IpAddr;
+use std::num::NonZeroU16;
 use std::os::fd::AsFd;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use nix::sys::socket::{getsockopt, sockopt};
+use paddock_membership::MachineBoot;
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
@@ -17,9 +20,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{ClientIdentity, is_ready};
 
-/// A hash of the boot id, since process ids are reused after a reboot. `None` where the kernel's boot id cannot be read.
-static BOOT: LazyLock<Option<u32>> =
-    LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").ok().map(|id| hash(&id)));
+/// This boot, since process ids are reused after a reboot. `None` where the kernel's boot id cannot be read.
+static BOOT: LazyLock<Option<MachineBoot>> = LazyLock::new(|| {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(MachineBoot::new(lasting_machine_id(), short_hash(&boot)))
+});
 
 /// Stands for all the clients on this host whose process the gateway cannot see, such as those in another
 /// PID namespace.
@@ -29,6 +34,18 @@ const UNSEEN_PROCESSES: ClientIdentity = ClientIdentity::Address(0);
 /// clients would then share one identity for the life of the process.
 pub(crate) fn read_boot_id() {
     LazyLock::force(&BOOT);
+}
+
+/// A hash of the machine id, if that is older than this boot. A host that makes a new one at each boot would otherwise
+/// come back as another machine, and never release the disks that it had.
+fn lasting_machine_id() -> Option<NonZeroU16> {
+    const PATH: &str = "/etc/machine-id";
+    let age = fs::metadata(PATH).ok()?.modified().ok()?.elapsed().ok()?;
+    let uptime = fs::read_to_string("/proc/uptime").ok()?;
+    // Rounded up, since an id can be made in a boot's first second.
+    let uptime = Duration::from_secs(uptime.split('.').next()?.parse::<u64>().ok()? + 1);
+    let id = fs::read(PATH).ok().filter(|id| !id.is_empty() && age > uptime)?;
+    NonZeroU16::new(short_hash(&id).max(1))
 }
 
 /// The process at the other end of a unix socket.
@@ -79,7 +96,8 @@ pub(crate) fn has_exited(client: ClientIdentity) -> bool {
     }
     let (ClientIdentity::Process { boot, pid }, Some(this_boot)) = (client, *BOOT) else { return false };
     if boot != this_boot {
-        return true;
+        // Another machine's process may still run. This one has only been given its host's name.
+        return boot.is_before(this_boot);
     }
     let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw) else { return false };
     match pidfd_open(pid, PidfdFlags::empty()) {
@@ -87,6 +105,10 @@ pub(crate) fn has_exited(client: ClientIdentity) -> bool {
         Ok(process) => is_ready(process, PollFlags::IN),
         Err(error) => error == Errno::SRCH,
     }
+}
+
+fn short_hash(bytes: &[u8]) -> u16 {
+    (hash(bytes) & 0xffff) as u16
 }
 
 fn hash(bytes: &[u8]) -> u32 {

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use paddock_gateway::{self as gateway, ClientId, ClientKind, Gateway, Io, IoError, Outcome};
 use paddock_membership::{
-    self as membership, Access, Arrival, Attachment, ClientIdentity, Command, Entry, Event, Proposal,
-    ProposalId, Session, State, View,
+    self as membership, Access, Arrival, Attachment, ClientIdentity, Command, Entry, Event, MachineBoot,
+    Proposal, ProposalId, Session, State, View,
 };
 use paddock_replica::{self as replica, Caller, Replica};
 use paddock_store::Store;
@@ -225,7 +225,7 @@ impl Cluster {
             self.now,
             id,
             name,
-            ClientIdentity::Process { boot: 1, pid: 1 },
+            ClientIdentity::Process { boot: MachineBoot(1), pid: 1 },
             ClientKind::Hypervisor,
         );
         self.run_until(WAIT_TIMEOUT, |it| it.opened.contains_key(&id));

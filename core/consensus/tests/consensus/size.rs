@@ -1,7 +1,7 @@
 //! What grows with the years and with the number of nodes, and what must not.
 
 use paddock_consensus::Tuning;
-use paddock_membership::{Attachment, ClientIdentity, ClientList, Event};
+use paddock_membership::{Attachment, ClientIdentity, ClientList, Event, MachineBoot};
 use paddock_types::GatewayId;
 
 use crate::cluster::Cluster;
@@ -45,7 +45,7 @@ fn attach_every_disk(cluster: &mut Cluster, host: usize) {
     let to = Attachment { gateway, session: cluster.newest.gateway(gateway).expect("a node is one").session };
     let view = cluster.newest.clone();
     for disk in view.disks() {
-        let clients = Box::new([ClientIdentity::Process { boot: u32::MAX, pid: 1 << 20 }]);
+        let clients = Box::new([ClientIdentity::Process { boot: MachineBoot(u32::MAX), pid: 1 << 20 }]);
         let (disk, replaces) = (disk.id, disk.ownership_changed);
         let list = ClientList {
             disk,

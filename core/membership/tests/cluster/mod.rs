@@ -210,7 +210,7 @@ impl Cluster {
             by,
             replaces: disk.ownership_changed,
             serial: 1,
-            clients: pids.iter().map(|&pid| ClientIdentity::Process { boot: 1, pid }).collect(),
+            clients: pids.iter().map(|&pid| ClientIdentity::Process { boot: MachineBoot(1), pid }).collect(),
             unreachable: 0,
             writer: None,
             presence: Presence::Connected,

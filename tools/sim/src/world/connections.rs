@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_gateway::{ClientId, Ending};
-use paddock_membership::{Claim, ClientIdentity, Disk, View};
+use paddock_membership::{Claim, ClientIdentity, Disk, MachineBoot, View};
 use paddock_types::DiskId;
 
 use super::{Observation, World};
@@ -42,11 +42,12 @@ enum State {
 }
 
 /// A proxy's process whose open files the gateway cannot see.
-pub(crate) const UNSEEN_PROXY: ClientIdentity = ClientIdentity::Process { boot: 0, pid: u32::MAX };
+pub(crate) const UNSEEN_PROXY: ClientIdentity =
+    ClientIdentity::Process { boot: MachineBoot(0), pid: u32::MAX };
 
 /// The identity of a client that is a process of its own, made from the simulator's number for that client.
 pub(crate) fn process_identity(number: u64) -> ClientIdentity {
-    ClientIdentity::Process { boot: 0, pid: number.try_into().expect("runs are short") }
+    ClientIdentity::Process { boot: MachineBoot(0), pid: number.try_into().expect("runs are short") }
 }
 
 impl World {

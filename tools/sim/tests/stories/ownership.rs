@@ -617,8 +617,8 @@ fn a_look_through_a_proxy_that_the_gateway_cannot_see_into_releases_no_disk() {
     cluster.wait_until(|cluster| cluster.disk(block).ownership == Ownership::Free);
 }
 
-/// Another machine starts a gateway under the name of the guest's host, and takes the guest's process for ended, as
-/// after a reboot. Returns the guest, whose own machine has joined as the second gateway.
+/// Another machine starts a gateway under the name of the guest's host, and has the same machine id. So it takes the
+/// guest's process for ended, as after a reboot. Returns the guest, whose own machine has joined as the second gateway.
 fn give_the_host_s_name_away(cluster: &mut Cluster, mut guest: Guest) -> Guest {
     cluster.end_process(guest);
     cluster.launch(guest.gateway);
