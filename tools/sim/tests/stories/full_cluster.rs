@@ -596,6 +596,61 @@ fn an_unwritten_block_stays_readable_after_rebuilds_that_do_not_fit_and_the_loss
     expect_failure("Err(Damaged)", || assert!(matches!(read, Ok("" | "tuesday")), "{read:?}"));
 }
 
+/// Two replicas are rebuilt after an accepted loss. "wednesday" is acknowledged before the loss or during the rebuilds.
+/// A later write reaches only the third replica, and rots there.
+fn read_after_rebuilds_beside_a_corrupt_orphan(
+    is_written_before_loss: bool,
+) -> Result<&'static str, IoError> {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    if is_written_before_loss {
+        cluster.write(guest, block, "wednesday");
+    }
+    cluster.settle();
+    let ([third, wiped @ ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
+    for node in wiped {
+        cluster.wipe(node);
+    }
+    let rebuilds = cluster.intercept(Traffic::Resyncs, &wiped, &cluster.nodes());
+    for node in wiped {
+        cluster.start(node);
+    }
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.accept_loss();
+    cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
+    let guest = cluster.open(cluster.gateway(2), block);
+    if !is_written_before_loss {
+        cluster.write(guest, block, "wednesday");
+    }
+    cluster.run_for(MOMENT);
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &wiped);
+    // Corruption in the very last commit may pass for a torn write.
+    for block in [block, block.plus(3)] {
+        cluster.begin_write(guest, block, "tuesday");
+        cluster.wait_for_copy(third, block, "tuesday");
+    }
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.stop(third, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(third, block);
+    cluster.start(third);
+    cluster.release(rebuilds);
+    cluster.wait_until(|cluster| wiped.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
+
+    let guest = cluster.take_over(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.finish(read)
+}
+
+#[test]
+fn a_write_that_rebuilding_replicas_acknowledged_outlasts_a_corrupt_orphan() {
+    let read = read_after_rebuilds_beside_a_corrupt_orphan(false);
+    expect_failure("Err(Damaged)", || assert_eq!(read, Ok("wednesday")));
+}
+
+#[test]
+fn a_corrupt_orphan_that_replaced_the_last_copy_of_a_write_reads_as_an_error_after_rebuilds() {
+    assert_eq!(read_after_rebuilds_beside_a_corrupt_orphan(true), Err(IoError::Damaged));
+}
+
 #[test]
 fn accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left() {
     let (mut cluster, erased, replicas @ [last, ..]) = with_the_data_on_one_replica();
