@@ -21,8 +21,12 @@ The old rule kept it too, if an unrelated node had restarted between the compari
 
 A drive that was not stopped cleanly, or that is not the last to have been followed by an empty one, is still judged by the epoch that it has recorded. So a snapshot or a check costs its slot, unless some node left or rejoined between that and the drive's last use.
 
-We tried to take the state's word for a drive that was not closed too. But the logged watermark lags, so a copy from before a comparison can then pass for the drive that took part in it.
-We could not stage a wrong answer with such a copy, but nor could we show that there is none, so we left it. To tell the two apart, every replica would have to commit a record at the end of each comparison. We did not build that.
+We built two cures, and kept neither:
+
+- **Every store records the end of each comparison.** A loss of power just after the end still cost the slot, and a forced quorum that gave up the end of a check made slots count as lost.
+- **Take the state's word for a drive that was not closed too,** and do not count a repeated end of a check. That cured the story, and passed the simulator's tests and 2,000 seeds. An earlier copy can then pass for the drive, which is harmless as long as
+  its store has only raised its versions since. But by reading, that does not hold for a host that was reverted with its memory and never found out: an image from just before the revert could bring an unanswered write back.
+  We did not stage that, and found no guard against it. It would be a silent wrong answer, where the present bug is an `EIO` that a scrub beforehand avoids.
 
 ## Cost
 
