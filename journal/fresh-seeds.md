@@ -375,7 +375,7 @@ Of the first 35,100 seeds from 440,000,000 on, 23,100 were ordinary. 1,767 were 
 
 ## All of the long run
 
-390,300 seeds ran, but on six commits, since testers kept finding bugs meanwhile. Two thirds were ordinary, and the rest had one of the eleven aims. b65583a3 has the last change to the system.
+390,300 seeds ran, but on six commits, since testers kept finding bugs meanwhile. Two thirds were ordinary, and the rest had one of the eleven aims.
 
 | Commit | From seed | Seeds | Of those, `late-rollbacks` | Checked only in part | Lost a write from both drives | Failed |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -407,3 +407,21 @@ Each failed with "I/O waited for … to be reported gone", as it does at b65583a
 | 91000132 | Only n3 stored a write of g1, which was then killed. n3 was away, was excluded, and returned as n2 hung. It showed its orphan, and n4 showed the block as unwritten. The disk had had a snapshot, so the orphan might have hidden a sealed block that n4 had missed. | [The known bug](bugs/read-beneath-an-orphan-needs-both-others.md). It needs no data beneath the orphan, and its description now says so. |
 | 480011043 | Only n3 got a write of n4, which lost power 6 ms later. n3 was away, was excluded, and returned just after n1 had hung. It showed its orphan, and n2 a version from a snapshot. The message also names a request of the snapshot load that waits for the verifier n1, but the check looks at the read. | The same bug. |
 | 480023726 (`late-rollbacks`) | A write of 256 blocks went in slices of 16, one at a time, beside the paused n1. n2 and n3 answered each in 17 to 170 ms, while their tiny stores also served a coalesce of that disk. From the fifth on, none was even sent to n1. The check gave up after half a lease, 1 s, with the 15th slice under way. | Slow, and not stuck: nothing waited for n1. The check allows 31 ms for a slice, and nothing for a background job on the same drives. |
+
+## Beside the last fixes
+
+The mix of aims was that of the long run. No check was changed after these seeds failed.
+
+SEEDTABLE
+
+Three failures are above. These are the others, and a developer's. Each fails in the same way before those fixes. Only the first was a new bug.
+
+| Seed | Failure | Cause | Outcome |
+| --- | --- | --- | --- |
+| 480036608 | **An acknowledged write's block was left on one drive.** | Two rebuilds that did not fit replaced their data by the stamp of a failed write. | [Fixed](bugs/stamps-replace-an-acknowledged-write.md). The seed passes at b06b7fdd. |
+| 490042868 | **A stale read.** | n2 and n3 acknowledged the write. Both drives then went back to before it, and no voter had heard of those commits. | [The first limit of promise 7](bugs/both-drives-lose-a-write.md). The simulator did not count the run apart, probably since n2 was still catching up. |
+| 490034168 (`late-rollbacks`) | A read failed with every copy damaged. | The block was written before a loss of its slot was accepted. Stores of 2 MiB then rebuilt stamps without data, and more drives were lost. | Taken for [the known issue](bugs/accept-loss-hides-blocks-without-data.md). We did not trace which drive had the last data. |
+| 500006775 | A read waited for a hung replica. | n1 was excluded, returned as n4 hung, and showed a newer version than n3. | Taken for [the known bug](bugs/read-beneath-an-orphan-needs-both-others.md). |
+| 732000878 (a developer's) | Two reads waited for a paused replica. | n2 had joined 0.4 s before, and was still installing the entries of 1,280 new disks. It refused the reads as not ready, so only one replica answered. | Taken for two replicas that cannot serve at once. |
+
+The 15 mutants that are new or changed since a1078199 were applied at 1d5052c8, and all were caught. The other 390 were not applied again.

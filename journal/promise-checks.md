@@ -359,6 +359,32 @@ That for a backlog was left out, since it needs stores on a real drive.
 
 The script for a stale epoch behaved, which proves nothing, as at `6f78de8`. Nor was it checked that the scripts which forge frames still fit the protocol.
 
+## At `b06b7fdd`, "Keep good data when a rebuild stores stamps alone"
+
+The unchanged checker ran all 34 scenarios with seed 9300, and the eight with loss of power with seeds 9310 and 9311, under a load average of 30 to 125 on 32 cores. 46 of 50 runs held, among them `join_storm` and `false_alarm` at full size.
+With loss of power, one run each of `old_drives`, `mix_with_old_drives` and `mix_with_moves` needed `accept-loss`. **None of 330,078 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.**
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V23 | `mix_with_old_drives`, seed 9300 | A migration's source answered its guest's reads, but 72 writes and trims never ended, and the run ended there. The replay of the seed shows that the guest had closed its only connection, while requests were stalled. The record fits a new connection that was read-only, whose writes libnbd does not send. | The close is [the checker's fault](#two-failures-that-the-checker-caused), but **the answer is new: the source admits such a guest read-only,** where it otherwise refuses it. A staged case did so in 4 of 4 runs, and in one at `b65583a3`. Without the stall the guest was refused, and without the migration, or at `e61fb9a5`, it could write. |
+| V17, V32 | `requests` and `full_stores` | The gateway hung up, as at `9870e01`, and logged that. The first run ended there, as inconclusive. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+
+All 126 scenarios of the audit ran once, with data in memory (seeds 10200 to 10325), in three batches. 125 passed, with 9,310,498 requests. `hostile_gateway` (seed 10299) failed as at `97d92ebb`: the honest gateway reported `WRITES_MISSED` in one slot,
+which the scenario allows only to nodes. The attacker was not named. It is again taken for a slow node, which is not proved. It was not run again, so its later steps, with the revocation, were not checked.
+
+The outside scripts of sections 1 to 5 ran, and those for old drives also with loss of power. 90 of 99 runs behaved.
+
+| Runs | What happened | Outcome |
+| --- | --- | --- |
+| 1 | Cut-off replicas served under the last epoch for 5 s. This script had behaved at `b65583a3`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| 1 | Damage that a gateway forged on its own disk made `wait` fail, and status did not name the gateway. That breaks V61. | [A known issue](bugs/wait-passes-with-lost-blocks.md#what-remains). |
+| 4 | The scripts can no longer stage their bugs. | The ports from `b65583a3` behaved. They are still not reviewed. |
+| 1 | The script for a gateway that never said hello uses an old encoding of events. | **Not checked.** |
+| 2 | With loss of power and one empty drive, the cluster waited for the operator. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). In a further run of each, with the operator's commands, the waiting guest got all its data. |
+
+**Not run:** the twenty more scenarios, the scripts of sections 6 and 7, those for voters with loss of power, and the attacks on a voter's note.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.

@@ -26,6 +26,7 @@ The gateway sees a new connection from a new process of the proxy. It sees the s
 ## Cost
 
 While both sides have clients and the source's writer has no connection, a new reader at the source is refused too.
+A writer that closes the disk at the source then, and opens it again, cannot write. It is refused, or gets the disk read-only if its requests were still waiting. A check of the promises met that, and counts it against V23.
 
 ## Test
 
