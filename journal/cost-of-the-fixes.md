@@ -98,6 +98,7 @@ A migration [ends if its source opens the disk anew or gets a new writer](bugs/m
 - Diffs have [a new format](bugs/diff-that-is-pieced-together-is-applied.md), and earlier ones are refused.
 - A removal without `--force` [waits for an absent node](bugs/removal-gives-up-the-last-good-copy.md) that may have a last good copy. The log has a new command for it, and a member's record two new fields.
 - A token that was made before a removal [does not bring that node back](bugs/removed-node-returns-with-an-issued-credential.md).
+- A rebuild [leaves some damaged stamps to a later repair](bugs/rebuild-copies-a-corrupt-orphan.md#cost).
 - The state keeps [the serial of every token](bugs/mistyped-serial-reports-success.md).
 - When a full list of damage gets room, its node [reads the versions of all its objects](bugs/lost-blocks-beyond-the-list-are-forgotten.md).
 

@@ -12,16 +12,30 @@ A rebuild copies a damaged stamp that one source shows, because its own lost dri
 
 ## Fix
 
-None yet.
+A rebuild notes the latest generation when it begins. Where its own version of a block is of a later one, it leaves a source's damaged stamp alone.
+
+That gives no stale read. A rebuild's task begins after the node's rejoin, and ends at the next, so the node has lost no write of a later generation. Every stamp above its own version is of such a generation.
+So it never had that write, and has only missed it, as any trusted replica can. If the write was acknowledged, both other replicas stored it, and each shows its stamp or must itself be verified or rebuilt.
+A rebuild that begins with unreadable stamps may yet give blocks up without a rejoin, so it copies every stamp as before.
+
+[An earlier attempt](stamps-replace-an-acknowledged-write.md#what-was-tried) looked at the generation of the source's stamp, which may hide a write from before the loss. The local version is above all of those.
 
 ## Cost
 
-None.
+If such a block is damaged on both other replicas, the stamp comes with a later repair, and not with the rebuild. No format or protocol changes.
 
 ## Test
 
-`a_write_that_rebuilding_replicas_acknowledged_outlasts_a_corrupt_orphan` is expected to fail.
-`a_corrupt_orphan_that_replaced_the_last_copy_of_a_write_reads_as_an_error_after_rebuilds` shows a stamp that must be copied.
+`a_write_that_rebuilding_replicas_acknowledged_outlasts_a_corrupt_orphan`, `a_rebuild_keeps_a_write_of_a_new_generation_beside_a_corrupt_orphan`, and the mutant `rebuild_copies_later_damage`.
+These show stamps that must still be copied: `a_corrupt_orphan_that_replaced_the_last_copy_of_a_write_reads_as_an_error_after_rebuilds` and `a_corrupt_write_that_a_rebuilding_replica_acknowledged_and_lost_reads_as_an_error`.
+With the fix, the tester's case on real processes reads the acknowledged write in all 30 places. The 2,000 seeds from 913,000,000 on had no failure.
+
+## What remains
+
+The stamp is still copied unless the local version's generation began after the rebuild did. An accepted loss of data detaches the disk, but a guest stays in its generation while a single drive is replaced.
+`a_rebuild_keeps_a_write_of_an_older_generation_beside_a_corrupt_orphan` is expected to fail. By reading, the same holds for a block that was not written during the rebuild, and if the node rejoins before the rebuild ends.
+
+To cover the running generation, a replica would have to know which of its stamps were given out after its rejoin. We did not build that, and have not shown it to be impossible.
 
 ## Attack
 

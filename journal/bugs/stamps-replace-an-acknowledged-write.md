@@ -45,4 +45,4 @@ That proof does not cover a write that is made during the rebuilds, as in the st
 
 ## Attack
 
-On real processes, with two small new drives and an accepted loss, the acknowledged blocks stayed readable after the third drive was wiped, also when the guest had filled the small ones; the earlier program left stamps without data there. If the unanswered write has also rotted on its only drive, the rebuilds still replace the acknowledged data by its stamp, and the block reads as `EIO`. That happened before the fix too, and also with drives that have room.
+On real processes, with two small new drives and an accepted loss, the acknowledged blocks stayed readable after the third drive was wiped, also when the guest had filled the small ones; the earlier program left stamps without data there. If the unanswered write has also rotted on its only drive, the rebuilds still replace the acknowledged data by its stamp, and the block reads as `EIO`. That happened before the fix too, and also with drives that have room. It has [its own file and fix](rebuild-copies-a-corrupt-orphan.md).

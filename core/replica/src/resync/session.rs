@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use paddock_store_api::{BlockStore, Done, Op, OpError};
 use paddock_types::{
-    BlockRange, Blocks, BlocksBuilder, Content, Digest, Epoch, NodeId, ObjectId, Time, Version,
+    BlockRange, Blocks, BlocksBuilder, Content, Digest, Epoch, Generation, NodeId, ObjectId, Time, Version,
 };
 use paddock_wire::{Part, Query, Refusal, Reply, ReplyBody, Summary};
 use smallvec::smallvec;
@@ -44,6 +44,8 @@ pub(super) struct Session {
     /// The source's drive may have failed to read such a block, or its copy may be unusable for now.
     pub saw_unreadable: bool,
     pub copies_damage: CopiedDamage,
+    /// See [`Task::intact_after`](super::task::Task::intact_after).
+    pub intact_after: Option<Generation>,
     pub is_stamps_only: bool,
     /// The session stores nothing. It only reads the blocks whose stamps this node cannot read, to see whether the
     /// source could replace them. See [`Task::is_probing`](super::task::Task::is_probing).
@@ -87,6 +89,7 @@ impl Session {
             saw_acknowledged_damage: false,
             saw_unreadable: false,
             copies_damage: CopiedDamage::None,
+            intact_after: None,
             is_stamps_only: false,
             is_probe: false,
         };
@@ -208,6 +211,9 @@ impl Session {
                 let mut theirs = self.without_excluded(cx, object, &ours, theirs);
                 if self.is_left_out(cx, object) {
                     theirs = compare::good_copies_of_damage(&ours, &theirs);
+                }
+                if let Some(intact_after) = self.intact_after {
+                    theirs = compare::without_later_damage(&ours, &theirs, intact_after);
                 }
                 if self.is_stamps_only {
                     let (to_fetch, stamps) = compare::split_overwrites(&ours, &theirs, cx.tuning.page_blocks);

@@ -642,13 +642,82 @@ fn read_after_rebuilds_beside_a_corrupt_orphan(
 
 #[test]
 fn a_write_that_rebuilding_replicas_acknowledged_outlasts_a_corrupt_orphan() {
-    let read = read_after_rebuilds_beside_a_corrupt_orphan(false);
-    expect_failure("Err(Damaged)", || assert_eq!(read, Ok("wednesday")));
+    assert_eq!(read_after_rebuilds_beside_a_corrupt_orphan(false), Ok("wednesday"));
 }
 
 #[test]
 fn a_corrupt_orphan_that_replaced_the_last_copy_of_a_write_reads_as_an_error_after_rebuilds() {
     assert_eq!(read_after_rebuilds_beside_a_corrupt_orphan(true), Err(IoError::Damaged));
+}
+
+/// One replica is rebuilt, and meanwhile stores "wednesday". Then "tuesday" rots on another. Either it is an orphan,
+/// or the first has acknowledged it too, and has lost it again.
+fn read_after_a_rebuild_beside_a_corrupt_write(
+    is_new_generation: bool,
+    is_acknowledged: bool,
+) -> Result<&'static str, IoError> {
+    let (mut cluster, mut guest, block) = monday(seven_nodes());
+    cluster.settle();
+    let ([rotten, wiped, third], slot) = (cluster.replicas(block), cluster.slot_id(block));
+    cluster.wipe(wiped);
+    let rebuild = cluster.intercept(Traffic::Resyncs, &[wiped], &cluster.nodes());
+    cluster.start(wiped);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.run_for(cluster.lease());
+    if is_new_generation {
+        guest = cluster.take_over(cluster.gateway(2), block);
+    }
+    cluster.write(guest, block, "wednesday");
+    cluster.wait_for_copy(wiped, block, "wednesday");
+    cluster.run_for(MOMENT);
+    let backup = is_acknowledged.then(|| cluster.back_up(wiped));
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &[third]);
+    if is_acknowledged {
+        cluster.write(guest, block, "tuesday");
+    } else {
+        cluster.intercept(Traffic::Writes, &[guest.gateway], &[wiped]);
+        cluster.begin_write(guest, block, "tuesday");
+        cluster.wait_for_copy(rotten, block, "tuesday");
+    }
+    // Corruption in the very last commit may pass for a torn write.
+    cluster.begin_write(guest, block.plus(3), "tuesday");
+    cluster.wait_for_copy(rotten, block.plus(3), "tuesday");
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.stop(rotten, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(rotten, block);
+    cluster.start(rotten);
+    if let Some(backup) = backup {
+        cluster.stop(wiped, Ending::PowerLoss);
+        cluster.restore(wiped, backup);
+        cluster.start(wiped);
+    }
+    cluster.release(rebuild);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), slot));
+
+    let guest = cluster.take_over(cluster.gateway(if is_new_generation { 1 } else { 2 }), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.finish(read)
+}
+
+#[test]
+fn a_rebuild_keeps_a_write_of_a_new_generation_beside_a_corrupt_orphan() {
+    assert_eq!(read_after_a_rebuild_beside_a_corrupt_write(true, false), Ok("wednesday"));
+}
+
+#[test]
+fn a_rebuild_keeps_a_write_of_an_older_generation_beside_a_corrupt_orphan() {
+    let read = read_after_a_rebuild_beside_a_corrupt_write(false, false);
+    expect_failure("Err(Damaged)", || assert_eq!(read, Ok("wednesday")));
+}
+
+#[test]
+fn a_corrupt_write_that_a_rebuilding_replica_acknowledged_and_lost_reads_as_an_error() {
+    for is_new_generation in [false, true] {
+        assert_eq!(
+            read_after_a_rebuild_beside_a_corrupt_write(is_new_generation, true),
+            Err(IoError::Damaged)
+        );
+    }
 }
 
 #[test]
