@@ -47,6 +47,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)
 - [A drive that was put back deleted last good copies although it could have no orphan write](put-back-drive-is-emptied-for-nothing.md)
 - [A reader at a migration's source let a second VM write under the moved guest](reader-at-the-source-lets-a-second-vm-in.md)
+- [A rebuild replaced a write that it had acknowledged by the stamp of a corrupt orphan](rebuild-copies-a-corrupt-orphan.md)
 - [A repair hid other data from a reconciliation, and the snapshot then read two ways](repair-hides-other-data.md)
 - [A replaced VM wrote again once its host had joined under another name](replaced-guest-writes-at-a-renamed-host.md)
 - [A replaced VM that had named itself wrote again through another gateway](replaced-name-writes-through-another-gateway.md)

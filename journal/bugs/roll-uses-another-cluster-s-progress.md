@@ -26,3 +26,6 @@ The file has a new name, so a roll that an earlier program began needs `--progre
 A tester started the rolls of two clusters at the same moment from one folder, and let one or both fail; no roll that succeeded had skipped a node.
 But at first they still shared one file. Both passed the check while there was none yet, and one then overwrote or removed the other's progress. That is why each has its own.
 The file was next named after the configuration. Another tester showed that a link to the configuration then got a second file, whose leftovers made a later roll skip nodes. That is why it is named after the cluster.
+
+On real processes, a failed roll now resumed under a link to its configuration and left no file behind, and two clusters' rolls from one folder each rebooted every node once. But at 1d5052c8 two separate configurations of one cluster in a folder share the progress file and not the lock, as they did when it was `roll.json`. A second roll then took the first one's running wave for an interrupted one and repeated its command, and two zones were down at once.
+A roll now also locks a file beside its progress, which stays behind empty (`a_second_roll_is_refused_although_it_has_a_configuration_of_its_own`).

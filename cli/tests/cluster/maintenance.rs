@@ -473,3 +473,18 @@ fn a_roll_is_resumed_under_another_name_of_its_configuration() {
 
     assert!(!asked(&rig).contains(&"n1".to_owned()), "the roll began anew");
 }
+
+#[test]
+fn a_second_roll_is_refused_although_it_has_a_configuration_of_its_own() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let copy = rig.admin_config().with_file_name("copy.toml");
+    fs::copy(rig.admin_config(), &copy).unwrap();
+    // The command lasts for as long as the roll that runs it.
+    let _first = Background::spawn(&mut roll(&rig, "", "tail --pid $PPID -f /dev/null"));
+    until("the first roll has given its command", || asked(&rig) == ["n1"]);
+
+    let second = roll(&rig, "", "false").env("PADDOCK_CONFIG", copy).stderr(Stdio::piped()).output().unwrap();
+
+    assert!(String::from_utf8_lossy(&second.stderr).contains("another roll is running"), "{second:?}");
+    assert_eq!(asked(&rig), ["n1"]);
+}

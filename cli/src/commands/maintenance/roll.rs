@@ -51,9 +51,12 @@ pub(crate) struct Roll {
 
 impl Roll {
     pub(super) fn run(&self, context: &Context, client: &Client) -> Outcome {
-        let _only_roll = lock(context.config())?;
         let usual = || context.config().with_file_name(format!("roll-{}.json", client.cluster()));
         let path = self.progress.clone().unwrap_or_else(usual);
+        // Two rolls may share either one. The progress file is replaced at each change, so it cannot carry a lock.
+        let guard = path.with_added_extension("lock");
+        let _only_roll =
+            [lock(context.config(), File::open(context.config()))?, lock(&guard, File::create(&guard))?];
         let mut progress = Progress::load(path, client.cluster())?;
         if self.no_reboot {
             progress.expect_no_reboot();
@@ -317,8 +320,8 @@ fn boot_id_of(client: &Client, node: &Node) -> Option<String> {
 
 /// Keeps a second roll on this host from mistaking this one's wave for an interrupted one. Rolls from other
 /// hosts are kept apart by their maintenance reservations.
-fn lock(config: &Path) -> Outcome<File> {
-    let file = File::open(config).map_err(|error| unusable(config, &error))?;
+fn lock(path: &Path, file: io::Result<File>) -> Outcome<File> {
+    let file = file.map_err(|error| unusable(path, &error))?;
     let busy =
         |_| Problem::new(Kind::Conflict, "roll_running", "another roll is running").next("let it finish");
     file.try_lock().map_err(busy)?;
