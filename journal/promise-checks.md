@@ -385,6 +385,36 @@ The outside scripts of sections 1 to 5 ran, and those for old drives also with l
 
 **Not run:** the twenty more scenarios, the scripts of sections 6 and 7, those for voters with loss of power, and the attacks on a voter's note.
 
+## At `9113020f`, "Tell another machine from a reboot before taking a guest for ended"
+
+The unchanged checker ran all 34 scenarios with seed 9400, and the eight with loss of power with seed 9410, under a load average of about 50 on 32 cores. 39 of 42 runs held, among them `join_storm` and `false_alarm` at full size.
+With loss of power, `old_drives` and `mix_with_moves` needed `accept-loss`, and `mix_with_old_drives` needed that and `force-quorum`. **None of 224,144 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.**
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V17, V32 | `requests` and `full_stores` | The gateway hung up, as at `9870e01`, and logged that. The first run ended there, as inconclusive, so its later steps (V19, V35, V47 and V48 among them) were not checked. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`: two cut-off replicas stored a write under the last epoch, and it was acknowledged. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+
+The audit's 31 scenarios on ownership, take-overs, migrations, rolls and hostile gateways ran once, with data in memory (seeds 10400 to 10430). All passed, with 2,546,700 requests.
+`hostile_gateway` was among them, with a new seed and less load. That does not explain its failures at `97d92ebb` and `b06b7fdd`. No run was repeated.
+
+**Not run:** the audit's other 95 scenarios, the twenty more scenarios, and the outside scripts. No case was staged for this commit's own fix.
+
+## At `57b729a2`, "Keep two rolls from sharing a progress file"
+
+The unchanged checker ran all 34 scenarios with seed 9500, and the eight with loss of power with seed 9510, under a load average of 30 to 65 on 32 cores. 40 of 42 runs held, among them `join_storm` and `false_alarm` at full size.
+With loss of power, `old_drives` needed `accept-loss` once. **None of 240,110 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.**
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V17 | `requests` | The gateway hung up, as at `9870e01`, and logged that. The run ended there, as inconclusive. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`: two cut-off replicas stored a write under the last epoch, and it was acknowledged. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+
+`full_stores` held, which is taken for chance: the hang-up that broke it before remains. A copy of `requests` that names its program in `shared_writers` ran once with seed 9500, to reach the later steps (V19, V31, V35 and V46 to V48 among them).
+It held. That copy was not reviewed, and does not show that V17 holds by default. No other run was repeated.
+
+**Not run:** the audit, the twenty more scenarios, and the outside scripts. No case was staged for the three fixes since `9113020f`.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
