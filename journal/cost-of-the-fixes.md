@@ -86,7 +86,7 @@ A node whose device is blank only at its start [needs `replace-drive --erase`](b
 A resumed roll [waits for a node that does not answer](bugs/roll-commands-a-node-twice.md), and does not repeat its command. Nor does it repeat one that ended well and did nothing.
 An unnamed client that comes back through its proxy and only reads [leaves its disk held](bugs/look-through-a-proxy-releases-the-disk.md). So does any program that the gateway cannot see into, until it ends.
 A process that has ended [stays in a bar](bugs/replaced-guest-writes-at-a-renamed-host.md#cost) until its host is readmitted.
-A host that comes back with another machine id [keeps its disks until it is evicted](bugs/replaced-guest-writes-at-a-renamed-host.md#cost).
+A host that comes back with another machine id, or writes that file again as it boots, [keeps its disks until it is evicted](bugs/replaced-guest-writes-at-a-renamed-host.md#cost).
 A migration [ends if its source opens the disk anew or gets a new writer](bugs/migration-outlives-its-guest.md), and must then be asked for again.
 
 ## The operator's commands

@@ -20,7 +20,7 @@ An id counts only if its file is older than the boot, so a host that makes a new
 ## Cost
 
 A host that comes back as another machine, or with a new machine id after a reinstallation, no longer releases the disks that its VMs had open. They stay protected until `disk take-over` or `gateway evict`, and then need `readmit`.
-A clock that is ahead when the gateway starts can have the same effect on a host that makes a new id at each boot.
+So does a reboot after which the id's file is written again or is empty, and a clock that is wrong when the gateway starts can have the same effect.
 The boot's hash has 16 bits instead of 32. After one reboot in 65,536, a process that has an old client's process id is taken for it. No encoding changes, but a field's meaning does, within formats that were never released.
 
 Nobody reports the end of a process that is barred at a gateway that never runs again. So a later hypervisor with the same process id is refused that disk, until it is restarted. That now also goes for a host that is barred, until it is readmitted.
@@ -50,4 +50,7 @@ On real processes, the old QEMU stayed out at its renamed host although a machin
 Nobody has attacked the later use of the machine id yet.
 
 On real processes, the old QEMU now stayed out at its renamed host although another machine had the old name and was readmitted, in five variants, and a plain reboot still released its disk. But a host whose `/etc/machine-id` is written again in the new boot, even with the same id, keeps its disks until it is evicted, which is new; so does one that crashes under the earlier program and comes back with this one. A gateway that goes back to the earlier program takes its running VMs for ended, so that one went on after another host had written its disk.
-The first is mended: the file's age decides only what is recorded. The other two take a program from between two commits that no release had.
+The last two take a program from between two commits that no release had.
+
+We mended the first by comparing with the present id, whatever its file's age, and then undid that. Another tester showed that it let the replaced VM write again, in 3 of 3 runs, if the other machine was a clone that writes its id at each boot.
+The two cases look the same to the gateway. So the wait stays, as a cost. The case that we had added to the test of reboots went with that change.

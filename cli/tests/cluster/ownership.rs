@@ -228,9 +228,7 @@ fn a_replaced_guest_stays_out_at_its_renamed_host_although_another_machine_has_t
 
 #[test]
 fn a_rebooted_host_releases_its_disks_even_if_it_makes_a_new_machine_id_at_each_boot() {
-    // In the second case the file is written again, with the same id.
-    let now = SystemTime::now();
-    for (made, next) in [(UNIX_EPOCH, ("a", UNIX_EPOCH)), (UNIX_EPOCH, ("a", now)), (now, ("b", now))] {
+    for (made, next_id) in [(UNIX_EPOCH, "a"), (SystemTime::now(), "b")] {
         let rig = two_hosts(LONG_HOLD);
         rig.kill(&["g1"]).unwrap();
         let gateway = rig.start_on("g1", ("a", made), "1");
@@ -239,7 +237,7 @@ fn a_rebooted_host_releases_its_disks_even_if_it_makes_a_new_machine_id_at_each_
         guest.signal(Signal::STOP);
         drop(gateway);
 
-        let _rebooted = rig.start_on("g1", next, "2");
+        let _rebooted = rig.start_on("g1", (next_id, made), "2");
 
         until("the disk is free", || rig.vm().attached_to.is_none());
     }

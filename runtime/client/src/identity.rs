@@ -21,23 +21,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{ClientIdentity, is_ready};
 
 /// This boot, since process ids are reused after a reboot. `None` where the kernel's boot id cannot be read.
-static BOOT: LazyLock<Option<Boot>> = LazyLock::new(|| {
-    let boot = short_hash(&fs::read("/proc/sys/kernel/random/boot_id").ok()?);
-    let id = fs::read(MACHINE_ID).ok().filter(|id| !id.is_empty());
-    let machine = id.and_then(|id| NonZeroU16::new(short_hash(&id).max(1)));
-    let lasting = machine.filter(|_| is_older_than_boot(MACHINE_ID) == Some(true));
-    Some(Boot { present: MachineBoot::new(machine, boot), of_clients: MachineBoot::new(lasting, boot) })
+static BOOT: LazyLock<Option<MachineBoot>> = LazyLock::new(|| {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(MachineBoot::new(lasting_machine_id(), short_hash(&boot)))
 });
-
-const MACHINE_ID: &str = "/etc/machine-id";
-
-#[derive(Clone, Copy)]
-struct Boot {
-    present: MachineBoot,
-    /// It has the machine id only if that is older than this boot. A host that makes a new one at each boot would
-    /// otherwise come back as another machine, and never release the disks that it had.
-    of_clients: MachineBoot,
-}
 
 /// Stands for all the clients on this host whose process the gateway cannot see, such as those in another
 /// PID namespace.
@@ -49,11 +36,16 @@ pub(crate) fn read_boot_id() {
     LazyLock::force(&BOOT);
 }
 
-fn is_older_than_boot(path: &str) -> Option<bool> {
-    let age = fs::metadata(path).ok()?.modified().ok()?.elapsed().ok()?;
+/// A hash of the machine id, if that is older than this boot. A host that makes a new one at each boot would otherwise
+/// come back as another machine, and never release the disks that it had.
+fn lasting_machine_id() -> Option<NonZeroU16> {
+    const PATH: &str = "/etc/machine-id";
+    let age = fs::metadata(PATH).ok()?.modified().ok()?.elapsed().ok()?;
     let uptime = fs::read_to_string("/proc/uptime").ok()?;
-    // Rounded up, since a file can be made in a boot's first second.
-    Some(age > Duration::from_secs(uptime.split('.').next()?.parse::<u64>().ok()? + 1))
+    // Rounded up, since an id can be made in a boot's first second.
+    let uptime = Duration::from_secs(uptime.split('.').next()?.parse::<u64>().ok()? + 1);
+    let id = fs::read(PATH).ok().filter(|id| !id.is_empty() && age > uptime)?;
+    NonZeroU16::new(short_hash(&id).max(1))
 }
 
 /// The process at the other end of a unix socket.
@@ -80,7 +72,7 @@ pub fn of_this_process() -> ClientIdentity {
 
 fn of_process(pid: Option<u32>) -> ClientIdentity {
     match (*BOOT, pid) {
-        (Some(boot), Some(pid @ 1..)) => ClientIdentity::Process { boot: boot.of_clients, pid },
+        (Some(boot), Some(pid @ 1..)) => ClientIdentity::Process { boot, pid },
         _ => UNSEEN_PROCESSES,
     }
 }
@@ -102,12 +94,10 @@ pub(crate) fn has_exited(client: ClientIdentity) -> bool {
     if client.is_copy() {
         return true;
     }
-    let (ClientIdentity::Process { boot, pid }, Some(Boot { present, .. })) = (client, *BOOT) else {
-        return false;
-    };
-    if boot != present {
+    let (ClientIdentity::Process { boot, pid }, Some(this_boot)) = (client, *BOOT) else { return false };
+    if boot != this_boot {
         // Another machine's process may still run. This one has only been given its host's name.
-        return boot.is_before(present);
+        return boot.is_before(this_boot);
     }
     let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw) else { return false };
     match pidfd_open(pid, PidfdFlags::empty()) {
