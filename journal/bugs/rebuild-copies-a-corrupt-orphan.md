@@ -39,4 +39,4 @@ To cover the running generation, a replica would have to know which of its stamp
 
 ## Attack
 
-None yet.
+On real processes, the tester's case now read the acknowledged write in all 30 places, where the earlier program gave `EIO` in 11. A tester then let two replicas acknowledge a newer write during a rebuild, and let it rot on both, or on one while the other's drive was wiped or put back, so that the third had only the older data. In eight runs, with further kills, restarts, wipes and forced removals, every read gave `EIO` or waited, and none gave the older data; stamps that become unreadable during a rebuild were not tried.

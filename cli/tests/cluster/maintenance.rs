@@ -1,7 +1,7 @@
 //! Maintenance approves only what is safe, and a roll can be resumed whatever became of its wave.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -487,4 +487,19 @@ fn a_second_roll_is_refused_although_it_has_a_configuration_of_its_own() {
 
     assert!(String::from_utf8_lossy(&second.stderr).contains("another roll is running"), "{second:?}");
     assert_eq!(asked(&rig), ["n1"]);
+}
+
+#[test]
+fn a_roll_needs_no_right_to_write_the_lock_that_another_user_s_roll_has_left() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let lock = fs::File::create(progress_file(&rig.admin_config()).with_added_extension("lock")).unwrap();
+    lock.set_permissions(fs::Permissions::from_mode(0o444)).unwrap();
+    let plain = roll(&rig, "", "false");
+    // A process in a user namespace of its own has none of root's rights to files.
+    let mut roll = Command::new("unshare");
+    roll.args(["--user", PADDOCK]).args(plain.get_args()).env("PADDOCK_CONFIG", rig.admin_config());
+
+    let output = roll.output().unwrap();
+
+    assert_eq!(asked(&rig), ["n1"], "{output:?}");
 }

@@ -55,8 +55,8 @@ impl Roll {
         let path = self.progress.clone().unwrap_or_else(usual);
         // Two rolls may share either one. The progress file is replaced at each change, so it cannot carry a lock.
         let guard = path.with_added_extension("lock");
-        let _only_roll =
-            [lock(context.config(), File::open(context.config()))?, lock(&guard, File::create(&guard))?];
+        let opened = File::open(&guard).or_else(|_| File::create(&guard));
+        let _only_roll = [lock(context.config(), File::open(context.config()))?, lock(&guard, opened)?];
         let mut progress = Progress::load(path, client.cluster())?;
         if self.no_reboot {
             progress.expect_no_reboot();
