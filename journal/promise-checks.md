@@ -415,6 +415,33 @@ It held. That copy was not reviewed, and does not show that V17 holds by default
 
 **Not run:** the audit, the twenty more scenarios, and the outside scripts. No case was staged for the three fixes since `9113020f`.
 
+## At `19c7a8c3`, "Lock a roll's progress without writing another user's file"
+
+The unchanged checker ran all 34 scenarios with seed 9600, and the eight with loss of power with seed 9610, under a load average of 20 to 60 on 32 cores. 38 of 42 runs held, among them `join_storm` and `false_alarm` at full size.
+With loss of power, `old_drives` needed `accept-loss` once, and `mix_with_old_drives` twice. **None of 213,771 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.** No run was repeated.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V17, V32 | `requests` and `full_stores` | The gateway hung up, as at `9870e01`, and logged that. The first run ended there, as inconclusive, so its later steps (V19, V31, V35 and V46 to V48 among them) were not checked. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`: two cut-off replicas stored a write under the last epoch. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| V38 | `mix_with_full_stores` | The disk had not moved after the destination's first write. That write met such a hang-up, on a gateway that was cut off and then killed. It was never answered, and the guest gave it up. Later writes there succeeded. | The same cost, and a race in the checker, as with seed 8810. |
+
+A tester also attacked the last two commits, on real processes.
+
+| Case | Result |
+| --- | --- |
+| Another user rolls after root has, in a plain and in a sticky folder. | Both held. The first failed with `57b729a2`. |
+| The same, but root's umask is 077. | **Failed, in 2 of 2 runs.** The lock that stays behind cannot be read, and the second roll ends with "Permission denied". It stops no node. |
+| A second roll starts beside a running one: with its own configuration, with a link, or as another user. | It was refused in all three, and no two nodes were down together. |
+| A replaced VM's host is renamed, and its old name goes to a clone that writes the same machine id at each boot. | The VM stayed out in 3 of 3 runs. With `57b729a2` it wrote again. No test in CI has this case. |
+| The same, but the clone's id is older than its boot. | **The VM wrote again,** which is [a known issue](bugs/replaced-guest-writes-at-a-renamed-host.md#what-remains). |
+| A host reboots with its machine id untouched, or after the boot that made the id. | Its disk was released in both. |
+| A host reboots, and writes the same id again. | Its disk stayed held until `gateway evict` and `readmit`, which is [the cost of the undoing](bugs/replaced-guest-writes-at-a-renamed-host.md#cost). No test in CI has this case. |
+
+The tester also checked the removal of that last case from the test of reboots, and found it right. The gateway cannot tell it from the clone, and the code and the test are again exactly as they were before `90f19f0c`.
+
+**Not run:** the audit, the twenty more scenarios, and the other outside scripts.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.

@@ -6,6 +6,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 
 ## Open
 
+- [`accept-loss` ends a drive's wait for its verifier although it keeps the copy (open)](accepted-loss-ends-a-wait-too-early.md)
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [If both drives that acknowledged a write lose it, the older data is read (open)](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)

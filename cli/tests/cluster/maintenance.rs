@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use paddock_admin_client::{AdminConfig, Client};
@@ -491,15 +491,24 @@ fn a_second_roll_is_refused_although_it_has_a_configuration_of_its_own() {
 
 #[test]
 fn a_roll_needs_no_right_to_write_the_lock_that_another_user_s_roll_has_left() {
+    let (asked, output) = roll_beside_a_lock_of_mode(0o444);
+    assert_eq!(asked, ["n1"], "{output:?}");
+}
+
+#[test]
+fn a_roll_needs_no_right_to_read_the_lock_that_another_user_s_roll_has_left() {
+    let (asked, output) = roll_beside_a_lock_of_mode(0);
+    expect_failure("Permission denied", || assert_eq!(asked, ["n1"], "{output:?}"));
+}
+
+fn roll_beside_a_lock_of_mode(mode: u32) -> (Vec<String>, Output) {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     let lock = fs::File::create(progress_file(&rig.admin_config()).with_added_extension("lock")).unwrap();
-    lock.set_permissions(fs::Permissions::from_mode(0o444)).unwrap();
+    lock.set_permissions(fs::Permissions::from_mode(mode)).unwrap();
     let plain = roll(&rig, "", "false");
     // A process in a user namespace of its own has none of root's rights to files.
     let mut roll = Command::new("unshare");
     roll.args(["--user", PADDOCK]).args(plain.get_args()).env("PADDOCK_CONFIG", rig.admin_config());
-
     let output = roll.output().unwrap();
-
-    assert_eq!(asked(&rig), ["n1"], "{output:?}");
+    (asked(&rig), output)
 }

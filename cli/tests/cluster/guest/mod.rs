@@ -110,8 +110,9 @@ struct Guest {
 impl Guest {
     fn boot(rig: &Rig, disks: &str) -> Self {
         let (output, console) = NamedTempFile::new_in(rig.dir()).unwrap().keep().unwrap();
-        let mut qemu =
-            tool("qemu-system-x86_64 -accel tcg -m 256M -smp 2 -nodefaults -no-reboot -display none");
+        let mut qemu = tool("qemu-system-x86_64 -m 256M -smp 2 -nodefaults -no-reboot -display none");
+        // With a thread for each processor, the emulator can abort when one of them changes the memory map.
+        qemu.args(["-accel", "tcg,thread=single"]);
         qemu.args(["-serial", "stdio"]).args(shell_words::split(disks).unwrap());
         qemu.stdin(Stdio::piped()).stderr(output.try_clone().unwrap()).stdout(output);
         Self { qemu: qemu.spawn().unwrap(), console }

@@ -1,0 +1,22 @@
+# `accept-loss` ends a drive's wait for its verifier although it keeps the copy (open)
+
+## How it showed
+
+Found by fresh seed 510023904 of `late-rollbacks`, and not staged on real processes. n3 and n5 acknowledged a write, and n5's drive lost it in a blackout. n1 and n5 went `Out`, and the operator gave them up.
+Both returned later, and answered a read by themselves while n3 was being rebuilt. It returned zeroes, and wrote those back, although n3 still had the write.
+
+## Cause
+
+From the trace and from reading: `rebuild_from_what_is_left` ends every wait for a verifier in the slot. If no node can replace the two that are `Out`, the slot keeps their copies, and so n5 came back trusted.
+
+## Fix
+
+None is in. The one to try first ends the waits only where the slot can go on.
+
+## Cost
+
+None.
+
+## Test
+
+`an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_a_verifier` is expected to fail. It replays that seed, so any change of the simulator can hide the bug.
