@@ -417,7 +417,7 @@ The mix of aims was that of the long run. No check was changed after these seeds
 | dcecb09d | 480,000,000 | 38,000 | 1,855 | 2 | 3 |
 | ff773d91 | 490,000,000 | 58,700 | 2,906 | 2 | 2 |
 | b06b7fdd | 500,000,000 | 68,700 | 3,331 | 3 | 2 |
-| 57b729a2, with the last change to `core/` | 510,000,000 | 59,960 | 2,994 | 4 | 4 |
+| 57b729a2 | 510,000,000 | 59,960 | 2,994 | 4 | 4 |
 
 Two of those failures are above. These are the others, and a developer's. Four of them take another course at b65583a3, and pass there: 732000878, 500063880, 510023904 and 510057894. We found no fix to blame for those.
 
@@ -428,7 +428,7 @@ Two of those failures are above. These are the others, and a developer's. Four o
 | 490034168 (`late-rollbacks`) | A read failed with every copy damaged. | The block was written before a loss of its slot was accepted. Stores of 2 MiB then rebuilt stamps without data, and more drives were lost. | Taken for [the known issue](bugs/accept-loss-hides-blocks-without-data.md). We did not trace which drive had the last data. |
 | 500006775 | A read waited for a hung replica. | n1 was excluded, returned as n4 hung, and showed a newer version than n3. | Taken for [the known bug](bugs/read-beneath-an-orphan-needs-both-others.md). |
 | 732000878 (a developer's) | Two reads waited for a paused replica. | n2 had joined 0.4 s before, and was still installing the entries of 1,280 new disks. It refused the reads as not ready, so only one replica answered. | Taken for two replicas that cannot serve at once. |
-| 510023904 (`late-rollbacks`) | **A read returned zeroes in place of an acknowledged write.** | `accept-loss` ended the wait of a drive that had gone back, but kept its copy. | [A new bug, open](bugs/accepted-loss-ends-a-wait-too-early.md). |
+| 510023904 (`late-rollbacks`) | **A read returned zeroes in place of an acknowledged write.** | `accept-loss` ended the wait of a drive that had gone back, but kept its copy. | [A new bug, fixed](bugs/accepted-loss-ends-a-wait-too-early.md). |
 | 510012422 | A read failed with every copy damaged. | After an accepted loss two replicas had only the block's stamp. The third came back with an old drive, went `Out`, and was given up. | It resembles the known issue of stamps without data. We do not know whether the third still had the data; if it deleted that itself, this is a new bug. |
 | 510057894 | A request had not ended after the faults. | A replica went `Out` during the rebuilds after an accepted loss, which withdraws the acceptance. The simulated operator never accepted it again. | Probably that operator's fault. We did not check that status showed the loss. |
 | 500063880, 510003852 (`late-rollbacks`) | A stale read, and a write on no drive. | Both drives that acknowledged the write went back to before it. | The first limit of promise 7. The simulator does not count these apart, probably since one of the two was being rebuilt. |

@@ -6,7 +6,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 
 ## Open
 
-- [`accept-loss` ends a drive's wait for its verifier although it keeps the copy (open)](accepted-loss-ends-a-wait-too-early.md)
 - [Replicas that are cut off serve and store I/O under a superseded epoch](acknowledged-under-a-stale-epoch.md)
 - [If both drives that acknowledged a write lose it, the older data is read (open)](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
@@ -70,6 +69,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)
 - [An accepted loss in an image changed its clones and snapshots under their clients](accepted-loss-changes-running-clones.md)
 - [After `accept-loss`, a further loss was accepted silently, even that of the last whole copy](accepted-loss-covers-later-losses.md)
+- [`accept-loss` ended a drive's wait for its verifier although it kept the copy](accepted-loss-ends-a-wait-too-early.md)
 - [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)
 - [The API's description lacked the bodies of 15 requests](api-description-lacks-bodies.md)
 - [The API dropped unknown fields, so a mistyped limit removed all limits](api-drops-unknown-fields.md)

@@ -1,4 +1,4 @@
-# `accept-loss` ends a drive's wait for its verifier although it keeps the copy (open)
+# `accept-loss` ended a drive's wait for its verifier although it kept the copy
 
 ## How it showed
 
@@ -11,12 +11,12 @@ From the trace and from reading: `rebuild_from_what_is_left` ends every wait for
 
 ## Fix
 
-None is in. The one to try first ends the waits only where the slot can go on.
+The waits end only where the slot can go on. One that keeps its copies keeps their waits too.
 
 ## Cost
 
-None.
+A copy that returns to such a slot is unverified until it has heard its verifier, and may need a second `accept-loss` if that is gone.
 
 ## Test
 
-`an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_a_verifier` is expected to fail. It replays that seed, so any change of the simulator can hide the bug.
+`an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_a_verifier` fails without the fix. It replays that seed, so any change of the simulator can hide the bug.

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::thread;
 
 use clap::ValueEnum;
-use paddock_known_issue::expect_failure;
 use paddock_sim::{Aim, Detail, Fault, Feature, Features, Totals, Trace, Work, run, run_aimed};
 use strum::IntoEnumIterator;
 
@@ -187,6 +186,5 @@ impl Write for Text {
 /// The run has two replicas of a slot `Out`, with no node to replace them, when the operator accepts its loss.
 #[test]
 fn an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_a_verifier() {
-    let outcome = run_aimed(510_023_904, Some(Aim::LateRollbacks), None);
-    expect_failure("a read returned Zero", || _ = outcome.unwrap_or_else(|failure| panic!("{failure}")));
+    run_aimed(510_023_904, Some(Aim::LateRollbacks), None).unwrap_or_else(|failure| panic!("{failure}"));
 }

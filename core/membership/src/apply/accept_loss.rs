@@ -68,8 +68,6 @@ impl Change<'_> {
 
     /// Replaces the replicas that are out, and lets each untrusted one rebuild from all that are not.
     fn rebuild_from_what_is_left(&mut self, slot: SlotId) {
-        // Every read hears both trusted copies, if there are two, or a rebuilt one, which has what any verifier had.
-        self.state.update_verifiers(slot, |_, _, _| Role::None);
         self.call_off(slot);
         while let Some(PlannedMove { outgoing_replica, incoming_replica, .. }) = self.replacement(slot) {
             self.assign_empty(slot, outgoing_replica, incoming_replica);
@@ -77,6 +75,8 @@ impl Change<'_> {
         // A slot that has too few nodes to go on waits for another acceptance, and keeps its copies until then.
         let replicas = self.state.slots.nodes(slot).expect("the plan lists slots in use");
         if ReplicaSet::new(replicas).has_enough_copies(|node| !self.state.is_out(node)) {
+            // Every read hears both trusted copies, if there are two, or a rebuilt one, which has what any verifier had.
+            self.state.update_verifiers(slot, |_, _, _| Role::None);
             // A copy that was given up must not return with its writes, under clients that have gone on without.
             if let Some(node) = replicas.into_iter().find(|&node| self.state.is_out(node)) {
                 self.assign_empty(slot, node, node);
