@@ -433,4 +433,7 @@ Two of those failures are above. These are the others, and a developer's. Four o
 | 510057894 | A request had not ended after the faults. | A replica went `Out` during the rebuilds after an accepted loss, which withdraws the acceptance. The simulated operator never accepted it again. | Probably that operator's fault. We did not check that status showed the loss. |
 | 500063880, 510003852 (`late-rollbacks`) | A stale read, and a write on no drive. | Both drives that acknowledged the write went back to before it. | The first limit of promise 7. The simulator does not count these apart, probably since one of the two was being rebuilt. |
 
+After the last fix, 10,000 seeds from 520,000,000 ran at c81dfc4a, half of them with `second-losses` or `late-rollbacks`. 1,227 were checked only in part, and 2 lost a write from both drives.
+One failed: in 520022836 a voter still did not vote after the faults had stopped. It fails in the same way at b65583a3, and we did not diagnose it.
+
 The 15 mutants that are new or changed since a1078199 were applied at 1d5052c8, and all were caught. The other 390 were not applied again.

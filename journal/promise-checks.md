@@ -442,6 +442,11 @@ The tester also checked the removal of that last case from the test of reboots, 
 
 **Not run:** the audit, the twenty more scenarios, and the other outside scripts.
 
+## At `c81dfc4a`, "Keep a slot's waits for verifiers if an accepted loss keeps its copies", after the last fix
+
+The unchanged checker ran all 34 scenarios with seed 9700, and the eight with loss of power with seed 9710. 39 of 42 runs held, and two of those with loss of power needed `accept-loss`. **None of 239,884 reads was wrong.** No run was repeated.
+The other three failed as at `9113020f`: `minority_with_two_replicas` (V3), `full_stores` (V32), and `requests` (V17), whose later steps were not checked. The audit and the outside scripts were not run.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.

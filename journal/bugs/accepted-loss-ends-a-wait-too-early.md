@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by fresh seed 510023904 of `late-rollbacks`, and not staged on real processes. n3 and n5 acknowledged a write, and n5's drive lost it in a blackout. n1 and n5 went `Out`, and the operator gave them up.
+Found by fresh seed 510023904 of `late-rollbacks`. n3 and n5 acknowledged a write, and n5's drive lost it in a blackout. n1 and n5 went `Out`, and the operator gave them up.
 Both returned later, and answered a read by themselves while n3 was being rebuilt. It returned zeroes, and wrote those back, although n3 still had the write.
 
 ## Cause
@@ -20,3 +20,10 @@ A copy that returns to such a slot is unverified until it has heard its verifier
 ## Test
 
 `an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_a_verifier` fails without the fix. It replays that seed, so any change of the simulator can hide the bug.
+
+## Attack
+
+A tester staged the case on nine real nodes. Without the fix an acknowledged write was lost in both runs. With it the read waited for the verifier, and was then right, in both. So it was if the verifier stayed up, one replica returned first, or replacements appeared.
+With the verifier gone or wiped, a second `accept-loss` freed the slot, and the older data was read, which is a known issue.
+
+One lead was not tried: such a slot still records that its data was given up. That ends exclusions, so a returning copy's orphan write might show.
