@@ -119,6 +119,13 @@ impl ClientContext<'_> {
         self.core.submit(self.now, client, ticket as u64, io);
     }
 
+    /// Says that the client no longer waits for the I/O with these tags. That still gets a result, but may not be done.
+    pub fn give_up(&mut self, has_given_up: impl Fn(usize) -> bool) {
+        let in_flight = &self.worker.in_flight;
+        let tag_of = |ticket: u64| in_flight[usize::try_from(ticket).expect("a ticket is a key")].tag;
+        self.core.give_up(self.now, self.usage.id, |ticket| has_given_up(tag_of(ticket)));
+    }
+
     /// Returns admitted memory to the budgets, once the replies that held it have been sent.
     pub fn release(&mut self, memory_bytes: usize) {
         self.budgets().release(memory_bytes);

@@ -38,7 +38,7 @@ impl Rig {
         self.manifest().unwrap().names().into_iter().filter(|name| !names.contains(name)).collect()
     }
 
-    fn cut_off(&self, names: &[String]) -> Partition {
+    pub(crate) fn cut_off(&self, names: &[String]) -> Partition {
         Partition::between(&self.addresses(names), &self.addresses(&self.all_but(names))).unwrap()
     }
 

@@ -12,7 +12,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
-use crate::rig::WAIT_TIMEOUT;
+use crate::rig::{WAIT_TIMEOUT, until};
 
 const GET_FEATURES: u32 = 1;
 const SET_FEATURES: u32 = 2;
@@ -68,7 +68,7 @@ impl Hypervisor {
         self.start_queues()
     }
 
-    fn start_queues(&mut self) -> io::Result<()> {
+    pub(super) fn start_queues(&mut self) -> io::Result<()> {
         self.stream.set_read_timeout(Some(WAIT_TIMEOUT))?;
         self.send(SET_FEATURES, &[if self.queues > 1 { MULTIPLE_QUEUES } else { 0 }], None)?;
         self.send(SET_MEM_TABLE, &[1, 0, MEMORY_BYTES, 0, 0], Some(&self.memory))?;
@@ -78,6 +78,11 @@ impl Hypervisor {
             self.send(SET_VRING_CALL, &[queue], Some(&self.call))?;
             self.send(SET_VRING_KICK, &[queue], Some(&self.kick))?;
         }
+        self.await_turn()
+    }
+
+    /// Returns once the gateway has taken the messages and the requests so far.
+    pub(super) fn await_turn(&mut self) -> io::Result<()> {
         // The second answer shows that the turn which gave the first is over.
         for _ in 0..2 {
             self.send(GET_FEATURES, &[], None)?;
@@ -101,6 +106,29 @@ impl Hypervisor {
     pub(super) fn stop_queue(&mut self, queue: u64) {
         self.send(GET_VRING_BASE, &[queue], None).unwrap();
         self.stream.read_exact(&mut [0; 20]).unwrap();
+    }
+
+    pub(super) fn stop_queues(&mut self) {
+        for queue in 0..self.queues {
+            self.stop_queue(queue.into());
+        }
+    }
+
+    /// As a driver does when it sets its device up.
+    pub(super) fn clear_queues(&self) {
+        self.memory.write_all_at(&[0; 0x2000], 0).unwrap();
+    }
+
+    /// Waits for the answer to the first queue's only request.
+    pub(super) fn await_success(&self) {
+        until("the request is answered", || self.bytes_at(USED + 2, 1) == [1]);
+        assert_eq!(self.bytes_at(HEADER + 16, 1), [0], "the request has failed");
+    }
+
+    pub(super) fn bytes_at(&self, address: u64, length: usize) -> Vec<u8> {
+        let mut bytes = vec![0; length];
+        self.memory.read_exact_at(&mut bytes, address).unwrap();
+        bytes
     }
 
     /// A read or a write of the first sector. The queue is not told.

@@ -3,6 +3,7 @@
 mod bridge;
 mod guests;
 mod hypervisor;
+mod resets;
 
 use std::fs::{self, File};
 use std::io::Write;

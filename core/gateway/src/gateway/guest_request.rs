@@ -28,6 +28,8 @@ pub(crate) struct GuestRequest {
     pub writes: bool,
     /// No further piece may start, and the request is not answered.
     pub is_abandoned: bool,
+    /// The client no longer waits for the answer, although its connection lives on.
+    pub is_given_up: bool,
     pub submitted_at: Time,
     parts: SmallVec<[Part; 1]>,
     remaining: usize,
@@ -58,6 +60,7 @@ impl GuestRequest {
             flow,
             writes,
             is_abandoned: false,
+            is_given_up: false,
             submitted_at: now,
             parts,
             remaining: 0,

@@ -20,6 +20,7 @@
 use std::mem;
 
 use paddock_membership::Disk;
+use paddock_types::Time;
 
 use super::Gateway;
 use super::byte_ranges::ByteRanges;
@@ -49,6 +50,21 @@ pub(super) struct ReconnectGuard {
 }
 
 impl Gateway {
+    /// Says that a client no longer waits for the requests with these tags, and submits again any that it still wants.
+    /// Like the writes of a connection that has ended, they then do not outlast a snapshot or a destination's read.
+    pub fn give_up(&mut self, now: Time, client: ClientId, has_given_up: impl Fn(u64) -> bool) {
+        self.cx.now = now;
+        let given_up = (self.requests.iter())
+            .filter(|(_, request)| request.client == client && has_given_up(request.tag))
+            .map(|(number, _)| number);
+        for number in Vec::from_iter(given_up) {
+            self.requests.get_mut(number).expect("it was just listed").is_given_up = true;
+        }
+        if let Some((disk, None)) = self.clients.get(&client).and_then(|client| client.target) {
+            self.timers.insert((now, disk));
+        }
+    }
+
     /// Makes the rule above hold between a connection that has just been admitted and the others.
     pub(super) fn begin_guarding(&mut self, client: ClientId) {
         let claimant = &self.claimants[&self.clients[&client].export];
@@ -177,8 +193,10 @@ impl Gateway {
             .filter(|(_, request)| request.writes && self.scheduler.export_of(request.flow) == export)
             .map(|(number, request)| (number, request.client));
         for (number, client) in Vec::from_iter(writes) {
+            let request = self.requests.get_mut(number).expect("it was just listed");
+            request.is_abandoned |= request.is_given_up;
             if self.clients.get(&client).is_none_or(|client| client.is_overtaken) {
-                self.requests.get_mut(number).expect("it was just listed").is_abandoned = true;
+                request.is_abandoned = true;
                 if let Some(guard) = self.guard(client) {
                     guard.is_superseded = true;
                 }

@@ -1,0 +1,78 @@
+//! A guest that resets its device never repeats its unanswered writes, although its hypervisor stays connected.
+//! These tests need root and nftables.
+
+use std::os::unix::fs::FileExt;
+
+use paddock_nbd_client::{Client, Uri};
+
+use super::hypervisor::{DATA, Hypervisor};
+use crate::rig::{self, Rig, WAIT_TIMEOUT};
+
+const OLD: [u8; 512] = [0; 512];
+const NEW: [u8; 512] = [7; 512];
+
+#[test]
+fn a_write_that_a_guest_has_given_up_by_a_reset_does_not_appear_at_the_destination() {
+    let (rig, mut guest) = guest_on_the_first_of_two_hosts();
+    rig.run("disk migrate vm --to g2");
+    let mut destination = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT).unwrap();
+
+    let partition = rig.cut_off(&["g1".to_owned()]);
+    write_and_stop_the_queues(&mut guest);
+    assert_eq!(destination.read(0, 512).unwrap(), OLD);
+
+    drop(partition);
+    assert!(read_after_a_reset(&mut guest) == OLD, "the write has landed after the destination's read");
+    assert_eq!(destination.read(0, 512).unwrap(), OLD);
+}
+
+#[test]
+fn a_write_that_a_guest_has_given_up_by_a_reset_does_not_land_after_a_snapshot() {
+    let (rig, mut guest) = guest_on_the_first_of_two_hosts();
+    snapshot_behind_an_unanswered_write(&rig, &mut guest);
+
+    assert!(read_after_a_reset(&mut guest) == OLD, "the write has landed after the snapshot");
+}
+
+#[test]
+fn a_guest_that_was_only_paused_for_a_snapshot_has_its_write_repeated_on_the_same_connection() {
+    let (rig, mut guest) = guest_on_the_first_of_two_hosts();
+    snapshot_behind_an_unanswered_write(&rig, &mut guest);
+
+    guest.start_queues().unwrap();
+    guest.await_success();
+    assert_eq!(read_after_a_reset(&mut guest), NEW);
+}
+
+fn guest_on_the_first_of_two_hosts() -> (Rig, Hypervisor) {
+    let rig = Rig::with(&paddock_dev::Options { gateways: 2, ..rig::options() });
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 4M");
+    let guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    (rig, guest)
+}
+
+fn snapshot_behind_an_unanswered_write(rig: &Rig, guest: &mut Hypervisor) {
+    let _partition = rig.cut_off(&["g1".to_owned()]);
+    write_and_stop_the_queues(guest);
+    rig.run("disk snapshot vm now");
+}
+
+fn write_and_stop_the_queues(guest: &mut Hypervisor) {
+    guest.memory.write_all_at(&NEW, DATA).unwrap();
+    guest.queue(true);
+    guest.kick();
+    guest.await_turn().unwrap();
+    guest.stop_queues();
+}
+
+/// The read takes effect after any earlier write of its sector.
+fn read_after_a_reset(guest: &mut Hypervisor) -> Vec<u8> {
+    guest.stop_queues();
+    guest.clear_queues();
+    guest.start_queues().unwrap();
+    guest.queue(false);
+    guest.kick();
+    guest.await_success();
+    guest.bytes_at(DATA, 512)
+}
