@@ -21,7 +21,7 @@ use vm_memory::GuestMemoryMmap;
 /// A guest's memory, as it is mapped into this process.
 pub type Memory = Arc<GuestMemoryMmap>;
 
-/// A guest has broken the rules of a queue.
+/// Why a queue cannot be served. Mostly its guest has broken the rules.
 #[derive(Debug, thiserror::Error)]
 pub enum QueueError {
     #[error("a virtqueue is broken: {0}")]
@@ -32,4 +32,9 @@ pub enum QueueError {
     OutsideMemory,
     #[error("a request lacks its header, or space for its status")]
     ShortRequest,
+    #[error(
+        "the guest was migrated while its last gateway was away, and its memory may lack data that it has read. \
+         Reset the VM, or resume it at its source"
+    )]
+    StalePages,
 }

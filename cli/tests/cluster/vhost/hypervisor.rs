@@ -26,6 +26,8 @@ const SET_VRING_CALL: u32 = 13;
 const SET_PROTOCOL_FEATURES: u32 = 16;
 
 const MULTIPLE_QUEUES: u64 = 1 << 12;
+pub(super) const LOG_ALL: u64 = 1 << 26;
+pub(super) const EVENT_INDICES: u64 = 1 << 29;
 
 pub(super) const QUEUES: u16 = 2;
 pub(super) const QUEUE_SIZE: u16 = 64;
@@ -45,6 +47,8 @@ pub(super) struct Hypervisor {
     pub(super) call: File,
     /// How many the guest uses from the next connection on.
     pub(super) queues: u16,
+    /// What else is accepted when the queues are next started.
+    pub(super) features: u64,
 }
 
 impl Hypervisor {
@@ -56,6 +60,7 @@ impl Hypervisor {
             kick: eventfd(0, EventfdFlags::CLOEXEC).unwrap().into(),
             call: eventfd(0, EventfdFlags::CLOEXEC).unwrap().into(),
             queues: QUEUES,
+            features: 0,
         };
         it.memory.set_len(MEMORY_BYTES).unwrap();
         it.start_queues().unwrap();
@@ -70,7 +75,7 @@ impl Hypervisor {
 
     pub(super) fn start_queues(&mut self) -> io::Result<()> {
         self.stream.set_read_timeout(Some(WAIT_TIMEOUT))?;
-        self.send(SET_FEATURES, &[if self.queues > 1 { MULTIPLE_QUEUES } else { 0 }], None)?;
+        self.send(SET_FEATURES, &[self.features | if self.queues > 1 { MULTIPLE_QUEUES } else { 0 }], None)?;
         self.send(SET_MEM_TABLE, &[1, 0, MEMORY_BYTES, 0, 0], Some(&self.memory))?;
         for (queue, page) in (0..self.queues.into()).map(|queue: u64| (queue, queue * PAGE)) {
             self.send(SET_VRING_NUM, &[queue | u64::from(QUEUE_SIZE) << 32], None)?;
@@ -93,10 +98,10 @@ impl Hypervisor {
 
     /// As at the start of a migration. Returns the file in which each page that is written gets a bit.
     pub(super) fn start_log(&mut self) -> File {
-        let (log_all, protocol_features, shared_log) = (1 << 26, 1 << 30, 1 << 1);
+        let (protocol_features, shared_log) = (1 << 30, 1 << 1);
         let log: File = memfd_create("log", MemfdFlags::CLOEXEC).unwrap().into();
         log.set_len(8).unwrap();
-        self.send(SET_FEATURES, &[log_all | protocol_features], None).unwrap();
+        self.send(SET_FEATURES, &[LOG_ALL | protocol_features], None).unwrap();
         self.send(SET_PROTOCOL_FEATURES, &[shared_log], None).unwrap();
         self.send(SET_LOG_BASE, &[8, 0], Some(&log)).unwrap();
         self.stream.read_exact(&mut [0; 28]).unwrap();

@@ -3,6 +3,7 @@
 mod bridge;
 mod guests;
 mod hypervisor;
+mod migrations;
 mod resets;
 
 use std::fs::{self, File};

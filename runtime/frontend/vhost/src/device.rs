@@ -6,9 +6,9 @@ use std::mem::offset_of;
 use std::sync::Arc;
 
 use mio::{Registry, Token};
-use paddock_client::{Export, MAX_REQUEST_BYTES};
+use paddock_client::{Export, Io, IoError, MAX_REQUEST_BYTES, Outcome};
 use paddock_types::BLOCK_BYTES;
-use paddock_virtqueue::{DirtyLog, MAX_SEGMENTS, MAX_ZERO_SECTORS, Memory, SECTOR_BYTES};
+use paddock_virtqueue::{DirtyLog, MAX_SEGMENTS, MAX_ZERO_SECTORS, Memory, QueueError, SECTOR_BYTES};
 use vhost::VhostUserMemoryRegionBase;
 use vhost::vhost_user::message::*;
 use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut};
@@ -39,17 +39,34 @@ pub(crate) struct Device {
 }
 
 impl Device {
-    pub(crate) fn new(export: Export, registry: Arc<Registry>, kick_token: Token) -> Self {
+    pub(crate) fn new(export: Export, log: DirtyLog, registry: Arc<Registry>, kick_token: Token) -> Self {
         Self {
             export,
             memory: Memory::default(),
             queues: Vec::new(),
-            log: DirtyLog::default(),
+            log,
             regions: Vec::new(),
             features: 0,
             registry,
             kick_token,
         }
+    }
+
+    /// Passes a result on to [its ring](paddock_virtqueue::Ring::proceed).
+    pub(crate) fn proceed(
+        &mut self,
+        ring: usize,
+        number: u64,
+        result: std::result::Result<Outcome, IoError>,
+    ) -> std::result::Result<Option<Io>, QueueError> {
+        if self.log.is_enabled() && matches!(result, Ok(Outcome::Data(_))) {
+            self.note_uncollected_marks(true)?;
+        }
+        self.queues[ring].ring.proceed(number, result, &self.log)
+    }
+
+    fn note_uncollected_marks(&self, has_any: bool) -> std::result::Result<(), QueueError> {
+        self.queues.iter().try_for_each(|it| it.ring.note_uncollected_marks(has_any, &self.memory, &self.log))
     }
 
     fn queue(&mut self, index: u32) -> Result<&mut Queue> {
@@ -154,7 +171,10 @@ impl VhostUserBackendReqHandlerMut for Device {
 
     fn set_features(&mut self, features: u64) -> Result<()> {
         self.features = features;
-        self.log.is_enabled = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
+        self.log.set_enabled(features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0);
+        if !self.log.is_enabled() {
+            self.note_uncollected_marks(false).map_err(unusable)?;
+        }
         Ok(())
     }
 
@@ -252,7 +272,12 @@ impl VhostUserBackendReqHandlerMut for Device {
 
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
         self.queue(index)?;
-        self.queues[index as usize].ring.mark_siblings(&self.log);
+        let ring = &self.queues[index as usize].ring;
+        ring.mark_siblings(&self.log);
+        if self.log.is_complete() {
+            // A hypervisor that stops a ring collects the marks.
+            ring.note_uncollected_marks(false, &self.memory, &self.log).map_err(unusable)?;
+        }
         Ok(VhostUserVringState::new(index, Queue::stop(&mut self.queues, index as usize).into()))
     }
 
@@ -260,6 +285,9 @@ impl VhostUserBackendReqHandlerMut for Device {
         let file = file.ok_or(Error::InvalidOperation("a ring without a kick would have to be polled"))?;
         let kick =
             Kick::watch(file, self.registry.clone(), self.kick_token).map_err(Error::ReqHandlerError)?;
+        if !self.queues.iter().any(|queue| queue.ring.queue.ready()) {
+            self.log.note_start(&self.memory);
+        }
         let features = self.features;
         let queue = self.queue(index.into())?;
         queue.ring.queue.set_event_idx(features & (1 << VIRTIO_RING_F_EVENT_IDX) != 0);
@@ -288,7 +316,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
-        self.log.bits = Some(mapping::map(file, log.mmap_offset, log.mmap_size).map_err(unusable)?);
+        self.log.share(mapping::map(file, log.mmap_offset, log.mmap_size).map_err(unusable)?, &self.memory);
         Ok(())
     }
 

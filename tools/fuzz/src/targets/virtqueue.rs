@@ -34,7 +34,9 @@ pub fn run(bytes: &[u8]) -> Reached {
     let (input, mut reached) = (&mut Input(bytes), Reached::new());
     let regions = [0, REGION_BYTES as u64].map(|start| (GuestAddress(start), REGION_BYTES));
     let memory: Memory = Arc::new(GuestMemoryMmap::from_ranges(&regions).expect("memory is there"));
-    let log = DirtyLog { bits: MmapRegion::new(4096).ok().map(Arc::new), is_enabled: input.one_in(2) };
+    let mut log = DirtyLog::default();
+    log.share(Arc::new(MmapRegion::new(4096).expect("memory is there")), &memory);
+    log.set_enabled(input.one_in(2));
     let export = Export { size: 1 << 31, read_only: input.one_in(8) };
     let mut ring = Ring::default();
     ring.queue.set_size(QUEUE_SIZE);
