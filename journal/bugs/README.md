@@ -61,6 +61,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
 - [Two replicas that could not read a page of stamps need an operator, even if both pages come back (open after a restart)](two-unreadable-table-pages-need-an-operator.md)
 - [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
+- [A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data](vhost-migration-loses-reads.md)
 - [`wait` succeeds while a block has no good copy](wait-passes-with-lost-blocks.md)
 
 ## Fixed
@@ -273,6 +274,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A roll skipped the nodes whose namesakes in another cluster had been rebooted](roll-uses-another-cluster-s-progress.md)
 - [A disk that is rolled back to an unreconciled snapshot could read two ways](rollback-to-an-unreconciled-snapshot-reads-two-ways.md)
 - [Two bad sectors in the last commit lost an acknowledged write silently](rot-in-the-last-commit-loses-a-write.md)
+- [A runbook said that one `accept-loss` is enough after a forced quorum](runbook-promises-one-acceptance.md)
 - [`scrub` gave an all-clear for a stopped node, after checking another at its address](scrub-checks-another-node.md)
 - [`scrub` finds no damage if the node restarts](scrub-gives-a-false-all-clear.md)
 - [`scrub` missed a restart if somebody else had scrubbed the node since](scrub-reports-another-s-result-after-a-restart.md)
@@ -323,6 +325,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`paddock verify` waited for ever for the last requests of a scan](verify-waits-for-ever.md)
 - [A vhost-user queue stopped for good when the hypervisor mapped its memory anew](vhost-queue-stopped-when-memory-was-remapped.md)
 - [A vhost-user socket that was asked for during a shortage of descriptors never appeared](vhost-socket-never-appears.md)
+- [A vhost-user write that its guest had given up by a reset landed after a snapshot or a destination's read](vhost-write-outlives-a-reset.md)
 - [vhost-user-blk wrote zeroes to the disk when a hypervisor's memory was lost](vhost-wrote-zeroes-from-lost-memory.md)
 - [A voter whose event log waited for space counted as voting](voter-without-space-counts-as-voting.md)
 - [Voters at new addresses never rejoined](voters-at-new-addresses-never-rejoin.md)
