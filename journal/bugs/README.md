@@ -158,11 +158,13 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A guest could move to a gateway that had not heard of its disk's growth](guest-brings-a-size-that-its-destination-lacks.md)
 - [Hanging up on a client's last connection could release its disk](hang-up-released-a-live-client-s-disk.md)
 - [Over TLS, the gateway hung up on a healthy client with many connections](healthy-tls-client-was-hung-up-on.md)
+- [A node that had not heard of a new disk dropped its hints, and `wait` passed with two copies](hint-for-a-new-slot-is-dropped.md)
 - [A host and its running copy kept slow voters from ever electing a leader](host-and-copy-keep-elections-from-ending.md)
 - [A voter whose event log hangs counts as voting](hung-event-log-goes-unnoticed.md)
 - [An idle VM lost its disk two minutes after its gateway had restarted](idle-vm-lost-its-disk.md)
 - [An import made its disk while the founder was the only voter](import-begins-with-one-voter.md)
 - [An import overwrote the disk of that name in another cluster](import-overwrites-another-cluster-s-disk.md)
+- [An incoming replica repaired from the outgoing one alone, and `wait` passed with two copies](incoming-replica-repairs-from-the-outgoing-one.md)
 - [A proxy under inetd, or one that dials first, was not recognised](inetd-proxies-were-not-recognised.md)
 - [`inspect` showed a store that its node no longer used](inspect-shows-a-replaced-store.md)
 - [An inspection destroyed the last copy of an acknowledged write](inspection-outranks-an-acknowledged-write.md)

@@ -7,7 +7,7 @@ use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Health, reason_not_to_stop};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
-use crate::{minutes, monday, seven_nodes};
+use crate::{begin_move, minutes, monday, seven_nodes};
 
 /// A cluster in which a replica of `block` is cut off from the guest's gateway, and cannot resync.
 struct CutOff {
@@ -231,4 +231,43 @@ fn an_old_heartbeat_does_not_pass_for_a_fresh_one_at_a_node_that_has_just_starte
     cluster.start(node);
 
     assert!(cluster.age_of_report(node, guest.gateway) > waited);
+}
+
+#[test]
+fn a_replica_that_has_yet_to_hear_of_a_new_disk_does_not_drop_its_hints() {
+    let mut cluster = Sim::new().tune(|it| it.replica.anti_entropy_rest = minutes(600)).start();
+    let missing = cluster.nodes_but(&[cluster.leader().unwrap()])[0];
+    let events = cluster.intercept(Traffic::Events, &cluster.everyone(), &[missing]);
+    let block = cluster.create_disk("web-1");
+    let guest = cluster.open(cluster.gateway(1), block);
+    let epoch = cluster.state().epoch();
+    cluster.write(guest, block, "monday");
+    cluster.run_for(cluster.lease() * 3 / 4);
+
+    cluster.release(events);
+    cluster.run_for(cluster.lease() * 2);
+
+    assert_eq!(cluster.state().epoch(), epoch, "a rejoin would have fetched the write");
+    assert_eq!(cluster.copy_on(missing, block), Some("monday"));
+}
+
+#[test]
+fn an_incoming_replica_does_not_repair_from_the_outgoing_one_alone() {
+    let (mut cluster, guest, block) = monday(seven_nodes().tune(|it| {
+        it.replica.anti_entropy_rest = minutes(600);
+        it.consensus.balancer.batch_interval = minutes(1);
+    }));
+    let moving = begin_move(&mut cluster, block);
+    let (incoming, remaining) = (moving.incoming_replica, moving.remaining_replicas);
+    cluster.release(moving.handover);
+    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.backfilled));
+    let resyncs = cluster.intercept(Traffic::Resyncs, &[incoming, moving.outgoing_replica], &remaining);
+    cluster.write_to(&remaining, guest, block, "tuesday");
+    cluster.run_for(cluster.lease() * 4);
+
+    cluster.lose(resyncs);
+    cluster.wait_until(|cluster| cluster.replicas(block).contains(&incoming));
+    cluster.run_for(cluster.lease() * 4);
+
+    assert_eq!(cluster.copy_on(incoming, block), Some("tuesday"));
 }
