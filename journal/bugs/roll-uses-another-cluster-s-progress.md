@@ -30,4 +30,6 @@ The file was next named after the configuration. Another tester showed that a li
 On real processes, a failed roll now resumed under a link to its configuration and left no file behind, and two clusters' rolls from one folder each rebooted every node once. But at 1d5052c8 two separate configurations of one cluster in a folder share the progress file and not the lock, as they did when it was `roll.json`. A second roll then took the first one's running wave for an interrupted one and repeated its command, and two zones were down at once.
 A roll now also locks a file beside its progress, which stays behind empty (`a_second_roll_is_refused_although_it_has_a_configuration_of_its_own`).
 A third tester saw the second roll refused, but also that root's leftover lock shut another user's roll out. A roll now only reads that file (`a_roll_needs_no_right_to_write_the_lock_that_another_user_s_roll_has_left`).
-A fourth found that a lock which was made under a umask of 077 still does. That is open, and `a_roll_needs_no_right_to_read_the_lock_that_another_user_s_roll_has_left` is expected to fail.
+A fourth found that a lock which was made under a umask of 077 still did. A roll now gives a new lock mode 0644, whatever the umask (`a_roll_is_not_shut_out_by_the_lock_that_another_user_s_roll_has_left_under_a_strict_umask`).
+It changes no file that is there already, and makes none through a link (`a_roll_neither_makes_nor_changes_a_file_to_which_its_lock_is_a_link`).
+A lock that somebody has made unreadable by hand still refuses the roll. It must, since another roll may hold it.

@@ -491,24 +491,54 @@ fn a_second_roll_is_refused_although_it_has_a_configuration_of_its_own() {
 
 #[test]
 fn a_roll_needs_no_right_to_write_the_lock_that_another_user_s_roll_has_left() {
-    let (asked, output) = roll_beside_a_lock_of_mode(0o444);
-    assert_eq!(asked, ["n1"], "{output:?}");
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    fs::File::create(lock_file(&rig)).unwrap();
+
+    let output = roll_beside_a_lock_of_mode(&rig, 0o444);
+
+    assert_eq!(asked(&rig), ["n1"], "{output:?}");
 }
 
 #[test]
-fn a_roll_needs_no_right_to_read_the_lock_that_another_user_s_roll_has_left() {
-    let (asked, output) = roll_beside_a_lock_of_mode(0);
-    expect_failure("Permission denied", || assert_eq!(asked, ["n1"], "{output:?}"));
+fn a_roll_is_not_shut_out_by_the_lock_that_another_user_s_roll_has_left_under_a_strict_umask() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let output = failing_roll_under(&rig, &["sh", "-c", "umask 077 && exec \"$@\"", "sh"]);
+    assert_eq!(asked(&rig), ["n1"], "{output:?}");
+    let rights_of_others = fs::metadata(lock_file(&rig)).unwrap().permissions().mode() & 0o7;
+
+    let output = roll_beside_a_lock_of_mode(&rig, rights_of_others * 0o111);
+
+    assert_eq!(asked(&rig), ["n1", "n1"], "{output:?}");
 }
 
-fn roll_beside_a_lock_of_mode(mode: u32) -> (Vec<String>, Output) {
+#[test]
+fn a_roll_neither_makes_nor_changes_a_file_to_which_its_lock_is_a_link() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
-    let lock = fs::File::create(progress_file(&rig.admin_config()).with_added_extension("lock")).unwrap();
-    lock.set_permissions(fs::Permissions::from_mode(mode)).unwrap();
-    let plain = roll(&rig, "", "false");
+    let secret = rig.dir().join("secret");
+    symlink(&secret, lock_file(&rig)).unwrap();
+
+    roll(&rig, "", "false").output().unwrap();
+    assert!(!secret.exists());
+
+    fs::write(&secret, "monday").unwrap();
+    fs::set_permissions(&secret, fs::Permissions::from_mode(0o600)).unwrap();
+    roll(&rig, "", "false").output().unwrap();
+    assert_eq!(fs::metadata(&secret).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(fs::read_to_string(&secret).unwrap(), "monday");
+}
+
+fn lock_file(rig: &Rig) -> PathBuf {
+    progress_file(&rig.admin_config()).with_added_extension("lock")
+}
+
+fn roll_beside_a_lock_of_mode(rig: &Rig, mode: u32) -> Output {
+    fs::set_permissions(lock_file(rig), fs::Permissions::from_mode(mode)).unwrap();
     // A process in a user namespace of its own has none of root's rights to files.
-    let mut roll = Command::new("unshare");
-    roll.args(["--user", PADDOCK]).args(plain.get_args()).env("PADDOCK_CONFIG", rig.admin_config());
-    let output = roll.output().unwrap();
-    (asked(&rig), output)
+    failing_roll_under(rig, &["unshare", "--user"])
+}
+
+fn failing_roll_under(rig: &Rig, wrapper: &[&str]) -> Output {
+    let mut command = Command::new(wrapper[0]);
+    command.args(&wrapper[1..]).arg(PADDOCK).args(roll(rig, "", "false").get_args());
+    command.env("PADDOCK_CONFIG", rig.admin_config()).output().unwrap()
 }

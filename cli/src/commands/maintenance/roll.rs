@@ -5,7 +5,8 @@
 //! A node that is merely up, or has merely rejoined or restarted, proves nothing: its reboot may not have begun yet. So its
 //! host must have a new boot id too.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -55,8 +56,8 @@ impl Roll {
         let path = self.progress.clone().unwrap_or_else(usual);
         // Two rolls may share either one. The progress file is replaced at each change, so it cannot carry a lock.
         let guard = path.with_added_extension("lock");
-        let opened = File::open(&guard).or_else(|_| File::create(&guard));
-        let _only_roll = [lock(context.config(), File::open(context.config()))?, lock(&guard, opened)?];
+        let _only_roll =
+            [lock(context.config(), File::open(context.config()))?, lock(&guard, open_lock(&guard))?];
         let mut progress = Progress::load(path, client.cluster())?;
         if self.no_reboot {
             progress.expect_no_reboot();
@@ -316,6 +317,16 @@ fn is_running(node: &Node) -> bool {
 /// The boot in which the node's listed process runs, if that process answers.
 fn boot_id_of(client: &Client, node: &Node) -> Option<String> {
     client.boot_of(node).ok().filter(|boot| boot.session == node.session).map(|boot| boot.boot_id)
+}
+
+/// A new lock is readable by everyone, whatever the umask, because it stays behind for other users' rolls. Whatever is
+/// there already is only read, since it may be another user's file, or a link to any file.
+fn open_lock(path: &Path) -> io::Result<File> {
+    match File::create_new(path) {
+        Ok(file) => file.set_permissions(Permissions::from_mode(0o644)).map(|()| file),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => File::open(path),
+        Err(error) => Err(error),
+    }
 }
 
 /// Keeps a second roll on this host from mistaking this one's wave for an interrupted one. Rolls from other
