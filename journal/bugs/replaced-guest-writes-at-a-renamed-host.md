@@ -54,3 +54,4 @@ The last two take a program from between two commits that no release had.
 
 We mended the first by comparing with the present id, whatever its file's age, and then undid that. Another tester showed that it let the replaced VM write again, in 3 of 3 runs, if the other machine was a clone that writes its id at each boot.
 The two cases look the same to the gateway. So the wait stays, as a cost. The case that we had added to the test of reboots went with that change.
+Two tests fail if the change is made again: `a_replaced_guest_stays_out_at_its_renamed_host_although_a_machine_that_has_just_written_its_id_has_the_old_name`, and for the wait `a_host_that_writes_its_machine_id_again_as_it_boots_keeps_its_disks_until_it_is_evicted`.

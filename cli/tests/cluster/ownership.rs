@@ -226,6 +226,55 @@ fn a_replaced_guest_stays_out_at_its_renamed_host_although_another_machine_has_t
     }
 }
 
+/// The other machine is a clone, which writes the same id at each boot.
+#[test]
+fn a_replaced_guest_stays_out_at_its_renamed_host_although_a_machine_that_has_just_written_its_id_has_the_old_name()
+ {
+    let rig = two_hosts(LONG_HOLD);
+    rig.kill(&["g1", "g2"]).unwrap();
+    let first = rig.start_on("g1", ("a", UNIX_EPOCH), "1");
+    let socket = rig.dir().join("socket");
+    symlink(rig.process("g1").socket, &socket).unwrap();
+    let mut guest = QemuIo::open_through(&socket, "vm", SHORT_RECONNECT);
+    guest.run("write -q -P 1 0 4k");
+    guest.signal(Signal::STOP);
+    drop(first);
+    rig.run("gateway evict g1 --yes");
+    rig.run("gateway readmit g1");
+    let _clone = rig.start_on("g1", ("a", SystemTime::now()), "2");
+    rig.open_at("g1").unwrap().write(0, &[2]).unwrap();
+    until("the successor has closed", || !rig.vm().in_use);
+
+    let _renamed = rig.start_on("g2", ("a", UNIX_EPOCH), "1");
+    fs::remove_file(&socket).unwrap();
+    symlink(rig.process("g2").socket, &socket).unwrap();
+    guest.signal(Signal::CONT);
+
+    assert_fails(&mut guest, "write -P 3 0 4k");
+    assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [2]);
+}
+
+#[test]
+fn a_host_that_writes_its_machine_id_again_as_it_boots_keeps_its_disks_until_it_is_evicted() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm before");
+    rig.kill(&["g1"]).unwrap();
+    let gateway = rig.start_on("g1", ("a", UNIX_EPOCH), "1");
+    let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
+    guest.run("write -q -P 1 0 4k");
+    drop(gateway);
+    drop(guest);
+
+    let rebooted = rig.start_on("g1", ("a", SystemTime::now()), "2");
+    assert!(rig.open_at("g1").unwrap().write(0, &[2]).is_err(), "the guest was taken for ended");
+    drop(rebooted);
+    until("the gateway is reported gone", || !rig.admin().gateway("g1").unwrap().running);
+    rig.assert_protected();
+
+    rig.run("gateway evict g1 --yes");
+    assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [1]);
+}
+
 #[test]
 fn a_rebooted_host_releases_its_disks_even_if_it_makes_a_new_machine_id_at_each_boot() {
     for (made, next_id) in [(UNIX_EPOCH, "a"), (SystemTime::now(), "b")] {
