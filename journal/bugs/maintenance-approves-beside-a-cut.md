@@ -16,11 +16,11 @@ The check asked only whether the present leader hears each node, and whether a g
 Only the first case is fixed. A reservation moves the lead out of the wave. The command now waits until one such leader has heard every voter of the other zones, and refuses after five seconds without that.
 A node that knows of no leader by then approves nothing. `--force` skips the check.
 
-The nodes stay reserved after this refusal, and the error says so. To end the reservation would be unsafe, since another copy of the request may have been approved.
+At first a wave was still approved unchecked if the lead had not left it after five seconds, as when the leader cannot write its log. The command now waits 15 seconds for that, and then refuses.
+
+The nodes stay reserved after these refusals, and the error says so. To end the reservation would be unsafe, since another copy of the request may have been approved.
 
 ### What remains
-
-If the lead has not left the wave after five seconds, the wave is approved unchecked, as before. That has no test.
 
 The check covers only the links between one leader and the voters that stay. But every node needs a lease from a majority of all voters, and those in the wave grant none. So a wave is still approved
 beside [other broken links](#attack), and guests wait until the link is mended or the wave is back. No fix was tried. A cure must show that every node that stays is heard by such a majority outside the wave,
@@ -36,10 +36,11 @@ Both missed a cut from the third replica, which reads do not ask. A cure needs e
 ## Cost
 
 `maintenance begin` and each wave of a roll wait for the new leader, normally for a fraction of a second. After this refusal the operator must run `maintenance end`, also before resuming a roll.
+Of three voters, a leader that cannot write its log keeps the lead, so it takes `--force` to reserve that node.
 
 ## Test
 
-`the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other`. For what remains, expected to fail: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone`
+`the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other` and `a_leader_that_keeps_the_lead_may_not_stop_while_the_other_two_cannot_reach_each_other_as_root`. For what remains, expected to fail: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone`
 and `no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other`.
 
 ## Attack

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{NodeState, Status, VoterState};
-use paddock_dev::Options;
+use paddock_dev::{Options, Partition};
 use paddock_known_issue::expect_failure;
 use paddock_load::nbd::{Errno, Error};
 use rustix::fs::FallocateFlags;
@@ -454,21 +454,21 @@ fn a_voter_whose_event_log_hangs_is_reported_gone_and_keeps_other_zones_from_sto
     rig.settle();
 }
 
-/// Takes away the space that the event log of `n2` has allocated, and fills its file system before the node can take
+/// Takes away the space that the node's event log has allocated, and fills its file system before the node can take
 /// any. The node is left with a ballast of this length. Returns the file that fills the file system.
-fn exhaust_event_log(rig: &Rig, mount: &Mount, folder: &Path, ballast_bytes: u64) -> File {
-    rig.pause(&["n2"]).unwrap();
+fn exhaust_event_log(rig: &Rig, node: &str, mount: &Mount, folder: &Path, ballast_bytes: u64) -> File {
+    rig.pause(&[node]).unwrap();
     let log = File::options().write(true).open(folder.join("events")).unwrap();
     log.set_len(log.metadata().unwrap().len()).unwrap();
     fs::write(folder.join("store.ballast"), vec![1; ballast_bytes.try_into().unwrap()]).unwrap();
     let mut filler = File::create(mount.0.path().join("filler")).unwrap();
     while filler.write_all(&[1; 1 << 16]).is_ok() {}
-    rig.resume(&["n2"]).unwrap();
+    rig.resume(&[node]).unwrap();
     filler
 }
 
-fn event_log_has_waited(rig: &Rig) -> bool {
-    fs::read_to_string(rig.process("n2").log).is_ok_and(|log| log.contains("waits to be written"))
+fn event_log_has_waited(rig: &Rig, node: &str) -> bool {
+    fs::read_to_string(rig.process(node).log).is_ok_and(|log| log.contains("waits to be written"))
 }
 
 #[test]
@@ -476,9 +476,9 @@ fn an_event_log_that_finds_no_space_takes_some_from_the_ballast_as_root() {
     let mount = Mount::new();
     let rig = Rig::with(&Options { nodes: 3, ..options() });
     let folder = move_event_log(&rig, "n2", &mount);
-    let _filler = exhaust_event_log(&rig, &mount, &folder, 4 * MIB);
+    let _filler = exhaust_event_log(&rig, "n2", &mount, &folder, 4 * MIB);
     // Each request adds to the log, until its last page is full.
-    rig.until_status("the log has found no space", |_| event_log_has_waited(&rig));
+    rig.until_status("the log has found no space", |_| event_log_has_waited(&rig, "n2"));
 
     rig.stop(&["n1"]).unwrap();
     // A request needs an entry of the log, for which n2 is needed now.
@@ -491,11 +491,11 @@ fn a_voter_whose_event_log_waits_for_space_keeps_other_zones_from_stopping_as_ro
     let mount = Mount::new();
     let rig = Rig::with(&Options { nodes: 3, ..options() });
     let folder = move_event_log(&rig, "n2", &mount);
-    let filler = exhaust_event_log(&rig, &mount, &folder, 0);
+    let filler = exhaust_event_log(&rig, "n2", &mount, &folder, 0);
     // Each request adds to the log, until its last page is full.
     rig.until_status("n2 no longer counts as voting", |status| {
         status.voters.iter().any(|voter| voter.node == "n2" && voter.state == VoterState::Silent)
-            && event_log_has_waited(&rig)
+            && event_log_has_waited(&rig, "n2")
     });
 
     let refusal = rig.attempt("maintenance begin n1");
@@ -504,6 +504,37 @@ fn a_voter_whose_event_log_waits_for_space_keeps_other_zones_from_stopping_as_ro
     filler.set_len(0).unwrap();
     rig.settle();
     assert!(rig.attempt("maintenance begin n1").status.success());
+}
+
+/// A leader that cannot write its log keeps the lead, since no other node could take its place as a voter.
+#[test]
+fn a_leader_that_keeps_the_lead_may_not_stop_while_the_other_two_cannot_reach_each_other_as_root() {
+    let mounts = [Mount::new(), Mount::new(), Mount::new()];
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    let nodes = rig.nodes();
+    let folders =
+        Vec::from_iter(nodes.iter().zip(&mounts).map(|(it, mount)| move_event_log(&rig, it, mount)));
+    let mut leading = None;
+    until("a node leads", || {
+        leading = nodes.iter().position(|node| rig.member(node).voter == Some(VoterState::Leading));
+        leading.is_some()
+    });
+    let index = leading.unwrap();
+    let leader = &nodes[index];
+    // This keeps the pause short. If the lead moves all the same, there is no quorum to approve anything.
+    fill_to_the_last_block(&mounts[index].0.path().join("bulk"));
+    let _filler = exhaust_event_log(&rig, leader, &mounts[index], &folders[index], 0);
+    // Each request adds to the log, until its last page is full.
+    rig.until_status("the leader no longer counts as voting", |status| {
+        status.voters.iter().any(|voter| voter.node == *leader && voter.state == VoterState::Silent)
+            && event_log_has_waited(&rig, leader)
+    });
+    let others = rig.addresses(&rig.all_but(&nodes[index..=index]));
+    let _link = Partition::between(&others[..1], &others[1..]).unwrap();
+
+    let answer = rig.attempt(&format!("maintenance begin {leader}"));
+
+    assert!(!answer.status.success(), "the stop would cost the quorum");
 }
 
 /// Kills a node on btrfs, takes a snapshot of its data folder, and fills the file system.

@@ -14,6 +14,8 @@ use super::cluster::{Cluster, ClusterReport, Freshness, IdempotencyKey, Idempote
 use super::{ApiError, JsonResult, nodes};
 
 const VOTER_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the lead may stay in the wave. It is as long as the client's own time limit allows.
+const LEAD_MOVE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a voter that stays may be silent to the leader, once the wave is reserved.
 const VOTER_SILENCE_LIMIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -132,8 +134,8 @@ async fn await_voters_placed(
             None if is_late || report.voters_are_placed() => return Ok(()),
             None => in_doubt_since = None,
             Some(_) if wave.contains(&leader) && in_doubt_since.is_none() => {
-                if is_late {
-                    return Ok(());
+                if began.elapsed() > LEAD_MOVE_TIMEOUT {
+                    return Err(still_leads(request, &reserved.name_of(leader)).into());
                 }
             }
             Some(silent) => {
@@ -151,6 +153,15 @@ fn cut_off(request: &MaintenanceReservation, voter: &str) -> Problem {
     refusal(request, "unsafe_to_stop")
         .because(format!("{voter}, a voter that stays, does not answer a leader that stays"))
         .next(format!("paddock maintenance end {nodes}, which stay reserved; then check the network"))
+}
+
+fn still_leads(request: &MaintenanceReservation, leader: &str) -> Problem {
+    let nodes = request.nodes.join(" ");
+    refusal(request, "unsafe_to_stop")
+        .because(format!("{leader} still leads, so nothing shows that the voters that stay reach each other"))
+        .next(format!(
+            "paddock maintenance end {nodes}, which stay reserved; then paddock status, or add --force"
+        ))
 }
 
 fn refusal(request: &MaintenanceReservation, code: &'static str) -> Problem {
