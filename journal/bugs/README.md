@@ -25,7 +25,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Two voters with old drives at once undo events (open)](two-old-voters-undo-events.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
-- [Moves that wait for last good copies hold up other moves](waiting-moves-hold-up-others.md)
 - [With one replica full and one away, a write gets ENOSPC although the absent one has space (open)](write-fails-while-a-replica-with-space-is-away.md)
 
 ## Fixed in part
@@ -63,6 +62,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
 - [A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data](vhost-migration-loses-reads.md)
 - [`wait` succeeds while a block has no good copy](wait-passes-with-lost-blocks.md)
+- [Moves that wait for last good copies hold up other moves](waiting-moves-hold-up-others.md)
 
 ## Fixed
 

@@ -1,7 +1,5 @@
 # Moves that wait for last good copies hold up other moves
 
-This is open.
-
 ## How it showed
 
 A node was gone for good, and two of its slots [waited for it](last-good-copy-is-given-up.md), since they had lost blocks. A third slot had no damage, and stayed at two copies too.
@@ -13,11 +11,20 @@ A move that waits stays open, and counts against the balancer's bound on the mov
 
 ## Fix
 
-None was built. Leaving such moves out of the count only puts the wait off, since the state machine refuses more than 256 open moves into a node.
-Not opening them, or calling them off, needs the balancer to know which moves will wait. The lists of damage only suggest that, and a move that is wrongly held back leaves its own slot at two copies.
+The balancer counts such moves apart. If a slot has a listed block and a replica that is `Out` and not given up, its move has a bound of its own, of the same size but at most 128. So the state machine's limit of 256 leaves room for the others.
+The lists only suggest which moves will wait. A move that is wrongly counted apart still opens, unless that bound is full.
 
+It gives no wrong answer. The balancer only proposes, and the rules for opening a move and for ending it are as before.
+
+## Cost
+
+Beside damage, up to twice as many moves can be open into one node. Of those that may wait, 128 can be open where 256 could. No format or protocol changes.
+
+## What remains
+
+Moves that wait still count against the others if none of their slot's damage is listed, since a node lists only 64 blocks. They also count against the cluster's bound, which is 2,048 moves, and twice that for an urgent one.
 `NODES_OUT` names the node, and says to start or remove it. Either ends the wait.
 
 ## Test
 
-`moves_that_wait_for_last_good_copies_hold_up_no_other_slot` is expected to fail.
+`moves_that_wait_for_last_good_copies_hold_up_no_other_slot`

@@ -120,7 +120,7 @@ No limit, timing, workload or seed changed.
 Checked by a tester who wrote neither change, by reading: no seed was run. The operator was wrong, since the manual calls for that removal. The condition comes from the drives, and the node's own drive is destroyed, so no check of data is weakened.
 The check of liveness is a little weaker than the table says. The operator removes the whole node as soon as one slot has such a block, so a wrong wait for it in another slot would end too.
 
-The operator now waits until the node's other slots have moved. In that form seed 234 of `second-losses` failed, and showed [a bug](../bugs/waiting-moves-hold-up-others.md), which is open and has an expected failure.
+The operator now waits until the node's other slots have moved. In that form seed 234 of `second-losses` failed, and showed [a bug](../bugs/waiting-moves-hold-up-others.md), which has since been fixed in part.
 So one case is still excused, as it was before: a slot whose move has not begun, while enough others are open to reach a bound of the balancer.
 
 ### Review

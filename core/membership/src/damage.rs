@@ -115,6 +115,13 @@ impl State {
         self.listed_blocks().filter(may_be_repaired).map(|block| block.object.slot).collect()
     }
 
+    /// The slots with a listed block and a replica that is out, which may have the block's last good copy.
+    pub(crate) fn slots_that_may_wait_for_a_last_copy(&self) -> BTreeSet<SlotId> {
+        let is_awaited = |node| self.is_out(node) && self.member(node).is_some_and(|it| !it.is_given_up);
+        let slots = self.listed_blocks().map(|block| block.object.slot);
+        slots.filter(|&slot| self.slots.nodes(slot).into_iter().flatten().any(is_awaited)).collect()
+    }
+
     /// The disk of each block that a node lists. A disk comes once for each such block.
     pub(crate) fn damaged_disks(&self) -> impl Iterator<Item = &Disk> {
         self.listed_blocks().filter_map(|block| self.disk_of(self.layer(block.object.layer)?.lineage))

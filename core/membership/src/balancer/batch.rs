@@ -32,6 +32,10 @@ pub(super) struct Batch {
     /// How many moves will be open after this batch, for each incoming replica and in all.
     incoming: BTreeMap<NodeId, usize>,
     open: usize,
+    /// The slots whose moves may wait for a node that is out, and how many of `incoming` are theirs. Such moves have a
+    /// bound of their own, or they would keep every other move into that node from beginning.
+    may_wait: BTreeSet<SlotId>,
+    waiting: BTreeMap<NodeId, usize>,
     opened: BTreeSet<SlotId>,
     /// The slots whose moves are called off because they did not fit.
     oversized: BTreeSet<SlotId>,
@@ -42,6 +46,7 @@ pub(super) struct Batch {
 impl Batch {
     pub(super) fn begin(state: &State, space: &SpaceEstimate) -> Self {
         let mut oversized = BTreeSet::new();
+        let (may_wait, mut waiting) = (state.slots_that_may_wait_for_a_last_copy(), BTreeMap::new());
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
         let max_steps = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(MIN_MOVES_IN_BATCH);
         for (slot, Move { epoch, outgoing_replica, incoming_replica, backfilled }) in state.moves() {
@@ -59,10 +64,22 @@ impl Batch {
                 oversized.insert(slot);
             } else {
                 *incoming.entry(incoming_replica).or_default() += 1;
+                *waiting.entry(incoming_replica).or_default() += usize::from(may_wait.contains(&slot));
                 open += 1;
             }
         }
-        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), oversized, max_steps, first_moves: 0 }
+        Self {
+            steps,
+            next: 0,
+            incoming,
+            open,
+            may_wait,
+            waiting,
+            opened: BTreeSet::new(),
+            oversized,
+            max_steps,
+            first_moves: 0,
+        }
     }
 
     /// Puts the slots that did not fit behind the others of their urgency, which they would otherwise keep from ever
@@ -90,11 +107,18 @@ impl Batch {
             self.next += 1;
             let limit_factor = if needed.urgent { 2 } else { 1 };
             let incoming = self.incoming.get(&needed.incoming_replica).copied().unwrap_or(0);
+            let waiting = self.waiting.get(&needed.incoming_replica).copied().unwrap_or(0);
+            let has_room = if self.may_wait.contains(&needed.slot) {
+                waiting < (per_node * limit_factor).min(MAX_MOVES_INTO_NODE / 2)
+            } else {
+                incoming - waiting < per_node * limit_factor
+            };
             // Most needed moves wait for a busy incoming replica. Skipping one is too cheap to count against
             // the budget.
             if self.open < tuning.max_moves * limit_factor
                 && self.opened.len() < self.max_steps
-                && incoming < (per_node * limit_factor).min(MAX_MOVES_INTO_NODE)
+                && incoming < MAX_MOVES_INTO_NODE
+                && has_room
             {
                 budget -= 1;
                 let unmet = state
@@ -157,6 +181,7 @@ impl Batch {
             self.steps.open.push(step);
             self.opened.insert(slot);
             *self.incoming.entry(incoming_replica).or_default() += 1;
+            *self.waiting.entry(incoming_replica).or_default() += usize::from(self.may_wait.contains(&slot));
             self.open += 1;
             self.first_moves += usize::from(is_first_move);
         }

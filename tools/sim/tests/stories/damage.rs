@@ -1192,7 +1192,7 @@ fn moves_that_wait_for_last_good_copies_hold_up_no_other_slot() {
     let has_moved = cluster.comes_within(minutes(2), |cluster| cluster.replicas(sound).contains(&new));
     cluster.command(Command::RemoveNode { node: cluster.id(out), force: true, clock: 0 });
     cluster.wait_until(|cluster| cluster.replicas(sound).contains(&new));
-    expect_failure("two copies", || assert!(has_moved, "a slot without damage has stayed at two copies"));
+    assert!(has_moved, "a slot without damage has stayed at two copies");
 }
 
 #[test]
