@@ -95,7 +95,7 @@ A slot that `accept-loss` cannot restart [keeps its waits for verifiers](bugs/ac
 - A copy [names its cluster](bugs/import-overwrites-another-cluster-s-disk.md), and so needs a gateway that knows that form of name.
 - A roll with a corrected command [reboots its finished nodes again](bugs/roll-skips-nodes-in-silence.md). One that is killed as it gets a reservation [leaves that to the operator](bugs/roll-ends-another-s-reservation.md).
 - A roll's progress file [names its cluster](bugs/roll-uses-another-cluster-s-progress.md), and `credential replace` [needs a token that is newer](bugs/replaced-credential-is-revoked-with-the-old.md) than the credential.
-- `maintenance begin` [waits for a leader outside the wave](bugs/maintenance-approves-beside-a-cut.md). If it refuses then, the operator must end the reservation.
+- `maintenance begin` [waits for a leader outside the wave](bugs/maintenance-approves-beside-a-cut.md), and for two more heartbeats of every node. Control messages have version 6 for that. If it refuses then, the operator must end the reservation.
 - Diffs have [a new format](bugs/diff-that-is-pieced-together-is-applied.md), and earlier ones are refused.
 - A removal without `--force` [waits for an absent node](bugs/removal-gives-up-the-last-good-copy.md) that may have a last good copy. The log has a new command for it, and a member's record two new fields.
 - A token that was made before a removal [does not bring that node back](bugs/removed-node-returns-with-an-issued-credential.md).
@@ -106,4 +106,4 @@ A slot that `accept-loss` cannot restart [keeps its waits for verifiers](bugs/ac
 ## Formats
 
 Nothing has been released, so nothing is migrated. The store has format 2 and the event log format 7, and earlier ones are refused. Nodes need new credentials, which carry the key
-of the digests. Events (a rejoin also says [whether its drive was closed](bugs/older-copy-spoils-the-return-of-a-drive.md)), the state, heartbeats, tokens and the messages between gateways and replicas all have new encodings, and the protocol between processes has version 5.
+of the digests. Events (a rejoin also says [whether its drive was closed](bugs/older-copy-spoils-the-return-of-a-drive.md)), the state, heartbeats, tokens and the messages between gateways and replicas all have new encodings, and the protocol between processes has version 6.

@@ -18,13 +18,13 @@ A node that knows of no leader by then approves nothing. `--force` skips the che
 
 At first a wave was still approved unchecked if the lead had not left it after five seconds, as when the leader cannot write its log. The command now waits 15 seconds for that, and then refuses.
 
+That covered only the links between one leader and the voters that stay. But every node needs a lease from a majority of all voters, and those in the wave grant none. So a wave was still approved beside [other broken links](#attack).
+Now a node that learns of a reservation sends a heartbeat at once. When a majority of all voters, none of them reserved, has answered that or a later one, it names the reservation in its reports.
+The command waits until every node of the other zones has done so, and refuses after ten seconds. This can only turn an approval into a refusal. Leases are granted as before.
+
 The nodes stay reserved after these refusals, and the error says so. To end the reservation would be unsafe, since another copy of the request may have been approved.
 
 ### What remains
-
-The check covers only the links between one leader and the voters that stay. But every node needs a lease from a majority of all voters, and those in the wave grant none. So a wave is still approved
-beside [other broken links](#attack), and guests wait until the link is mended or the wave is back. No fix was tried. A cure must show that every node that stays is heard by such a majority outside the wave,
-since the request began. The leader's report does not say which voters hear a node, so that takes a change on the wire. The voters' reports of silence would not do alone, since a fresh cut is not in them yet.
 
 The second case is open. We tried two cures in the simulator:
 
@@ -36,16 +36,18 @@ Both missed a cut from the third replica, which reads do not ask. A cure needs e
 ## Cost
 
 `maintenance begin` and each wave of a roll wait for the new leader, normally for a fraction of a second. After this refusal the operator must run `maintenance end`, also before resuming a roll.
-Of three voters, a leader that cannot write its log keeps the lead, so it takes `--force` to reserve that node.
+Of three voters, a leader that cannot write its log keeps the lead, so it takes `--force` to reserve that node. So it does for a wave without which there is no majority, in a cluster of fewer than three zones.
+Each reservation costs every node two more heartbeats. Reports have a new field, so control messages and heartbeats have version 6.
 
 ## Test
 
-`the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other` and `a_leader_that_keeps_the_lead_may_not_stop_while_the_other_two_cannot_reach_each_other_as_root`. For what remains, expected to fail: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone`
-and `no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other`.
+`the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other` and `a_leader_that_keeps_the_lead_may_not_stop_while_the_other_two_cannot_reach_each_other_as_root`.
+For other links: `no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other` and `no_wave_is_approved_while_a_node_that_is_no_voter_cannot_reach_the_other_zone_that_stays`.
+For what remains, expected to fail: `no_wave_is_approved_while_a_gateway_whose_guest_only_reads_cannot_reach_another_zone`.
 
 ## Attack
 
-With two zones apart, a tester on real processes was refused on three, five and nine nodes. But the tester found two scenes in which a wave is still approved. The code before the fix does the same. No data was harmed.
+With two zones apart, a tester on real processes was refused on three, five and nine nodes. But the tester found two scenes in which a wave was still approved, as before the first fix. Both are now refused. No data was harmed.
 
 - Six nodes, and one broken link between two voters that stay. Status showed no exception. Once the wave had stopped, an end of the link reached three voters of six, and had no lease.
   Too few voters missed it to report it gone. The guest wrote nothing until the link was mended. With eight voters, two of them in the wave, one link was not enough.

@@ -15,4 +15,4 @@ That demand counts both lanes together, so the test would still not notice if on
 
 The lanes are now counted apart. That demand stays, and before the revocation each lane must also have answered ten messages, for which it gets up to a minute more.
 
-A reviewer who did not write that found it stricter, and it passed two runs. The attacker speaks version 5 now, as the nodes do.
+A reviewer who did not write that found it stricter, and it passed two runs. The attacker has since been kept at the nodes' version.

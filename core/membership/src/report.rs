@@ -64,6 +64,9 @@ pub struct Report {
     pub format: Format,
     /// The process's credential expires within a month, by its own clock.
     pub credential_expires_soon: bool,
+    /// The latest maintenance reservation that the node can do without: since it learned of that, it has been answered
+    /// by a majority of all voters, none of them reserved.
+    pub outlasts_reservation: Position,
 }
 
 impl Report {
@@ -87,6 +90,7 @@ impl Report {
             // A lie about a future format would make status say that every node is waiting to be upgraded.
             format: self.format.min(Format::NEWEST),
             credential_expires_soon: self.credential_expires_soon,
+            outlasts_reservation: Position::default(),
         }
     }
 }

@@ -70,6 +70,7 @@ impl Reports {
             format,
             rates: Rates::default(),
             credential_expires_soon: self.credential_expires_soon,
+            ..Report::default()
         }
     }
 }

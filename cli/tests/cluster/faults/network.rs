@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use paddock_admin_types::{Kind, VoterState};
 use paddock_dev::Partition;
-use paddock_known_issue::expect_failure;
 use paddock_load::{Client, Uri, nbd};
 
 use super::{DISKS, NEW, OLD, crowded};
@@ -118,7 +117,24 @@ fn no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other() {
     let _link = Partition::between(&rig.addresses(&one), &rig.addresses(&other[..1])).unwrap();
 
     let answer = rig.attempt(&format!("maintenance begin {}", wave.join(" ")));
-    expect_failure("writes would wait", || assert!(!answer.status.success(), "writes would wait"));
+    assert!(!answer.status.success(), "writes would wait");
+}
+
+/// Without the wave, that node would reach at most three voters of eight.
+#[test]
+fn no_wave_is_approved_while_a_node_that_is_no_voter_cannot_reach_the_other_zone_that_stays() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 12, ..rig::options() });
+    rig.settle();
+    let nodes = rig.admin().nodes().unwrap();
+    let leader = nodes.iter().find(|it| it.voter == Some(VoterState::Leading)).unwrap_or(&nodes[0]);
+    let node = nodes.iter().filter(|it| it.zone == leader.zone).min_by_key(|it| it.voter.is_some()).unwrap();
+    let mut zones = ["z1", "z2", "z3"];
+    zones.sort_by_key(|&zone| leader.zone != zone);
+    let [_, other, wave] = zones.map(|zone| rig.zone(zone));
+    let _cut = Partition::between(&[rig.process(&node.name).address], &rig.addresses(&other)).unwrap();
+
+    let answer = rig.attempt(&format!("maintenance begin {}", wave.join(" ")));
+    assert!(!answer.status.success(), "writes would wait");
 }
 
 #[test]

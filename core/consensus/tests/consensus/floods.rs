@@ -137,6 +137,7 @@ fn the_voters_believe_a_gateway_about_no_store_no_resync_and_no_other_host_s_dis
         gateway: GatewayReport { traffic: Some(traffic), ..GatewayReport::default() },
         rates: Rates { resynced_bytes_per_second: u64::MAX, ..Rates::default() },
         format: Format(u16::MAX),
+        ..Report::default()
     };
 
     cluster.tell(liar, |process, now| process.liveness.set_report(now, lies));

@@ -18,6 +18,8 @@ const VOTER_MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 const LEAD_MOVE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a voter that stays may be silent to the leader, once the wave is reserved.
 const VOTER_SILENCE_LIMIT: Duration = Duration::from_secs(5);
+/// How long the nodes that stay may take to report that they can do without the wave's voters.
+const LEASE_REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Split the cluster into waves that are safe to stop, one at a time
@@ -54,7 +56,8 @@ pub(super) async fn begin(
         verdict => verdict,
     };
     let reserved = cluster.command(key.with(&request), |view| verdict.and_then(|()| begin(view))).await?;
-    await_voters_placed(&cluster, &reserved, &request).await
+    await_voters_placed(&cluster, &reserved, &request).await?;
+    await_leases(&cluster, &reserved, &request).await
 }
 
 /// Waits until heartbeats that were sent after the request began show that the other zones have every write
@@ -140,7 +143,9 @@ async fn await_voters_placed(
             }
             Some(silent) => {
                 if in_doubt_since.get_or_insert_with(Instant::now).elapsed() > VOTER_SILENCE_LIMIT {
-                    return Err(cut_off(request, &reserved.name_of(silent)).into());
+                    let voter = reserved.name_of(silent);
+                    let cause = format!("{voter}, a voter that stays, does not answer a leader that stays");
+                    return Err(cut_off(request, &cause).into());
                 }
             }
         }
@@ -148,10 +153,41 @@ async fn await_voters_placed(
     }
 }
 
-fn cut_off(request: &MaintenanceReservation, voter: &str) -> Problem {
+/// Waits until each node that stays has reported that enough voters outside the wave answer it. One that depends on
+/// the wave's voters would lose its lease when they stop. A refusal leaves the reservation in place here too.
+async fn await_leases(
+    cluster: &Cluster,
+    reserved: &View,
+    request: &MaintenanceReservation,
+) -> Result<(), ApiError> {
+    let began = Instant::now();
+    let wave = Vec::from_iter(request.nodes.iter().filter_map(|name| Some(reserved.member_named(name)?.0)));
+    let since = wave.iter().filter_map(|&node| Some(reserved.member(node)?.maintenance?.since)).max();
+    let Some(since) = since.filter(|_| !request.force) else { return Ok(()) };
+    let needed = relied_on_without(reserved, &wave);
+    loop {
+        let is_late = began.elapsed() > LEASE_REPORT_TIMEOUT;
+        let report = cluster.report(Freshness { last_known: true }).await?;
+        let keeps_lease = |node| {
+            report
+                .reports
+                .get(&Peer::Node(node))
+                .is_some_and(|heard| heard.report.outlasts_reservation >= since)
+        };
+        let Some(&node) = needed.keys().find(|&&node| !keeps_lease(node)) else { return Ok(()) };
+        if is_late {
+            let cause =
+                format!("{}, which stays, reaches too few of the voters that stay", reserved.name_of(node));
+            return Err(cut_off(request, &cause).into());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn cut_off(request: &MaintenanceReservation, cause: &str) -> Problem {
     let nodes = request.nodes.join(" ");
     refusal(request, "unsafe_to_stop")
-        .because(format!("{voter}, a voter that stays, does not answer a leader that stays"))
+        .because(cause)
         .next(format!("paddock maintenance end {nodes}, which stay reserved; then check the network"))
 }
 
