@@ -27,4 +27,6 @@ Moves that wait still count against the others if none of their slot's damage is
 
 ## Test
 
-`moves_that_wait_for_last_good_copies_hold_up_no_other_slot`
+`moves_that_wait_for_last_good_copies_hold_up_no_other_slot`. For what remains, expected to fail: `moves_that_wait_for_last_good_copies_do_not_use_up_the_cluster_s_bound`.
+
+With the fix, none of 1,000 fresh seeds failed: 400 of `second-losses` from 620,000,000, 300 of `busy-operator` from 620,001,000, and 300 without an aim from 620,002,000.

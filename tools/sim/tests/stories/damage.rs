@@ -1171,8 +1171,19 @@ fn a_removal_that_waits_for_the_last_good_copy_can_be_repeated_with_force() {
 
 #[test]
 fn moves_that_wait_for_last_good_copies_hold_up_no_other_slot() {
-    let sim = Sim::new().nodes(3).grace(minutes(1));
-    let mut cluster = sim.tune(|tunings| tunings.consensus.balancer.max_moves_into_node = 1).start();
+    let sim = Sim::new().tune(|tunings| tunings.consensus.balancer.max_moves_into_node = 1);
+    assert!(moves_beside_two_that_wait(sim), "a slot without damage has stayed at two copies");
+}
+
+#[test]
+fn moves_that_wait_for_last_good_copies_do_not_use_up_the_cluster_s_bound() {
+    let has_moved = moves_beside_two_that_wait(Sim::new().tune(|it| it.consensus.balancer.max_moves = 1));
+    expect_failure("two copies", || assert!(has_moved, "a slot without damage has stayed at two copies"));
+}
+
+/// Whether a slot without damage gets its third copy while two others wait for a node that is out.
+fn moves_beside_two_that_wait(sim: Sim) -> bool {
+    let mut cluster = sim.nodes(3).grace(minutes(1)).start();
     let first = cluster.create_disk_of("web-1", 3 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), first);
     let mut blocks = [0, 1, 2].map(|object| first.plus(object * OBJECT_BYTES / BLOCK_BYTES as u64));
@@ -1192,7 +1203,7 @@ fn moves_that_wait_for_last_good_copies_hold_up_no_other_slot() {
     let has_moved = cluster.comes_within(minutes(2), |cluster| cluster.replicas(sound).contains(&new));
     cluster.command(Command::RemoveNode { node: cluster.id(out), force: true, clock: 0 });
     cluster.wait_until(|cluster| cluster.replicas(sound).contains(&new));
-    assert!(has_moved, "a slot without damage has stayed at two copies");
+    has_moved
 }
 
 #[test]
