@@ -41,7 +41,8 @@ END
 chmod +x "$out/initrd/init"
 (cd "$out/initrd" && find . | busybox cpio -o -H newc) >"$out/initrd.img"
 
-echo 'DEFAULT vmlinuz initrd=initrd.img console=ttyS0 quiet panic=-1' >"$out/syslinux.cfg"
+# The kernel would panic if the emulator's timer were late while it boots. Under KVM it skips that check by itself.
+echo 'DEFAULT vmlinuz initrd=initrd.img console=ttyS0 quiet panic=-1 no_timer_check' >"$out/syslinux.cfg"
 truncate -s 64M "$out/boot.raw"
 mformat -i "$out/boot.raw" ::
 mcopy -i "$out/boot.raw" "$cache"/boot/vmlinuz-* ::vmlinuz

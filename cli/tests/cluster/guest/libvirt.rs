@@ -14,6 +14,9 @@ use super::{DISKS, cluster_with_images};
 use crate::nbd::{complaint_of, reconfigure, tool};
 use crate::rig::{Rig, options, succeed, until};
 
+/// With a thread for each processor, the emulator can abort when one of them changes the memory map.
+const EMULATOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/guest/emulator.sh");
+
 #[test]
 fn a_guest_boots_through_libvirt_outlasts_its_gateway_and_sees_its_disk_grow() {
     let rig = cluster_with_images(&options());
@@ -93,7 +96,8 @@ impl Host {
         let xml = format!(
             "<domain type='qemu'><name>vm</name><memory unit='MiB'>256</memory><vcpu>2</vcpu>
              <os><type arch='x86_64'>hvm</type></os><features><acpi/></features>
-             <devices>{}{}<serial type='file'><source path='{}' append='on'/></serial></devices></domain>",
+             <devices><emulator>{EMULATOR}</emulator>
+             {}{}<serial type='file'><source path='{}' append='on'/></serial></devices></domain>",
             disk("boot", "'vda'"),
             disk("root", "'vdb'"),
             self.home.with_file_name("console").display()
