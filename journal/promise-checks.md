@@ -459,6 +459,8 @@ None of these tests was changed.
 | `a_guest_migrates_there_and_back_*` | It failed twice more under load, and both messages were lost. 61 further loaded runs passed. | Its bound of 200 ms [counted the wait for a processor](changed-tests/vhost-and-migration.md#bounds-on-pauses). |
 | `an_import_that_loses_its_terminal_*` | The import outlived its `SIGHUP`, once. | That run of the tests had been started under `nohup`, so the import inherited an ignored `SIGHUP`. But the test had [two races](bugs/copy-ignores-a-late-interruption.md) as well, and later failed in CI. |
 | `a_small_month_*`, `no_guest_waits_for_a_zone_that_limps` | Each failed once among 3,500 runs of 448 tests and test programs, under a load average of 150. The first was refused its maintenance since a replica was behind, and the second missed a bound on time. | Taken for a lack of CPU; not proved. |
+| `hostile_clients_neither_exhaust_*` | The healthy disk stalled for 3.5 to 6.4 s in 3 of 13 runs, under a load average of 270. | A lack of CPU. In the two that were sampled, the gateway's worker was runnable throughout the flood, and got about 13% of a core. With a higher priority on the same busy machine, 40 of 40 runs passed. |
+| `a_gateway_that_is_stopped_and_started_*`, `no_guest_waits_for_a_zone_that_limps` | Each failed once, in the same minute, under a load average of 400. In the first, 955 ms passed between the gateway's end and its start. The second had a stall of 8.3 s, counted from when a request was due, but the gateway logged no slow request. | Taken for a lack of CPU; not proved. With a higher priority, each passed 30 of 30 runs. |
 | Any | Two clusters got the same addresses, once. | The subnet's lock ended before the nodes listened. It is now held, and has no test. |
 | `a_paused_gateway_that_wakes_*` | The paused gateway vanished, once. | Not found. `paddock dev` now logs the signal that ended a process. |
 
