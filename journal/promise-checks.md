@@ -447,6 +447,56 @@ The tester also checked the removal of that last case from the test of reboots, 
 The unchanged checker ran all 34 scenarios with seed 9700, and the eight with loss of power with seed 9710. 39 of 42 runs held, and two of those with loss of power needed `accept-loss`. **None of 239,884 reads was wrong.** No run was repeated.
 The other three failed as at `9113020f`: `minority_with_two_replicas` (V3), `full_stores` (V32), and `requests` (V17), whose later steps were not checked. The audit and the outside scripts were not run.
 
+## At `548c864d`, "Record the checks after the last fix"
+
+The unchanged checker ran all 34 scenarios with seed 9800, the eight with loss of power with seed 9810, and the two with old drives also with 9811 and 9812. The load average was up to 450 on 32 cores. 42 of 46 runs held, among them
+`join_storm` and `false_alarm` at full size. With loss of power, all three runs of `mix_with_old_drives` needed one to three `accept-loss`. **None of 256,961 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.**
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V17, V32 | `requests` and `full_stores` | The gateway hung up, as at `9870e01`, and logged that. The first run ended there, as inconclusive. Copies held, with `shared_writers` and with one connection. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| None | `old_drives` with loss of power, seed 9810 | Inconclusive, as with seed 8911: a node answered none of the checker's direct reads, which carry one generation. The guest was served, and hung up on, meanwhile. | A race in the checker. With no fault, such a guest raised its generation 12 times in 12 s, and the same error followed. One with one connection did not. |
+
+All 126 scenarios of the audit passed, with data in memory (seeds 10500 to 10625) and 6,401,783 requests. So did the soak, for 12 minutes, with 629,907 requests and 3,556 epochs.
+
+**`hostile_gateway` passed 9 of 9 runs, but its first check of status is wrong.** The snapshot's removal just before it makes two epochs. By reading, a replica that has installed one refuses a write that the other two have acknowledged,
+and the honest gateway rightly reports that. With no attacker and no fault, status gave the message of the earlier failures in these rounds. Nodes refused requests for their epoch in each such round, and in no control.
+
+| One round | With epochs | Control, with none |
+| --- | --- | --- |
+| One removal | 1 of 25 | 0 of 25 |
+| Eight removals | 18 of 24 | 0 of 24 |
+| Sixteen changes of weight, which move nothing | 11 of 12 | 0 of 12 |
+
+Further checks, which nobody has reviewed:
+
+| Promise | Check | Result |
+| --- | --- | --- |
+| V49, V55 | The runbook for five lost voters of seven. | **New, and minor: one `accept-loss` does not always end both codes,** if it comes before the surviving nodes have rejoined (4 of 7 runs; 2 of 2 with a pause; 0 of 4 after 10 s). Status asks for a second, which ends it. No surviving copy was lost. |
+| V50 | 48 short storms, each followed by `wait` and a count of three copies. | Held, with 44,982 reads. |
+| V13 | 59 cuts that drop what was not synced, on ext4, XFS and whole devices. | Held. The control, with flushes ignored, failed as it should. |
+| V16, V46, V56, V58, V59 | A scrub of three damaged event logs; limits at another gateway; `verify` against eight lies; 64 bad web tokens; an open key file. | Held. |
+| V28, V45 | Saturation; 320 connections that flood or never read. | Held. The gateway took 117 MiB, and no request over 0.31 s. |
+| V57 | The package on three containers: the quick start, reboots under load, a shutdown of all, a purge. `init` on a device with data. | Held. |
+
+The outside scripts of all seven sections ran, and those for old drives and voters also with loss of power. 143 of 159 runs behaved. The script for a slow zone had 30 nodes, and that for a backlog was left out.
+
+| Runs | What happened | Outcome |
+| --- | --- | --- |
+| 1 | Cut-off replicas served under the last epoch for 4.8 s (V3). | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| 1 | Forged damage made `wait` fail (V61). | [A known issue](bugs/wait-passes-with-lost-blocks.md#what-remains). |
+| 1 | Small writes filled a whole device. | [A known issue](../README.md#misleading-answers-to-the-operator). |
+| 2 | With loss of power and one empty drive, the cluster waited. | Taken for [the accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer), and not followed up. |
+| 3 | libfaketime was missing. | They behaved once it was installed. |
+| 1 | The script for an accepted loss crashed, as it did in 2 of 9 more runs. In those two the slot had healed before its second `accept-loss`. | A port behaved. |
+| 4 | Three scripts can no longer stage their bugs, and one ran in both modes. | Two ports behaved. The third is the runbook above. |
+| 3 | Nor can those for an idle VM's successor, a gateway that never said hello, and a revoked node's own cluster. | **Not checked.** |
+
+The script for a voter that is reverted with its memory behaved, which proves nothing. Nor was it checked that the scripts which forge frames still fit the protocol.
+
+**Not checked: V54.** No command founds a cluster in the rehearsal's format. An attempt with `hold_format = 0` reported an early rise, but `init` had begun at format 1. The twenty more scenarios and separate machines were not run.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
