@@ -71,6 +71,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [An accepted loss in an image changed its clones and snapshots under their clients](accepted-loss-changes-running-clones.md)
 - [After `accept-loss`, a further loss was accepted silently, even that of the last whole copy](accepted-loss-covers-later-losses.md)
 - [`accept-loss` ended a drive's wait for its verifier although it kept the copy](accepted-loss-ends-a-wait-too-early.md)
+- [After `accept-loss`, the end of one rebuild deleted a new write on another replica](rebuild-s-end-deletes-a-new-write.md)
 - [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)
 - [The API's description lacked the bodies of 15 requests](api-description-lacks-bodies.md)
 - [The API dropped unknown fields, so a mistyped limit removed all limits](api-drops-unknown-fields.md)
@@ -209,6 +210,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A node started before its drive was mounted, and rejoined as empty](node-starts-before-its-drive-is-mounted.md)
 - [A node that was behind gave a revoked admin, or a withdrawn token, a new credential](node-that-is-behind-obeys-the-revoked.md)
 - [A new node that loads a snapshot is never made a voter, if many of its new disks are put off](node-that-skips-its-join-never-votes.md)
+- [A removed node that was enrolled again never voted](re-enrolled-node-never-votes.md)
 - [A voter that voted by its note had forgotten another node's later boot](note-forgets-a-boot.md)
 - [A node's note was believed, whoever had written it](note-is-believed-whoever-wrote-it.md)
 - [A voter believed a stale note after `notes` was changed and changed back](notes-go-stale-when-their-folder-is-changed.md)

@@ -53,6 +53,7 @@ fn a_last_copy_that_goes_out_after_an_accepted_loss_needs_a_new_acceptance() {
     cluster.lose(resyncs);
     cluster.wait_until(|cluster| cluster.member(last).state == MemberState::Out);
     awaits_the_operator(&mut cluster, block);
+    assert!(cluster.health(wiped[0]).exceptions.iter().any(|it| it.code == Code::DataLost));
 
     cluster.start(last);
     cluster.accept_loss();
@@ -76,6 +77,37 @@ fn a_write_that_is_lost_after_an_accepted_loss_needs_a_new_acceptance() {
     cluster.run_for(minutes(1));
     assert!(!cluster.has_ended(read), "nobody has accepted this loss");
     assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+}
+
+/// The drive of `late` has not recorded its node's last rejoin, and so passes for one that was put back.
+#[test]
+fn a_write_that_follows_an_accepted_loss_is_not_deleted_when_another_rebuild_ends() {
+    let (mut cluster, _, block) = monday(seven_nodes().zones(3).grace(minutes(1)));
+    let ([late, wiped, intact], slot) = (cluster.replicas(block), cluster.slot_id(block));
+    let rejoin_epoch = cluster.member(late).rejoin_epoch;
+    cluster.stop(late, Ending::Goodbye);
+    cluster.launch(late);
+    cluster.wait_until(|cluster| cluster.member(late).rejoin_epoch > rejoin_epoch);
+    // With the whole zone out, no other node can take the replica's place.
+    let mut zone = cluster.nodes();
+    zone.retain(|&node| cluster.member(node).zone == cluster.member(late).zone);
+    cluster.stop_all(&zone, Ending::PowerLoss);
+    cluster.wait_until(|cluster| zone.iter().all(|&node| cluster.member(node).state == MemberState::Out));
+    replace_drives(&mut cluster, &[wiped]);
+    cluster.run_for(cluster.lease());
+    let report = cluster.intercept(Traffic::Notices, &[wiped], &cluster.everyone());
+    cluster.accept_loss();
+    cluster.wait_until(|cluster| cluster.has_intercepted(report));
+
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.start(late);
+    let guest = cluster.open(cluster.gateway(2), block);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[wiped]);
+    cluster.write(guest, block, "tuesday");
+    cluster.release(report);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), slot));
+    cluster.run_for(minutes(1));
+    assert_eq!([late, intact].map(|node| cluster.copy_on(node, block)), [Some("tuesday"); 2]);
 }
 
 #[test]
