@@ -410,7 +410,7 @@ Each failed with "I/O waited for … to be reported gone", as it does at b65583a
 
 ## Beside the last fixes
 
-The mix of aims was that of the long run. No check was changed after these seeds failed.
+The mix of aims was that of the long run. Three checks were changed later, as the second table says.
 
 | Commit | From seed | Seeds | Checked only in part | Lost a write from both drives | Failed |
 | --- | --- | --- | --- | --- | --- |
@@ -425,15 +425,15 @@ Two of those failures are above. These are the others, and a developer's. Four o
 | --- | --- | --- | --- |
 | 480036608 | **An acknowledged write's block was left on one drive.** | Two rebuilds that did not fit replaced their data by the stamp of a failed write. | [Fixed](bugs/stamps-replace-an-acknowledged-write.md). The seed passes at b06b7fdd. |
 | 490042868 | **A stale read.** | n2 and n3 acknowledged the write. Both drives then went back to before it, and no voter had heard of those commits. | [The first limit of promise 7](bugs/both-drives-lose-a-write.md). The simulator did not count the run apart, probably since n2 was still catching up. |
-| 490034168 (`late-rollbacks`) | A read failed with every copy damaged. | The block was written before a loss of its slot was accepted. Stores of 2 MiB then rebuilt stamps without data, and more drives were lost. | Taken for [the known issue](bugs/accept-loss-hides-blocks-without-data.md). We did not trace which drive had the last data. |
+| 490034168 (`late-rollbacks`) | A read failed with every copy damaged. | After an accepted loss n2 had only the stamp of a write, and n5 had its last data. n5 was wiped, and that loss was accepted too. A gateway then gave the damaged block a new stamp. | The error is [a limit of promise 7](../docs/promises.md#7-a-bad-drive-tells-no-lies). [The check was wrong](changed-tests/simulator.md#after-the-last-seeds-were-diagnosed): it knew only the old stamp. With it mended, the seed passes at ff773d91. |
 | 500006775 | A read waited for a hung replica. | n1 was excluded, returned as n4 hung, and showed a newer version than n3. | Taken for [the known bug](bugs/read-beneath-an-orphan-needs-both-others.md). |
-| 732000878 (a developer's) | Two reads waited for a paused replica. | n2 had joined 0.4 s before, and was still installing the entries of 1,280 new disks. It refused the reads as not ready, so only one replica answered. | Taken for two replicas that cannot serve at once. |
+| 732000878 (a developer's) | Two reads waited for a paused replica. | n2 had joined 0.4 s before, and was `Up`. But it was still loading a snapshot of over 56,000 bytes in chunks of 400, and had not heard of its join. It refused the reads as not ready, so only one replica answered. | Two replicas could not serve at once. [The check was wrong](changed-tests/simulator.md#after-the-last-seeds-were-diagnosed), and the repeated trial passes. |
 | 510023904 (`late-rollbacks`) | **A read returned zeroes in place of an acknowledged write.** | `accept-loss` ended the wait of a drive that had gone back, but kept its copy. | [A new bug, fixed](bugs/accepted-loss-ends-a-wait-too-early.md). |
-| 510012422 | A read failed with every copy damaged. | After an accepted loss two replicas had only the block's stamp. The third came back with an old drive, went `Out`, and was given up. | It resembles the known issue of stamps without data. We do not know whether the third still had the data; if it deleted that itself, this is a new bug. |
-| 510057894 | A request had not ended after the faults. | A replica went `Out` during the rebuilds after an accepted loss, which withdraws the acceptance. The simulated operator never accepted it again. | Probably that operator's fault. We did not check that status showed the loss. |
+| 510012422 | A read failed with every copy damaged. | After an accepted loss n2 and n3 had only the block's stamp. n1 came back with an old drive, went `Out`, and was given up as a verifier. Its drive had the data up to the failure. | The cluster deleted no last copy. In a story the block is read again once that node returns, unless the slot has moved. [The check was wrong](changed-tests/simulator.md#after-the-last-seeds-were-diagnosed), and the seed now passes. |
+| 510057894 | A request had not ended after the faults. | A replica went `Out`, which withdrew an acceptance, and the state listed the slot as lost. The simulated operator rightly refused to accept again: two other slots were lost too, because the cluster had emptied a verifier's copies by itself. | [A bug, fixed](bugs/rebuild-s-end-deletes-a-new-write.md). A story shows that status reports `DATA_LOST` after a withdrawn acceptance. |
 | 500063880, 510003852 (`late-rollbacks`) | A stale read, and a write on no drive. | Both drives that acknowledged the write went back to before it. | The first limit of promise 7. The simulator does not count these apart, probably since one of the two was being rebuilt. |
 
 After the last fix, 10,000 seeds from 520,000,000 ran at c81dfc4a, half of them with `second-losses` or `late-rollbacks`. 1,227 were checked only in part, and 2 lost a write from both drives.
-One failed: in 520022836 a voter still did not vote after the faults had stopped. It fails in the same way at b65583a3, and we did not diagnose it.
+One failed: in 520022836 a voter still did not vote after the faults had stopped. It fails in the same way at b65583a3. That was [a bug, which is fixed](bugs/re-enrolled-node-never-votes.md).
 
 The 15 mutants that are new or changed since a1078199 were applied at 1d5052c8, and all were caught. The other 390 were not applied again.

@@ -144,6 +144,18 @@ Checked by a tester who did not write 5f1874e5, by reading: no seed was run. Bot
 - **The hung replica.** No system can read data that only a hung drive has. The excuse rests on the drives and on the simulator's own record of accepted losses. It covers no write, and the whole trial must then pass without it.
   The same holds beneath a snapshot (d61bbf53), which was read too. That change goes by the order of the layers and not by stamps, which may differ under a reopened layer, but the second trial still has no excuse.
 
+## After the last seeds were diagnosed
+
+No workload, seed or timeout changed. A run that passed before takes the same course.
+
+| Check | Why it was wrong | What is as strict now |
+| --- | --- | --- |
+| `EIO` after an accepted loss (510012422) | The operator may give up the last data of a block. The check knew that only of copies that the command discards, and not of a verifier that is `Out` and keeps its copy. | The drives must show that the newest version's data is on such a replica, and that the others have only its stamp. No write may have been acknowledged since the acceptance. The excuse ends when that node returns, unless the slot has moved away by then. |
+| The same (490034168 of `late-rollbacks`, at ff773d91) | It knew an erased version by its stamp, and a gateway can give a damaged block a new one. | The new stamp counts only if it is sent as damaged, and the highest stamp below it on any replica is that of an erased version. A later acknowledged write still ends the excuse. |
+| The trial beside a paused node (732000878) | It began while a new node was `Up` but had not installed its own join, so two replicas could not serve. | Only if that held when the trial began, it is made once more after the node has installed its join. A second stall fails the run. |
+
+`a_verifier_that_was_given_up_brings_the_last_data_of_a_block_back_unless_it_was_replaced` is the story of the first. `a_last_copy_that_goes_out_after_an_accepted_loss_needs_a_new_acceptance` also looks at status now.
+
 ## A drive that is put back beside a damaged replica
 
 `a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it` is new, and expected to fail. Its first draft expected that of its own last assertion, but the check of

@@ -13,6 +13,7 @@ impl World {
     pub(super) fn forgive_accepted_losses(&mut self, earlier: &State, head: &State) {
         let slots = BTreeSet::from_iter(head.losses_accepted_since(earlier));
         self.follow_given_up_copies(&slots, earlier, head);
+        self.note_out_of_reach(&slots, head);
         if slots.is_empty() {
             return;
         }

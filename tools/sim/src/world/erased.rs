@@ -8,8 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use paddock_membership::{Disk, State};
+use paddock_membership::{Disk, MemberState, State};
+use paddock_store::InspectedBlock;
 use paddock_types::{Content, Epoch, NodeId, ObjectId, ObjectIndex, SlotId, Stamp};
+use paddock_wire::RequestBody;
 
 use super::World;
 use crate::host::{HostId, Media, locate};
@@ -32,6 +34,8 @@ pub(super) struct Erased {
     /// The versions whose last data is on an incoming replica, by that node, its slot and its assignment. They are
     /// erased only if that move is called off.
     but_for_backfills: BTreeMap<(NodeId, SlotId, Epoch), Versions>,
+    /// The copies that were `Out` when a loss of their slot was accepted, until their nodes return.
+    out_of_reach: BTreeSet<(NodeId, SlotId)>,
 }
 
 impl BlockVersion {
@@ -117,6 +121,73 @@ impl World {
                 self.erased.but_for_backfills.insert(backfill, versions);
             }
         }
+    }
+
+    /// Records the new stamp that a gateway gives to a block whose newest version is erased (unclean-disk rule).
+    pub(super) fn note_new_stamps(&mut self, ask: &RequestBody) {
+        let RequestBody::Write { token, index, blocks, .. } = ask else { return };
+        if self.erased.everywhere.is_empty() {
+            return;
+        }
+        let Some(disk) = self.head().disk(token.disk).cloned() else { return };
+        let top = ObjectId { slot: disk.slot_of(*index), layer: disk.top, index: *index };
+        for (block, version, _) in blocks.iter().filter(|it| it.1.content == Content::Damaged) {
+            let copies = self.copies_of(&disk, top, block).into_iter().map(|(_, it)| it.version.stamp);
+            let newest = copies.filter(|&stamp| stamp < version.stamp).max();
+            let erased = newest.and_then(|it| self.erased.everywhere.get(&BlockVersion::new(top, block, it)));
+            if let Some(&next_tag) = erased {
+                self.erased
+                    .everywhere
+                    .entry(BlockVersion::new(top, block, version.stamp))
+                    .or_insert(next_tag);
+            }
+        }
+    }
+
+    /// Records the replicas that an acceptance in these slots has given up, although they keep their copies.
+    /// Those copies are erased if the slot moves to another node before they return.
+    pub(super) fn note_out_of_reach(&mut self, accepted: &BTreeSet<SlotId>, head: &State) {
+        for &id in accepted {
+            let replicas = head.slot(id).into_iter().flat_map(|slot| slot.old_replicas());
+            self.erased.out_of_reach.extend(replicas.map(|node| (node, id)));
+        }
+        let is_out = |node| head.member(node).is_some_and(|it| it.state == MemberState::Out);
+        self.erased.out_of_reach.retain(|&(node, _)| is_out(node));
+        let is_replaced =
+            |&(node, slot): &(NodeId, SlotId)| head.slot(slot).is_some_and(|it| !it.is_old_replica(node));
+        let replaced = BTreeSet::from_iter(self.erased.out_of_reach.extract_if(.., is_replaced));
+        if !replaced.is_empty() {
+            self.note_given_up(&replaced);
+        }
+    }
+
+    /// Whether the data of the block's newest version is only on replicas that the operator has given up, and that
+    /// have not returned, while another has its stamp. The write `tag` is as for [`Self::is_erased`].
+    pub(super) fn is_out_of_reach(&self, disk: &Disk, block: u64, tag: u64) -> bool {
+        let (top, range) = locate(disk, block);
+        let mut copies = self.copies_of(disk, top, range.start);
+        let newest = copies.iter().map(|(_, it)| it.version.stamp).max();
+        copies.retain(|(_, it)| Some(it.version.stamp) == newest);
+        let (given_up, others): (Vec<_>, Vec<_>) =
+            copies.iter().partition(|(node, _)| self.erased.out_of_reach.contains(&(*node, top.slot)));
+        self.precedes_accepted_loss(top.slot, tag)
+            && given_up.iter().any(|(_, it)| it.intact && it.version.content == Content::Data)
+            && !others.is_empty()
+            && others.iter().all(|(_, it)| it.version.content == Content::Damaged)
+    }
+
+    /// What the replicas' drives have of one block of the object `top`, in any of the disk's layers.
+    fn copies_of(&self, disk: &Disk, top: ObjectId, block: u16) -> Vec<(NodeId, InspectedBlock)> {
+        let mut copies = Vec::new();
+        for node in self.head().slot(top.slot).into_iter().flat_map(|slot| slot.all_replicas()) {
+            for (object, it) in self.host(self.host_of(node)).media.blocks().into_iter().flatten() {
+                let is_in_disk = object.layer == disk.top || disk.history.sealed.contains(&object.layer);
+                if is_in_disk && (object.slot, object.index, it.block) == (top.slot, top.index, block) {
+                    copies.push((node, it));
+                }
+            }
+        }
+        copies
     }
 
     /// Whether a replica has only the stamp of an erased version of the block, no replica has its data, and the

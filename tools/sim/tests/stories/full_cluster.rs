@@ -484,7 +484,11 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_sp
 
 /// After an accepted loss only the first replica has the block's data, and the two small ones have its stamp.
 fn with_the_data_on_one_replica() -> (Cluster, Block, [HostId; 3]) {
-    let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
+    leave_the_data_on_one_replica(seven_nodes())
+}
+
+fn leave_the_data_on_one_replica(sim: Sim) -> (Cluster, Block, [HostId; 3]) {
+    let (mut cluster, guest, block) = monday(sim);
     for number in 1..=100 {
         cluster.write(guest, block.plus(number), "tuesday");
     }
@@ -737,6 +741,54 @@ fn accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left() {
     let read = cluster.begin_read(guest, erased);
     assert_eq!(cluster.finish(read), Err(IoError::Damaged));
     expect_failure("gives no warning", || assert!(is_warned, "the command gives no warning"));
+}
+
+/// The operator gives up a verifier that is `Out` with the last data of a block. The rest of its zone is `Out` too,
+/// unless the verifier `is_replaced`. Returns what the block reads as once the verifier is back.
+fn read_after_a_given_up_verifier_returns(
+    is_replaced: bool,
+    is_drive_old: bool,
+) -> Result<&'static str, IoError> {
+    let (mut cluster, first, [last, small @ ..]) =
+        leave_the_data_on_one_replica(seven_nodes().zones(3).grace(minutes(1)));
+    let (backup, guest) = (cluster.back_up(last), cluster.open(cluster.gateway(2), first));
+    let discard = cluster.begin_zero(guest, first);
+    cluster.finish(discard).unwrap();
+    cluster.run_for(cluster.lease() * 2);
+    cluster.stop_all(&[last, small[0]], Ending::PowerLoss);
+    if is_drive_old {
+        cluster.restore(last, backup);
+    }
+    cluster.launch_with_capacity(small[0], SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.takes_requests(small[0]));
+    let mut zone = cluster.nodes_but(&[last]);
+    zone.retain(|&node| !is_replaced && cluster.member(node).zone == cluster.member(last).zone);
+    cluster.stop_all(&zone, Ending::Goodbye);
+    zone.push(last);
+    cluster.wait_until(|cluster| zone.iter().all(|&node| cluster.member(node).state == MemberState::Out));
+    let lacks_data = |&block: &Block| small.iter().all(|&node| cluster.copy_on(node, block).is_none());
+    let block = (1..=60).map(|number| first.plus(number)).rfind(lacks_data).unwrap();
+    cluster.accept_loss();
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.replicas(block).contains(&last), !is_replaced);
+    cluster.start(last);
+    for node in small {
+        cluster.set_capacity(node, 1 << 30);
+    }
+    cluster.run_for(minutes(1));
+    let read = cluster.begin_read(guest, block);
+    cluster.finish(read)
+}
+
+#[test]
+fn a_verifier_that_was_given_up_brings_the_last_data_of_a_block_back_unless_it_was_replaced() {
+    for is_drive_old in [false, true] {
+        assert_eq!(read_after_a_given_up_verifier_returns(false, is_drive_old), Ok("tuesday"));
+    }
+    assert_eq!(read_after_a_given_up_verifier_returns(true, false), Err(IoError::Damaged));
 }
 
 #[test]
