@@ -88,7 +88,7 @@ An unnamed client that comes back through its proxy and only reads [leaves its d
 A process that has ended [stays in a bar](bugs/replaced-guest-writes-at-a-renamed-host.md#cost) until its host is readmitted.
 A host that comes back with another machine id, or writes that file again as it boots, [keeps its disks until it is evicted](bugs/replaced-guest-writes-at-a-renamed-host.md#cost).
 A migration [ends if its source opens the disk anew or gets a new writer](bugs/migration-outlives-its-guest.md), and must then be asked for again.
-A slot that `accept-loss` cannot restart [keeps its waits for verifiers](bugs/accepted-loss-ends-a-wait-too-early.md#cost).
+A slot that `accept-loss` cannot restart [keeps its waits for verifiers](bugs/accepted-loss-ends-a-wait-too-early.md#cost), and [its guests go on waiting](bugs/accepted-loss-changes-a-slot-that-it-keeps.md#cost).
 
 ## The operator's commands
 

@@ -68,6 +68,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 
 - [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)
 - [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)
+- [`accept-loss` let ruled-out writes back into a slot that it could not restart](accepted-loss-changes-a-slot-that-it-keeps.md)
 - [An accepted loss in an image changed its clones and snapshots under their clients](accepted-loss-changes-running-clones.md)
 - [After `accept-loss`, a further loss was accepted silently, even that of the last whole copy](accepted-loss-covers-later-losses.md)
 - [`accept-loss` ended a drive's wait for its verifier although it kept the copy](accepted-loss-ends-a-wait-too-early.md)

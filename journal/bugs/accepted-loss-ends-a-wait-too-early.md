@@ -11,7 +11,7 @@ From the trace and from reading: `rebuild_from_what_is_left` ends every wait for
 
 ## Fix
 
-The waits end only where the slot can go on. One that keeps its copies keeps their waits too.
+The waits end only where the slot can go on. One that keeps its copies keeps their waits too. [A later fix](accepted-loss-changes-a-slot-that-it-keeps.md) leaves such a slot alone altogether.
 
 ## Cost
 
@@ -19,11 +19,12 @@ A copy that returns to such a slot is unverified until it has heard its verifier
 
 ## Test
 
-`an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_a_verifier` fails without the fix. It replays that seed, so any change of the simulator can hide the bug.
+The story `a_drive_that_has_lost_a_write_still_waits_for_its_verifier_in_a_slot_that_an_acceptance_cannot_restart` reads the older data without the fix.
+`an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_a_verifier` replays the seed.
 
 ## Attack
 
 A tester staged the case on nine real nodes. Without the fix an acknowledged write was lost in both runs. With it the read waited for the verifier, and was then right, in both. So it was if the verifier stayed up, one replica returned first, or replacements appeared.
 With the verifier gone or wiped, a second `accept-loss` freed the slot, and the older data was read, which is a known issue.
 
-One lead was not tried: such a slot still records that its data was given up. That ends exclusions, so a returning copy's orphan write might show.
+Such a slot still recorded that its data was given up, which was [another bug](accepted-loss-changes-a-slot-that-it-keeps.md).

@@ -21,7 +21,7 @@ use paddock_types::{DiskId, Epoch, LayerId, Lineage, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Command, Disk, Intent, Refusal, ReplicaSet, Snapshot, SnapshotId, State};
+use crate::{Command, Disk, Intent, PlannedMove, Refusal, ReplicaSet, Snapshot, SnapshotId, State};
 
 /// When a loss was last accepted in a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,9 @@ pub struct LossPlan {
     pub damaged_slots: Vec<SlotId>,
     /// The slots whose blocks may go back to older data or to zeroes.
     pub lost_slots: Vec<SlotId>,
+    /// The lost slots that have too few nodes to go on. Nothing is given up there. Their copies may yet return, and
+    /// must then meet every wait and exclusion that they left.
+    pub kept_slots: Vec<SlotId>,
     /// The layers of which a replica that is left out gets to supply blocks unchecked, with the slots of those blocks.
     pub unconfirmed: BTreeSet<(LayerId, SlotId)>,
     /// The disks that show data of `lost_slots` or `unconfirmed`, in order of name.
@@ -84,6 +87,10 @@ impl State {
         for (slot, replicas) in
             state.slots().filter(|&(slot, it)| is_covered(slot, it) && state.is_lost(slot))
         {
+            if !state.can_go_on_after_loss(slot, replicas) {
+                plan.kept_slots.push(slot);
+                continue;
+            }
             let is_data_lost = state.has_lost_data(slot);
             if is_data_lost { &mut plan.lost_slots } else { &mut plan.unverified_slots }.push(slot);
             let is_damaged = |node| {
@@ -128,6 +135,32 @@ impl State {
             hasher.update(&number.to_le_bytes());
         }
         Ok(LossPlan { fingerprint: hasher.digest(), ..plan })
+    }
+
+    /// Whether the slot has enough nodes that are not out, once those that can be replaced have been.
+    fn can_go_on_after_loss(&self, slot: SlotId, replicas: [NodeId; 3]) -> bool {
+        let steps = self.replacements(slot);
+        let is_replaced = |node| steps.iter().any(|step| step.outgoing_replica == node);
+        ReplicaSet::new(replicas).has_enough_copies(|node| !self.is_out(node) || is_replaced(node))
+    }
+
+    /// The running nodes of the slot's target to put in place of its replicas that are out, in the order of the steps.
+    pub(crate) fn replacements(&self, slot: SlotId) -> Vec<PlannedMove> {
+        let Some((target, mut replicas)) = self.placement().target(slot).zip(self.slots.nodes(slot)) else {
+            return Vec::new();
+        };
+        let next_step = || {
+            let out = replicas.into_iter().filter(|&node| self.is_out(node));
+            let mut steps = out.flat_map(|outgoing_replica| {
+                target.map(|incoming_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
+            });
+            let step = steps
+                .find(|&step| self.is_present(step.incoming_replica) && self.leads_to(target, replicas, step))?;
+            replicas =
+                replicas.map(|node| if node == step.outgoing_replica { step.incoming_replica } else { node });
+            Some(step)
+        };
+        iter::from_fn(next_step).collect()
     }
 
     /// Whether accepting the slot's loss may change what its disks and snapshots show.

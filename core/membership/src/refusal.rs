@@ -79,6 +79,12 @@ pub enum Refusal {
         "the loss is no longer the one that was shown, so nothing was given up\n  next:  paddock accept-loss"
     )]
     LossChanged,
+    #[error(
+        "the lost slots have too few nodes to go on, so nothing was given up\n  \
+         cause: no running node can take the place of their replicas that are out\n  \
+         next:  start or add nodes in 3 zones, then paddock accept-loss"
+    )]
+    NoReplacements,
     #[error(transparent)]
     Unsafe(#[from] UnsafeToStop),
     #[error(

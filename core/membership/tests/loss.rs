@@ -231,3 +231,20 @@ fn a_node_that_has_only_stamps_has_incomplete_copies_until_it_is_rebuilt() {
     cluster.order(Event::Rebuilt { node, rejoin_epoch, as_of, slots }).unwrap();
     assert!(!cluster.state.has_incomplete_copies(node));
 }
+
+#[test]
+fn an_acceptance_gives_up_nothing_until_its_slots_have_enough_nodes_to_go_on() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    black_out(&mut cluster, &["n1", "n2"]);
+    cluster.run_for(seconds(3600));
+    let (disk, lost) = (cluster.disk("d1").clone(), cluster.state.lost_slots());
+    let plan = cluster.state.plan_loss(&[]).unwrap();
+    assert!(!lost.is_empty() && plan.kept_slots == lost && plan.disks.is_empty());
+    assert_eq!(cluster.command(plan.command()), Err(Refusal::NoReplacements));
+    assert_eq!(cluster.disk("d1"), &disk);
+
+    cluster.join("n4", "z4");
+    cluster.join("n5", "z5");
+    cluster.command(cluster.state.plan_loss(&[]).unwrap().command()).unwrap();
+    assert_eq!(cluster.state.lost_slots(), []);
+}

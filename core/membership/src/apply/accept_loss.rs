@@ -6,14 +6,15 @@ use paddock_types::{NodeId, SlotId};
 use super::{Change, Outcome};
 use crate::loss::AcceptedLoss;
 use crate::tables::Role;
-use crate::{AssignedReplica, LossPlan, PlannedMove, Refusal, ReplicaSet};
+use crate::{AssignedReplica, LossPlan, PlannedMove, Refusal};
 
 impl Change<'_> {
     /// Refused unless the loss is still the one that the operator saw.
     pub(super) fn accept_loss(&mut self, nodes: &[NodeId], fingerprint: u64, clock: u64) -> Outcome {
         let plan = self.state.plan_loss(nodes)?;
         if plan.is_empty() {
-            return Err(Refusal::NothingLost);
+            let lacks_nodes = !plan.kept_slots.is_empty();
+            return Err(if lacks_nodes { Refusal::NoReplacements } else { Refusal::NothingLost });
         }
         if plan.fingerprint != fingerprint {
             return Err(Refusal::LossChanged);
@@ -69,20 +70,17 @@ impl Change<'_> {
     /// Replaces the replicas that are out, and lets each untrusted one rebuild from all that are not.
     fn rebuild_from_what_is_left(&mut self, slot: SlotId) {
         self.call_off(slot);
-        while let Some(PlannedMove { outgoing_replica, incoming_replica, .. }) = self.replacement(slot) {
+        for PlannedMove { outgoing_replica, incoming_replica, .. } in self.state.replacements(slot) {
             self.assign_empty(slot, outgoing_replica, incoming_replica);
         }
-        // A slot that has too few nodes to go on waits for another acceptance, and keeps its copies until then.
+        // Every read hears both trusted copies, if there are two, or a rebuilt one, which has what any verifier had.
+        self.state.update_verifiers(slot, |_, _, _| Role::None);
+        // A copy that was given up must not return with its writes, under clients that have gone on without.
         let replicas = self.state.slots.nodes(slot).expect("the plan lists slots in use");
-        if ReplicaSet::new(replicas).has_enough_copies(|node| !self.state.is_out(node)) {
-            // Every read hears both trusted copies, if there are two, or a rebuilt one, which has what any verifier had.
-            self.state.update_verifiers(slot, |_, _, _| Role::None);
-            // A copy that was given up must not return with its writes, under clients that have gone on without.
-            if let Some(node) = replicas.into_iter().find(|&node| self.state.is_out(node)) {
-                self.assign_empty(slot, node, node);
-            }
-            self.state.loss_accepted.insert(slot);
+        if let Some(node) = replicas.into_iter().find(|&node| self.state.is_out(node)) {
+            self.assign_empty(slot, node, node);
         }
+        self.state.loss_accepted.insert(slot);
         self.state
             .accepted_losses
             .insert(slot, AcceptedLoss { at: self.epoch, data_given_up_at: Some(self.epoch) });
@@ -93,18 +91,6 @@ impl Change<'_> {
     fn assign_empty(&mut self, slot: SlotId, outgoing: NodeId, incoming: NodeId) {
         self.replace(slot, outgoing, AssignedReplica { node: incoming, assignment: self.epoch });
         self.distrust_copy(incoming, slot);
-    }
-
-    /// A running node of the target to put in place of a replica that is `Out`, if there are both.
-    fn replacement(&self, slot: SlotId) -> Option<PlannedMove> {
-        let (target, replicas) = (self.state.placement().target(slot)?, self.state.slots.nodes(slot)?);
-        let dead = replicas.into_iter().filter(|&node| self.state.is_out(node));
-        dead.flat_map(|outgoing_replica| {
-            target.map(|incoming_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
-        })
-        .find(|&step| {
-            self.state.is_present(step.incoming_replica) && self.state.leads_to(target, replicas, step)
-        })
     }
 
     /// No client may carry on as if its data were still there.

@@ -69,6 +69,7 @@ impl From<Refusal> for ApiError {
             Refusal::AttachedElsewhere { .. } => (Kind::Conflict, "attached_elsewhere"),
             Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),
             Refusal::NothingLost => (Kind::Failed, "nothing_lost"),
+            Refusal::NoReplacements => (Kind::Failed, "no_replacements"),
             Refusal::LossChanged => (Kind::Conflict, "loss_changed"),
             Refusal::NoSuchSnapshot { .. } => (Kind::NotFound, "no_such_snapshot"),
             Refusal::NoSuchGateway => (Kind::NotFound, "no_such_gateway"),

@@ -4,10 +4,10 @@
 use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Code, Command, Event, MemberState};
-use paddock_sim::story::{Block, Cluster, Ending, HostId, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
-use crate::{MOMENT, minutes, monday, seven_nodes};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 fn replace_drives(cluster: &mut Cluster, nodes: &[HostId]) {
     for &node in nodes {
@@ -276,4 +276,90 @@ fn end_a_coalesce_after_a_loss(is_accepted: bool) {
 
     finish_transfers(&mut cluster);
     assert_eq!(cluster.copy_on(survivor, block), Some("tuesday"));
+}
+
+/// Five nodes in three zones. The first of the block's replicas is alone in its zone, so no slot has a target without it.
+fn monday_with_a_lone_replica() -> (Cluster, Guest, Block, [HostId; 3]) {
+    let (cluster, guest, block) = monday(Sim::new().nodes(5).zones(3).grace(minutes(1)));
+    let mut replicas = cluster.replicas(block);
+    replicas.sort_by_key(|&node| {
+        cluster.nodes().into_iter().filter(|&it| cluster.member(it).zone == cluster.member(node).zone).count()
+    });
+    (cluster, guest, block, replicas)
+}
+
+/// The operator tries to give these stopped nodes up once they are out, although no node can replace them.
+fn give_up_in_vain(cluster: &mut Cluster, block: Block, nodes: [HostId; 2]) {
+    cluster.wait_until(|cluster| nodes.iter().all(|&node| cluster.member(node).state == MemberState::Out));
+    cluster.command(cluster.state().plan_loss(&[]).unwrap().command());
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+}
+
+#[test]
+fn an_excluded_orphan_write_stays_ruled_out_in_a_slot_that_an_acceptance_cannot_restart() {
+    let (mut cluster, old, block, [excluded, second, _]) = monday_with_a_lone_replica();
+    orphan_tuesday(&mut cluster, old, block, &[excluded]);
+    cluster.stop(excluded, Ending::Goodbye);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.wait_until(|cluster| cluster.disk(block).history.exclusion.is_some());
+    cluster.close(guest);
+    cluster.stop(second, Ending::Goodbye);
+    give_up_in_vain(&mut cluster, block, [excluded, second]);
+
+    cluster.start(excluded);
+    cluster.start(second);
+    let guest = cluster.open(guest.gateway, block);
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_left_out_replica_does_not_change_a_snapshot_in_a_slot_that_an_acceptance_cannot_restart() {
+    let (mut cluster, hostile, block, [first, second, hider]) = monday_with_a_lone_replica();
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    assert!(cluster.forge(hostile.gateway, hider, cluster.forgery(block, "forged")).is_done());
+    cluster.stop(hider, Ending::Goodbye);
+    cluster.lose(resyncs);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().left_out(layer, cluster.slot_id(block)).is_some());
+    let inspection = hold_transfers(&mut cluster);
+    cluster.start(hider);
+    cluster.stop_all(&[first, second], Ending::Goodbye);
+    give_up_in_vain(&mut cluster, block, [first, second]);
+
+    cluster.lose(inspection);
+    cluster.start(first);
+    cluster.start(second);
+    finish_transfers(&mut cluster);
+    assert_eq!([first, second].map(|node| cluster.layer_at(node, layer, block).1), ["monday"; 2]);
+}
+
+#[test]
+fn a_drive_that_has_lost_a_write_still_waits_for_its_verifier_in_a_slot_that_an_acceptance_cannot_restart() {
+    let (mut cluster, guest, block, [old, behind, verifier]) = monday_with_a_lone_replica();
+    cluster.run_for(cluster.lease() * 2);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let without_tuesday = cluster.back_up(old);
+    cluster.write_to(&[old, verifier], guest, block, "tuesday");
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.restore(old, without_tuesday);
+    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    let is_unverified = |cluster: &Cluster| !cluster.state().is_verified(cluster.id(old), cluster.slot_id(block));
+    cluster.wait_until(|it| is_unverified(it) && it.nodes().into_iter().all(|node| it.takes_requests(node)));
+    cluster.run_for(cluster.lease());
+    cluster.stop_all(&[old, behind], Ending::Goodbye);
+    give_up_in_vain(&mut cluster, block, [old, behind]);
+
+    let silence = cluster.intercept(Traffic::Io, &cluster.everyone(), &[verifier]);
+    let verification = cluster.intercept(Traffic::Resyncs, &cluster.everyone(), &[verifier]);
+    cluster.lose(resyncs);
+    cluster.start(old);
+    cluster.start(behind);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(cluster.lease() * 2);
+    cluster.lose(silence);
+    cluster.lose(verification);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
