@@ -29,7 +29,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 
 ## Fixed in part
 
-- [`accept-loss` said that nothing was known to be lost, although blocks would stay unreadable](accept-loss-hides-blocks-without-data.md)
 - [A drive that was put back was emptied for a comparison that it had taken part in](check-that-saw-the-drive-empties-it.md)
 - [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
 - [A drive that was put back spread an orphan write](drive-that-is-put-back-spreads-an-orphan.md)
@@ -68,6 +67,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 
 - [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)
 - [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)
+- [`accept-loss` said that nothing was known to be lost, although blocks would stay unreadable](accept-loss-hides-blocks-without-data.md)
 - [`accept-loss` let ruled-out writes back into a slot that it could not restart](accepted-loss-changes-a-slot-that-it-keeps.md)
 - [An accepted loss in an image changed its clones and snapshots under their clients](accepted-loss-changes-running-clones.md)
 - [After `accept-loss`, a further loss was accepted silently, even that of the last whole copy](accepted-loss-covers-later-losses.md)

@@ -14,16 +14,18 @@ was known to be lost, while the remaining replicas were listing damaged blocks.
 
 The plan names the slots in which a remaining replica lists damage, and the command says that those blocks may stay unreadable. The error itself is [a limit of promise 7](../../docs/promises.md#7-a-bad-drive-tells-no-lies).
 
+A list comes a moment late, and holds 64 blocks, so at first the warning could still be missing. The plan now also names a slot if a remaining replica's list is full,
+if that replica is recorded as having only stamps, or if data was ever given up in the slot. A rebuild of stamps alone is always one of the last two.
+
 ## Cost
 
-The loss that the API shows has one more field, `damaged_slots`. A node lists at most 64 blocks, so the count of slots can be too low.
+The loss that the API shows has one more field, `damaged_slots`. It can name slots in which every block has its data.
 
 ## Test
 
-`a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block`
-`accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left` is expected to fail. The two full replicas have lost power there, and the warning is still missing a minute later.
+`a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block` and `a_plan_names_the_slots_whose_damage_no_list_shows`.
+In `accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left` the two full replicas lose power before they have listed anything. It failed until the second part of the fix.
 
 ## Attack
 
-Staged only beside a replica that is left out, where a copy of stamps alone [now makes the slot count as lost](left-out-copy-is-accepted-unchecked.md). By reading: the list of damage is capped and comes a moment late,
-as "Cost" says, so the warning can still be missing. No read is wrong for that, since those blocks give `EIO`.
+The first part was staged only beside a replica that is left out, where a copy of stamps alone [now makes the slot count as lost](left-out-copy-is-accepted-unchecked.md). The second part has not been attacked.

@@ -156,8 +156,8 @@ fn assumption_of(loss: &Loss) -> String {
     let exception = match loss.damaged_slots.len() {
         0 => String::new(),
         damaged => format!(
-            " but for the damaged blocks that the other drives list in {}, which may stay unreadable until they \
-             are overwritten",
+            " but for any blocks that the other drives have damaged or without their data in {}, which may stay \
+             unreadable until they are overwritten",
             count(damaged, "slot")
         ),
     };

@@ -89,7 +89,7 @@ impl State {
             && self.other_replicas(node, slot).all(|it| self.has_full_list(it) || !self.is_present(it))
     }
 
-    fn has_full_list(&self, node: NodeId) -> bool {
+    pub(crate) fn has_full_list(&self, node: NodeId) -> bool {
         self.damage_on(node).len() == BlockId::MAX_LISTED
     }
 

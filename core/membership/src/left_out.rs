@@ -148,19 +148,20 @@ impl State {
     /// Whether a replica that is left out may have the last data in the slot, because no other has more than stamps.
     /// Its copy could then be checked against nothing.
     pub(crate) fn may_leave_out_last_data(&self, slot: SlotId) -> bool {
-        // A rebuild that has stored only stamps leaves its copy unverified for all epochs. So does a forced quorum, but
-        // that takes no data away.
-        let has_data = |node| {
-            let Continuity { complete_before, lost_at, .. } = self.expect_member(node).continuity;
-            let is_of_stamps = complete_before == Epoch::default() && lost_at >= self.forced_at();
-            self.has_trusted_copy(node, slot) && (self.is_verified(node, slot) || !is_of_stamps)
-        };
+        let has_data = |node| self.has_trusted_copy(node, slot) && !self.may_have_only_stamps(node, slot);
         let replicas = || self.slots.nodes(slot).into_iter().flatten();
         replicas().any(|node| {
             self.has_trusted_copy(node, slot)
                 && !replicas().any(|other| other != node && has_data(other))
                 && self.is_left_out_in(node, slot)
         })
+    }
+
+    /// A rebuild that has stored only stamps leaves its copy unverified for all epochs. So does a forced quorum, but
+    /// that takes no data away.
+    pub(crate) fn may_have_only_stamps(&self, node: NodeId, slot: SlotId) -> bool {
+        let Continuity { complete_before, lost_at, .. } = self.expect_member(node).continuity;
+        !self.is_verified(node, slot) && complete_before == Epoch::default() && lost_at >= self.forced_at()
     }
 
     /// Whether the node may acknowledge a transfer's write to the layer. It may not if it is left out, or if a

@@ -40,7 +40,7 @@ pub struct LossPlan {
     pub given_up: BTreeSet<NodeId>,
     /// The slots in which nothing is known to be lost.
     pub unverified_slots: Vec<SlotId>,
-    /// The exceptions among those: a remaining copy has damaged blocks, or only their stamps. The copy that is given
+    /// The exceptions among those: a remaining copy may have damaged blocks, or only their stamps. The copy that is given
     /// up may have had their last data.
     pub damaged_slots: Vec<SlotId>,
     /// The slots whose blocks may go back to older data or to zeroes.
@@ -93,9 +93,7 @@ impl State {
             }
             let is_data_lost = state.has_lost_data(slot);
             if is_data_lost { &mut plan.lost_slots } else { &mut plan.unverified_slots }.push(slot);
-            let is_damaged = |node| {
-                !state.is_missed(node, slot) && state.damage_on(node).iter().any(|it| it.object.slot == slot)
-            };
+            let is_damaged = |node| !state.is_missed(node, slot) && state.may_lack_data(node, slot);
             if !is_data_lost && replicas.into_iter().any(is_damaged) {
                 plan.damaged_slots.push(slot);
             }
@@ -135,6 +133,15 @@ impl State {
             hasher.update(&number.to_le_bytes());
         }
         Ok(LossPlan { fingerprint: hasher.digest(), ..plan })
+    }
+
+    /// Whether the node's copy may have a block's stamp without its data. Its list of damage comes late, and is bounded.
+    /// So every copy counts that may stem from a rebuild of stamps alone, which is not recorded after an accepted loss.
+    fn may_lack_data(&self, node: NodeId, slot: SlotId) -> bool {
+        self.damage_on(node).iter().any(|it| it.object.slot == slot)
+            || self.has_full_list(node)
+            || self.may_have_only_stamps(node, slot)
+            || self.data_given_up_at(slot).is_some()
     }
 
     /// Whether the slot has enough nodes that are not out, once those that can be replaced have been.

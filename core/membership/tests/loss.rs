@@ -73,6 +73,28 @@ fn a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block(
 }
 
 #[test]
+fn a_plan_names_the_slots_whose_damage_no_list_shows() {
+    for is_list_full in [false, true] {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        let (disk, node) = (cluster.disk("d1").clone(), id("n1"));
+        if is_list_full {
+            let index = ObjectIndex(0);
+            let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
+            let blocks = (0..).map(|block| (BlockId { object, block }, Stamp::default()));
+            cluster.order(Event::Damaged { node, blocks: blocks.take(BlockId::MAX_LISTED).collect() }).unwrap();
+            black_out(&mut cluster, &["n2"]);
+        } else {
+            replace_drives(&mut cluster, &["n1"]);
+            let (rejoin_epoch, as_of) = (cluster.member("n1").rejoin_epoch, cluster.state.epoch());
+            cluster.order(Event::RebuiltStamps { node, rejoin_epoch, as_of, slots: disk.slots() }).unwrap();
+            cluster.stop("n2");
+        }
+        let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
+        assert!(plan.unverified_slots.len() > 1 && plan.damaged_slots == plan.unverified_slots, "{plan:?}");
+    }
+}
+
+#[test]
 fn a_verifier_that_is_out_is_not_reported_as_lost_data() {
     let mut cluster = Cluster::new(4, 4).with_disks(1);
     black_out(&mut cluster, &["n2"]);

@@ -15,7 +15,7 @@ super::json! {
         /// The slots in which nothing is known to be lost, but whose drives only those nodes could have verified.
         /// Their clients would go on.
         pub unverified_slots: Vec<u32>,
-        /// The exceptions among those: a remaining replica lists damaged blocks, which may stay unreadable.
+        /// The exceptions among those: a remaining replica may have damaged blocks, which may stay unreadable.
         pub damaged_slots: Vec<u32>,
         /// What to send in order to accept exactly this.
         pub acceptance: LossAcceptance,

@@ -740,7 +740,7 @@ fn accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left() {
     let guest = cluster.open(cluster.gateway(2), erased);
     let read = cluster.begin_read(guest, erased);
     assert_eq!(cluster.finish(read), Err(IoError::Damaged));
-    expect_failure("gives no warning", || assert!(is_warned, "the command gives no warning"));
+    assert!(is_warned, "the command gives no warning");
 }
 
 /// The operator gives up a verifier that is `Out` with the last data of a block. The rest of its zone is `Out` too,
