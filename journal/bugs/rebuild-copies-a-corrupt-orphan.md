@@ -18,25 +18,35 @@ That gives no stale read. A rebuild's task begins after the node's rejoin, and e
 So it never had that write, and has only missed it, as any trusted replica can. If the write was acknowledged, both other replicas stored it, and each shows its stamp or must itself be verified or rebuilt.
 A rebuild that begins with unreadable stamps may yet give blocks up without a rejoin, so it copies every stamp as before.
 
+A guest stays in its generation while a single drive is replaced. So a rebuild also notes each block that the disk's gateway has written to it, in a request of the epoch in which the rebuild began or a later one.
+A gateway sends a write only while it has locked the blocks. So it gave any higher stamp out afterwards, and the lost drive never had that either. Only writes that the store has completed count, and no transfer's.
+
 [An earlier attempt](stamps-replace-an-acknowledged-write.md#what-was-tried) looked at the generation of the source's stamp, which may hide a write from before the loss. The local version is above all of those.
 
 ## Cost
 
-If such a block is damaged on both other replicas, the stamp comes with a later repair, and not with the rebuild. No format or protocol changes.
+If such a block is damaged on both other replicas, the stamp comes with a later repair, and not with the rebuild. A rebuild keeps 128 bytes in memory for each object that is written meanwhile. No format or protocol changes.
 
 ## Test
 
-`a_write_that_rebuilding_replicas_acknowledged_outlasts_a_corrupt_orphan`, `a_rebuild_keeps_a_write_of_a_new_generation_beside_a_corrupt_orphan`, and the mutant `rebuild_copies_later_damage`.
-These show stamps that must still be copied: `a_corrupt_orphan_that_replaced_the_last_copy_of_a_write_reads_as_an_error_after_rebuilds` and `a_corrupt_write_that_a_rebuilding_replica_acknowledged_and_lost_reads_as_an_error`.
-With the fix, the tester's case on real processes reads the acknowledged write in all 30 places. The 2,000 seeds from 913,000,000 on had no failure.
+`a_write_that_rebuilding_replicas_acknowledged_outlasts_a_corrupt_orphan`, `a_rebuild_keeps_a_write_of_a_new_generation_beside_a_corrupt_orphan`, `a_rebuild_keeps_a_write_of_an_older_generation_beside_a_corrupt_orphan`,
+and the mutants `rebuild_copies_later_damage` and `rebuild_forgets_its_writes`.
+These show stamps that must still be copied: `a_corrupt_orphan_that_replaced_the_last_copy_of_a_write_reads_as_an_error_after_rebuilds`, `a_write_during_a_rebuild_does_not_let_another_block_go_back_from_a_corrupt_write` and `a_corrupt_write_that_a_rebuilding_replica_acknowledged_and_lost_reads_as_an_error`.
+With the first part of the fix, the tester's case on real processes reads the acknowledged write in all 30 places. The 2,000 seeds from 913,000,000 on had no failure.
+With the second part, nor had 4,800 between 610,000,000 and 610,008,000: a third each of `second-losses`, of `late-rollbacks` and without an aim. Of those, 783 were checked only in part.
 
 ## What remains
 
-The stamp is still copied unless the local version's generation began after the rebuild did. An accepted loss of data detaches the disk, but a guest stays in its generation while a single drive is replaced.
-`a_rebuild_keeps_a_write_of_an_older_generation_beside_a_corrupt_orphan` is expected to fail. By reading, the same holds for a block that was not written during the rebuild, and if the node rejoins before the rebuild ends.
+The stamp is still copied over a block that was not written during the rebuild. `a_rebuild_keeps_a_write_from_before_it_beside_a_corrupt_orphan` is expected to fail. No rule is right in both of these runs:
 
-To cover the running generation, a replica would have to know which of its stamps were given out after its rejoin. We did not build that, and have not shown it to be impossible.
+1. Only A stores a write, and its gateway dies. That sector of A goes bad, and B gets a new drive.
+2. The same, but B's old drive had stored the write too, and it was acknowledged.
+
+Only the gateway and the old drive knew the difference. The older data is right in the first run, and stale in the second. The test stages both, and every replica ends with the same version in each.
+
+By reading, the stamp is also copied if the node has rejoined since the block was written, because a rejoin may hide a loss. And that proof does not cover an orphan that is made during the rebuild, over a block from before it.
+Its stamp may be all that shows an acknowledged write beneath it, which is why [the earlier attempt](stamps-replace-an-acknowledged-write.md#what-was-tried) gave wrong data.
 
 ## Attack
 
-On real processes, the tester's case now read the acknowledged write in all 30 places, where the earlier program gave `EIO` in 11. A tester then let two replicas acknowledge a newer write during a rebuild, and let it rot on both, or on one while the other's drive was wiped or put back, so that the third had only the older data. In eight runs, with further kills, restarts, wipes and forced removals, every read gave `EIO` or waited, and none gave the older data; stamps that become unreadable during a rebuild were not tried.
+On real processes, the tester's case now read the acknowledged write in all 30 places, where the earlier program gave `EIO` in 11. A tester then let two replicas acknowledge a newer write during a rebuild, and let it rot on both, or on one while the other's drive was wiped or put back, so that the third had only the older data. In eight runs, with further kills, restarts, wipes and forced removals, every read gave `EIO` or waited, and none gave the older data; stamps that become unreadable during a rebuild were not tried. That was before a rebuild noted single blocks, which has not been attacked.

@@ -161,8 +161,9 @@ impl State {
             let mut steps = out.flat_map(|outgoing_replica| {
                 target.map(|incoming_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
             });
-            let step = steps
-                .find(|&step| self.is_present(step.incoming_replica) && self.leads_to(target, replicas, step))?;
+            let step = steps.find(|&step| {
+                self.is_present(step.incoming_replica) && self.leads_to(target, replicas, step)
+            })?;
             replicas =
                 replicas.map(|node| if node == step.outgoing_replica { step.incoming_replica } else { node });
             Some(step)

@@ -81,7 +81,9 @@ fn a_plan_names_the_slots_whose_damage_no_list_shows() {
             let index = ObjectIndex(0);
             let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
             let blocks = (0..).map(|block| (BlockId { object, block }, Stamp::default()));
-            cluster.order(Event::Damaged { node, blocks: blocks.take(BlockId::MAX_LISTED).collect() }).unwrap();
+            cluster
+                .order(Event::Damaged { node, blocks: blocks.take(BlockId::MAX_LISTED).collect() })
+                .unwrap();
             black_out(&mut cluster, &["n2"]);
         } else {
             replace_drives(&mut cluster, &["n1"]);

@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 
 use paddock_store_api::BlockStore;
 use paddock_types::{
-    BlockRange, Blocks, BlocksBuilder, Content, Digest, DigestKey, Generation, OBJECT_BLOCKS, ObjectId,
-    Version, whole_slot,
+    BlockRange, Blocks, BlocksBuilder, Content, Digest, DigestKey, OBJECT_BLOCKS, ObjectId, Version,
+    whole_slot,
 };
 use paddock_wire::{Part, RUN_BLOCKS, RUNS, Summary};
 
@@ -105,19 +105,6 @@ pub(crate) fn split_overwrites(
     }
     let to_fetch = BlockRange::covering(overwrites.into_iter(), page_blocks).collect();
     (to_fetch, Blocks { has_unreadable: theirs.has_unreadable, ..others.finish() })
-}
-
-/// For a rebuild: the source's versions, less the damaged ones of blocks that were written here after `intact_after`.
-///
-/// The local version is above every write that this node may have lost, so it can only have missed a higher one, as
-/// any replica can. That may be an orphan, and it is left to a repair, which does not count this node as having had it.
-pub(crate) fn without_later_damage(ours: &Blocks, theirs: &Blocks, intact_after: Generation) -> Blocks {
-    let mut kept = BlocksBuilder::new(theirs.start);
-    for (ours, theirs) in iter::zip(ours.versions(), theirs.versions()) {
-        let is_left = theirs.content == Content::Damaged && ours.stamp.generation > intact_after;
-        kept.push(if is_left { Version::UNWRITTEN } else { theirs }, None);
-    }
-    Blocks { has_unreadable: theirs.has_unreadable, ..kept.finish() }
 }
 
 /// Whether a block is damaged in both copies.

@@ -8,12 +8,13 @@ use std::ops::RangeInclusive;
 
 use paddock_store_api::{BlockStore, Done, Op, OpError};
 use paddock_types::{
-    BlockRange, Blocks, BlocksBuilder, Content, Digest, Epoch, Generation, NodeId, ObjectId, Time, Version,
+    BlockRange, Blocks, BlocksBuilder, Content, Digest, Epoch, NodeId, ObjectId, Time, Version,
 };
 use paddock_wire::{Part, Query, Refusal, Reply, ReplyBody, Summary};
 use smallvec::smallvec;
 
 use super::compare;
+use super::later_writes::LaterWrites;
 use super::reason::{Reason, Scope};
 use super::task::CopiedDamage;
 use crate::context::{Context, StoreResult, after, read_one_layer};
@@ -44,8 +45,6 @@ pub(super) struct Session {
     /// The source's drive may have failed to read such a block, or its copy may be unusable for now.
     pub saw_unreadable: bool,
     pub copies_damage: CopiedDamage,
-    /// See [`Task::intact_after`](super::task::Task::intact_after).
-    pub intact_after: Option<Generation>,
     pub is_stamps_only: bool,
     /// The session stores nothing. It only reads the blocks whose stamps this node cannot read, to see whether the
     /// source could replace them. See [`Task::is_probing`](super::task::Task::is_probing).
@@ -89,7 +88,6 @@ impl Session {
             saw_acknowledged_damage: false,
             saw_unreadable: false,
             copies_damage: CopiedDamage::None,
-            intact_after: None,
             is_stamps_only: false,
             is_probe: false,
         };
@@ -189,6 +187,7 @@ impl Session {
         cx: &mut Context<impl BlockStore>,
         job: SessionJob,
         result: StoreResult,
+        later_writes: Option<&LaterWrites>,
     ) -> Result<(), Failure> {
         self.check(cx)?;
         self.in_flight -= 1;
@@ -212,8 +211,8 @@ impl Session {
                 if self.is_left_out(cx, object) {
                     theirs = compare::good_copies_of_damage(&ours, &theirs);
                 }
-                if let Some(intact_after) = self.intact_after {
-                    theirs = compare::without_later_damage(&ours, &theirs, intact_after);
+                if let Some(later_writes) = later_writes {
+                    theirs = later_writes.without_later_damage(object, &ours, &theirs);
                 }
                 if self.is_stamps_only {
                     let (to_fetch, stamps) = compare::split_overwrites(&ours, &theirs, cx.tuning.page_blocks);

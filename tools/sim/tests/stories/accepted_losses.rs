@@ -345,7 +345,8 @@ fn a_drive_that_has_lost_a_write_still_waits_for_its_verifier_in_a_slot_that_an_
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, without_tuesday);
     cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
-    let is_unverified = |cluster: &Cluster| !cluster.state().is_verified(cluster.id(old), cluster.slot_id(block));
+    let is_unverified =
+        |cluster: &Cluster| !cluster.state().is_verified(cluster.id(old), cluster.slot_id(block));
     cluster.wait_until(|it| is_unverified(it) && it.nodes().into_iter().all(|node| it.takes_requests(node)));
     cluster.run_for(cluster.lease());
     cluster.stop_all(&[old, behind], Ending::Goodbye);

@@ -4,6 +4,7 @@ use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_types::Version;
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
@@ -710,8 +711,56 @@ fn a_rebuild_keeps_a_write_of_a_new_generation_beside_a_corrupt_orphan() {
 
 #[test]
 fn a_rebuild_keeps_a_write_of_an_older_generation_beside_a_corrupt_orphan() {
-    let read = read_after_a_rebuild_beside_a_corrupt_write(false, false);
-    expect_failure("Err(Damaged)", || assert_eq!(read, Ok("wednesday")));
+    assert_eq!(read_after_a_rebuild_beside_a_corrupt_write(false, false), Ok("wednesday"));
+}
+
+/// "tuesday" rots on one replica while a second gets a new drive, and the third has missed it. It was acknowledged only
+/// if the old drive had it. During the rebuild the guest writes the next block. Returns the replicas' versions too.
+fn read_after_a_rebuild_beside_a_corrupt_earlier_write(
+    is_acknowledged: bool,
+) -> ([Version; 3], Result<&'static str, IoError>) {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (replicas @ [rotten, wiped, third], slot) = (cluster.replicas(block), cluster.slot_id(block));
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &[third]);
+    let missed = cluster.intercept(Traffic::Writes, &[guest.gateway], &[wiped]);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    cluster.wait_for_copy(rotten, block, "tuesday");
+    if is_acknowledged {
+        cluster.release(missed);
+        cluster.finish(write).unwrap();
+    }
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+    cluster.run_for(cluster.lease());
+    // Corruption in the very last commit may pass for a torn write, so this one is needed in any case.
+    cluster.begin_write(guest, block.plus(1), "wednesday");
+    cluster.wait_for_copy(rotten, block.plus(1), "wednesday");
+    cluster.run_for(MOMENT);
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.stop(rotten, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(rotten, block);
+    cluster.start(rotten);
+    cluster.release(resyncs);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), slot));
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block);
+    let answer = cluster.finish(read);
+    (replicas.map(|node| cluster.version_at(node, block)), answer)
+}
+
+#[test]
+fn a_write_during_a_rebuild_does_not_let_another_block_go_back_from_a_corrupt_write() {
+    assert_eq!(read_after_a_rebuild_beside_a_corrupt_earlier_write(true).1, Err(IoError::Damaged));
+}
+
+#[test]
+fn a_rebuild_keeps_a_write_from_before_it_beside_a_corrupt_orphan() {
+    let (versions, read) = read_after_a_rebuild_beside_a_corrupt_earlier_write(false);
+    assert_eq!(versions, read_after_a_rebuild_beside_a_corrupt_earlier_write(true).0, "the two runs differ");
+    expect_failure("Err(Damaged)", || assert_eq!(read, Ok("monday")));
 }
 
 #[test]
