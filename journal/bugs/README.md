@@ -55,7 +55,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A resumed roll rebooted a node again that had just gone down, and two zones were down at once](roll-commands-a-node-twice.md)
 - [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
 - [A rebuild that did not fit replaced an acknowledged write by a stamp without data](stamps-replace-an-acknowledged-write.md)
-- [A node's start formatted a device that `join` would have refused](start-formats-a-foreign-device.md)
 - [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
 - [Two replicas that could not read a page of stamps need an operator, even if both pages come back (open after a restart)](two-unreadable-table-pages-need-an-operator.md)
 - [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
@@ -299,6 +298,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A stalled read held up its disk's release or switch-over](stalled-read-holds-up-a-release.md)
 - [Reads that wait for a stalled slot keep other slots' requests from being sent](stalled-reads-keep-a-window-full.md)
 - [A read that stalled in its repair held up its disk's release](stalled-repair-holds-up-a-release.md)
+- [A node's start formatted a device that `join` would have refused](start-formats-a-foreign-device.md)
 - [A start gave up a block of the write-ahead log that it could not read](start-gives-up-an-unreadable-block-of-the-log.md)
 - [After two lost drives, status said to start nodes, although none was absent](status-asks-to-start-running-nodes.md)
 - [Status said "three copies", and maintenance was approved, although a write since its gateway's last heartbeat had two](status-is-a-heartbeat-behind.md)

@@ -10,19 +10,21 @@ Suspected by a tester of the operator's tools, from reading, and staged by a dev
 
 ## Fix
 
-A start formats a block device only if it passes the same check. Otherwise it refuses, and writes nothing.
-Another drive that is blank at both ends is still formatted. Name devices by `/dev/disk/by-id`.
+At first a start made the same check. That still formatted another drive that was blank at both ends.
+
+So `init`, `join` and `replace-drive` now write a mark into the first MiB of the device that they are given. A start formats a block device only if its ends hold nothing but that mark, or if all of it reads as zeroes.
+Otherwise it refuses, and writes nothing. The mark can outlast the format, so zero the whole first MiB of a node's drive before it gets another use.
 
 ## Cost
 
-A node whose own device has lost exactly its start no longer rebuilds by itself. It needs `node replace-drive --erase`.
+A node whose own device has been blanked only in part no longer rebuilds by itself. It needs `node replace-drive`, with `--erase` unless both ends are blank.
+An empty device without the mark is read from end to end at the start. On a large one that takes longer than systemd waits, so that needs `node replace-drive` too. The node's log says so.
 
 ## Test
 
-`as_root_a_node_formats_no_device_that_begins_with_zeroes_and_has_a_signature_further_on` passes.
-`as_root_a_node_formats_no_other_drive_that_is_blank_only_at_its_ends` is expected to fail.
+`as_root_a_node_formats_no_device_that_begins_with_zeroes_and_has_a_signature_further_on`, and `as_root_a_node_formats_no_other_drive_that_is_blank_only_at_its_ends`, which [was changed](../changed-tests/devices-and-hosts.md#the-mark-on-a-device).
 
 ## Attack
 
 On real processes, a tester put one byte at five places in the first and last MiB of two loop devices, of odd sizes and with sectors of 512 and 4,096 bytes. Each start refused, and wrote nothing.
-A node that was killed within about 10 ms of its first write to a blank device started again, 30 times of 30, and `replace-drive --erase` worked; no power cut was tried.
+A node that was killed within about 10 ms of its first write to a blank device started again, 30 times of 30, and `replace-drive --erase` worked; no power cut was tried. That was before the mark, which has not been attacked.

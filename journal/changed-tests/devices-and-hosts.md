@@ -12,3 +12,8 @@
 
 The first three are as strict as before. The test of bad sectors under logged data is new, and its narrower form matches what the store promises: one such sector is survived,
 and several refuse the start, which `a_start_does_not_give_up_several_blocks_that_it_cannot_read` checks. The ported script for threads was not rerun.
+
+## The mark on a device
+
+`as_root_a_node_formats_no_other_drive_that_is_blank_only_at_its_ends` was an expected failure. It wrote its data to the device that `join` had been given, which stood for another drive as long as `join` left no trace there.
+It now zeroes the first MiB too, so that the node finds exactly the bytes that it found before. It demands the refusal, and also that the node ends, and that it joins once the drive is empty.

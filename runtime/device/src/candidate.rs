@@ -7,10 +7,14 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
-use crate::direct::AlignedBuffer;
+use crate::direct::{ALIGNMENT, AlignedBuffer};
 
 /// Partition tables, file systems, RAID and volume managers all leave their signatures this near an end.
 const END_BYTES: usize = 1 << 20;
+/// Shows that the operator has given the device to a node. Nothing else tells it from one that is blank only at its ends.
+const MARK: &[u8] = b"This device is set aside for a Paddock store.";
+/// Just beyond the part in which a store is looked for.
+const MARK_OFFSET: usize = 128 << 10;
 /// Enough for a store's own records and a little data.
 const MIN_BYTES: u64 = 256 << 20;
 
@@ -58,15 +62,17 @@ impl Candidate {
     }
 
     pub fn is_blank(&self) -> Result<bool, CandidateError> {
-        has_blank_ends(&self.file, self.bytes).map_err(|cause| self.failed(cause))
+        let ends = read_ends(&self.file, self.bytes).map_err(|cause| self.failed(cause))?;
+        Ok(ends != Ends::Used)
     }
 
-    /// Makes the device blank by zeroing both its ends. The rest stays until it is overwritten, and no store
-    /// reads it.
-    pub fn erase(&self) -> Result<(), CandidateError> {
-        let zeroes = vec![0; END_BYTES];
-        let written =
-            ends(self.bytes).into_iter().try_for_each(|offset| self.file.write_all_at(&zeroes, offset));
+    /// Zeroes both ends of the device, and leaves the mark that lets a node format it. The rest stays until it is
+    /// overwritten, and no store reads it.
+    pub fn set_aside(&self) -> Result<(), CandidateError> {
+        let (mut first, last) = (vec![0; END_BYTES], vec![0; END_BYTES]);
+        first[MARK_OFFSET..][..MARK.len()].copy_from_slice(MARK);
+        let mut parts = [first, last].into_iter().zip(ends(self.bytes));
+        let written = parts.try_for_each(|(end, offset)| self.file.write_all_at(&end, offset));
         written.and_then(|()| self.file.sync_all()).map_err(|cause| self.failed(cause))
     }
 
@@ -75,15 +81,54 @@ impl Candidate {
     }
 }
 
-pub(crate) fn has_blank_ends(device: &File, bytes: u64) -> io::Result<bool> {
-    let mut end = AlignedBuffer::zeroed(END_BYTES);
-    for offset in ends(bytes) {
-        device.read_exact_at(&mut end, offset)?;
-        if end.iter().any(|&byte| byte != 0) {
+/// What the two ends of a device hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Ends {
+    Blank,
+    /// Nothing but [`MARK`].
+    Marked,
+    Used,
+}
+
+/// Whether the operator has set the device aside for a store, or else it holds nothing at all.
+pub(crate) fn may_be_formatted(device: &File, bytes: u64) -> io::Result<bool> {
+    let ends = read_ends(device, bytes)?;
+    if ends != Ends::Blank {
+        return Ok(ends == Ends::Marked);
+    }
+    tracing::warn!(
+        "the device was not set aside for a store, so all of it is read to see that it is empty; to skip that, \
+         stop the node and run paddock node replace-drive"
+    );
+    let mut part = AlignedBuffer::zeroed(END_BYTES);
+    // The last end covers what is left over.
+    for number in 1..bytes / END_BYTES as u64 {
+        device.read_exact_at(&mut part, number * END_BYTES as u64)?;
+        if !is_zero(&part) {
             return Ok(false);
         }
     }
     Ok(true)
+}
+
+fn read_ends(device: &File, bytes: u64) -> io::Result<Ends> {
+    let (mut end, mut found) = (AlignedBuffer::zeroed(END_BYTES), Ends::Blank);
+    for offset in ends(bytes) {
+        device.read_exact_at(&mut end, offset)?;
+        let mark = &mut end[MARK_OFFSET..][..MARK.len()];
+        if offset == 0 && mark == MARK {
+            mark.fill(0);
+            found = Ends::Marked;
+        }
+        if !is_zero(&end) {
+            return Ok(Ends::Used);
+        }
+    }
+    Ok(found)
+}
+
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.chunks(ALIGNMENT).all(|page| page == &[0; ALIGNMENT][..page.len()])
 }
 
 fn ends(bytes: u64) -> [u64; 2] {

@@ -335,9 +335,9 @@ impl Device for StoreFile {
         self.fixed_bytes
     }
 
-    /// After a reboot the device's name may lead to another drive, so it is checked as it was when it was offered.
+    /// After a reboot the device's name may lead to another drive than the one that was offered.
     fn may_be_formatted(&self) -> io::Result<bool> {
-        self.fixed_bytes.map_or(Ok(true), |bytes| crate::candidate::has_blank_ends(&self.file, bytes))
+        self.fixed_bytes.map_or(Ok(true), |bytes| crate::candidate::may_be_formatted(&self.file, bytes))
     }
 
     /// Found by bisection, since `lseek` refuses an offset beyond it.

@@ -106,7 +106,7 @@ impl ReplaceDrive {
             None => stop(service.as_ref(), old)?,
         }
         let (device, capacity) = (storage.device.clone(), storage.capacity_bytes);
-        storage.erase_if_asked()?;
+        storage.set_aside()?;
         let contacts = cluster.as_ref().map(Cluster::addresses).unwrap_or_default();
         Config::move_store(&file, &data, device.as_deref(), capacity, &contacts)
             .map_err(failed("cannot_write"))?;

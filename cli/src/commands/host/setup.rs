@@ -147,7 +147,7 @@ impl Init {
         host.home.save(&credential)?;
         let draft = Draft::save(&host.config(Role::Node, Vec::new(), Some(node.clone()))?, dir)?;
         paddock_daemon::init(&credential, &node, settings).map_err(failed("cannot_found"))?;
-        storage.erase_if_asked()?;
+        storage.set_aside()?;
 
         authority.save(&authority_file).map_err(failed("credential"))?;
         let admin = AdminConfig::new(vec![node.address.to_string()], host.socket.clone());
@@ -245,7 +245,7 @@ impl Host {
         self.check_socket()?;
         self.home.save(&credential)?;
         if let Some(storage) = storage {
-            storage.erase_if_asked()?;
+            storage.set_aside()?;
         }
         let storage_note = node.as_ref().map(describe_storage).unwrap_or_default();
         self.config(role, contacts, node)?.save(&file).map_err(failed("cannot_write"))?;

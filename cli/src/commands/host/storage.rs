@@ -38,18 +38,17 @@ pub(crate) struct StorageArgs {
 pub(super) struct Storage {
     pub(super) device: Option<PathBuf>,
     pub(super) capacity_bytes: u64,
-    to_erase: Option<Candidate>,
+    candidate: Option<Candidate>,
 }
 
 impl StorageArgs {
     pub(super) fn check(&self, data: &Path) -> Outcome<Storage> {
         let Some(path) = self.device.as_deref().map(absolute).transpose()? else {
             let capacity_bytes = self.capacity.map_or_else(|| default_capacity_in(data), Ok)?;
-            return Ok(Storage { device: None, capacity_bytes, to_erase: None });
+            return Ok(Storage { device: None, capacity_bytes, candidate: None });
         };
         let device = Candidate::open(&path).map_err(unusable)?;
-        let is_blank = device.is_blank().map_err(unusable)?;
-        if !is_blank && !self.erase {
+        if !device.is_blank().map_err(unusable)? && !self.erase {
             return Err(Problem::new(
                 Kind::Unsafe,
                 "device_not_blank",
@@ -59,15 +58,15 @@ impl StorageArgs {
             .next("if that may be destroyed, repeat the command with --erase"));
         }
         let capacity_bytes = self.capacity.unwrap_or(device.bytes());
-        Ok(Storage { device: Some(path), capacity_bytes, to_erase: (!is_blank).then_some(device) })
+        Ok(Storage { device: Some(path), capacity_bytes, candidate: Some(device) })
     }
 }
 
 impl Storage {
-    /// Erases the device if `--erase` called for that. This cannot be undone, so callers do it only after
-    /// every step that may be refused.
-    pub(super) fn erase_if_asked(self) -> Outcome {
-        self.to_erase.map_or(Ok(()), |device| device.erase().map_err(unusable))
+    /// Lets the node format the device, which erases one that is not blank. This cannot be undone, so callers do it only
+    /// after every step that may be refused.
+    pub(super) fn set_aside(self) -> Outcome {
+        self.candidate.map_or(Ok(()), |device| device.set_aside().map_err(unusable))
     }
 }
 

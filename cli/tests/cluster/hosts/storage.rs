@@ -4,7 +4,6 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 
-use paddock_known_issue::expect_failure;
 use serde_json::Value;
 
 use super::{Site, free_address, node_arguments};
@@ -79,6 +78,8 @@ fn as_root_a_node_formats_no_other_drive_that_is_blank_only_at_its_ends() {
     let arguments = node_arguments("n3", free_address());
     site.run_with(&token, &format!("join node {arguments} --device {}", device.path));
     let drive = fs::File::options().write(true).open(&device.path).unwrap();
+    // The name now leads to another drive, which `join` has never written.
+    drive.write_all_at(&vec![0; 1 << 20], 0).unwrap();
     drive.write_all_at(b"somebody else's data", 512 << 20).unwrap();
     drive.sync_all().unwrap();
 
@@ -86,7 +87,13 @@ fn as_root_a_node_formats_no_other_drive_that_is_blank_only_at_its_ends() {
     let has_refused = || site.log("n3").contains("not a Paddock store");
     until("it has joined or refused", || has_refused() || site.status().nodes.up == 3);
 
-    expect_failure("has formatted the drive", || assert!(has_refused(), "it has formatted the drive"));
+    assert!(has_refused(), "it has formatted the drive");
+    assert!(!site.await_exit("n3").success());
+
+    drive.write_all_at(&[0; 512], 512 << 20).unwrap();
+    drive.sync_all().unwrap();
+    site.start("node", "n3");
+    until("n3 has joined with a drive that is empty", || site.status().nodes.up == 3);
 }
 
 #[test]
