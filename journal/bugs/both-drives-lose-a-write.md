@@ -26,6 +26,11 @@ The same answer is stale in the first. An error or a wait in both would make eve
 A gateway that survives has seen the watermarks, and could refuse its own guest. That [was built once](gateway-s-evidence-protects-too-little.md) and taken out: it protects no other host, move or transfer, and cannot bring the data back.
 Waiting for the third replica before each acknowledgement would only move the limit to three drives, and would stall writes during every reboot.
 
+### With `accept-loss`
+
+If A's drive goes back to *t* and B's is given up, A and C hold just what they hold in run 2. The operator asks to go on without B, so the same argument holds.
+If both drives are wiped, no copy of the write is left at all.
+
 ### During a move
 
 Seed 300010799 of `second-losses`, at 81323db2, met the same limit with a third copy. A slot was moving from C to D, and D had been backfilled. A, B and C stored a write, and D refused it.

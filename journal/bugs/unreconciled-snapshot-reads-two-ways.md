@@ -19,6 +19,13 @@ Hearing all three replicas would not have been enough, since a coalesce or a mov
 
 A disk itself is still read without waiting, [unless it was rolled back](rollback-to-an-unreconciled-snapshot-reads-two-ways.md) to such a snapshot. It holds whatever its hosts wrote.
 
+## What was tried
+
+For the disk itself, we made it unclean whenever another host than the last attaches it. That took two lines, and the story of the open bug then passed, but only because its first read came before the consistency check had ended.
+Such a read restamps the block. The check compares stamps, and the hostile host had given three replicas different data under one. With the reads after the check, the block read two ways as before. So we did not keep it.
+
+A cure must compare the data. The next host would then wait for that at 96 MiB a second, after every migration too, or else fetch every block from all three replicas. We built neither.
+
 ## Cost
 
 A snapshot cannot be read on other hosts, nor can its clones boot there, until the new data has been compared, at 96 MiB a second.
