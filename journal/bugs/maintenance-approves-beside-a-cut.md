@@ -36,7 +36,7 @@ Both missed a cut from the third replica, which reads do not ask. A cure needs e
 ## Cost
 
 `maintenance begin` and each wave of a roll wait for the new leader, normally for a fraction of a second. After this refusal the operator must run `maintenance end`, also before resuming a roll.
-Of three voters, a leader that cannot write its log keeps the lead, so it takes `--force` to reserve that node. So it does for a wave without which there is no majority, in a cluster of fewer than three zones.
+A leader that cannot write its log keeps the lead if no node can take its place as a voter, as among three or six, so it takes `--force` to reserve that node. So it does for a wave without which there is no majority, in a cluster of fewer than three zones.
 Each reservation costs every node two more heartbeats. Reports have a new field, so control messages and heartbeats have version 6.
 
 ## Test
@@ -52,3 +52,10 @@ With two zones apart, a tester on real processes was refused on three, five and 
 - Six nodes, and one broken link between two voters that stay. Status showed no exception. Once the wave had stopped, an end of the link reached three voters of six, and had no lease.
   Too few voters missed it to report it gone. The guest wrote nothing until the link was mended. With eight voters, two of them in the wave, one link was not enough.
 - Fifteen nodes, of which one that is no voter could not reach the zone that the lead moved to. The guest stalled in the same way.
+
+A second tester attacked the check of the leases. None of 327 reservations on 5 and 30 nodes was refused, and resumed rolls and `replace-drive` passed. There were three finds, all now mended:
+
+- A reservation that ran out or was ended during the wait caused an approval, since the wave's voters then counted as staying. It is now refused, with the true reason.
+  `no_wave_is_approved_because_its_reservation_has_run_out_during_the_checks` fails without that. A repeat of the request that comes only after the end is still answered with success.
+- With a lease of 55 s, the reports took longer than the client waits. The leader now passes them on at once. From 60 s on, healthy waves are refused, as they were before.
+- With `--for 0s` the refusal said that the nodes stay reserved.

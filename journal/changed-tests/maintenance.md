@@ -46,3 +46,5 @@ The fixes behind these tests were undone one at a time: the note of a command's 
 | Test | Why it was wrong | What is there now |
 | --- | --- | --- |
 | `a_roll_needs_no_right_to_read_the_lock_that_another_user_s_roll_has_left`, which was expected to fail | It made the unreadable lock by hand. A roll cannot tell whether such a lock is held, so it must refuse. [The bug](../bugs/roll-uses-another-cluster-s-progress.md#attack) was that a roll made one. | `a_roll_is_not_shut_out_by_the_lock_that_another_user_s_roll_has_left_under_a_strict_umask`: a roll makes the lock under a umask of 077. The next has only the rights that this gives to others, and must give its command. It fails without the fix. |
+
+A tester who did not write the change found the roll's new test as strict: it requires the command to be given, and its scene fails on the earlier program.

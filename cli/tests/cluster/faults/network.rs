@@ -105,6 +105,15 @@ fn the_leader_s_zone_may_not_stop_while_the_other_two_cannot_reach_each_other() 
 /// Without the wave, each end of the link would reach three voters of six, and so hold no lease.
 #[test]
 fn no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other() {
+    refuses_a_wave_beside_a_broken_link("");
+}
+
+#[test]
+fn no_wave_is_approved_because_its_reservation_has_run_out_during_the_checks() {
+    refuses_a_wave_beside_a_broken_link("--for 3s");
+}
+
+fn refuses_a_wave_beside_a_broken_link(options: &str) {
     let rig = Rig::with(&paddock_dev::Options { nodes: 6, ..rig::options() });
     rig.settle();
     // The leader stays, and hears everyone.
@@ -116,7 +125,7 @@ fn no_wave_is_approved_while_two_voters_that_stay_cannot_reach_each_other() {
     one.retain(|node| *node != leader.name);
     let _link = Partition::between(&rig.addresses(&one), &rig.addresses(&other[..1])).unwrap();
 
-    let answer = rig.attempt(&format!("maintenance begin {}", wave.join(" ")));
+    let answer = rig.attempt(format!("maintenance begin {} {options}", wave.join(" ")).trim_end());
     assert!(!answer.status.success(), "writes would wait");
 }
 

@@ -42,7 +42,7 @@ impl Answers {
     pub(super) fn follow_reservations(&mut self, now: Time, state: &State) -> bool {
         let latest = state.members().filter_map(|(_, member)| Some(member.maintenance?.since)).max();
         let new = latest.filter(|&latest| self.reservation.is_none_or(|(known, _)| known != latest));
-        self.reservation = new.map(|since| (since, now)).or(self.reservation);
+        self.reservation = new.map(|since| (since, now)).or(self.reservation).filter(|_| latest.is_some());
         new.is_some()
     }
 

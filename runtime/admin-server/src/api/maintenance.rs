@@ -119,6 +119,7 @@ async fn await_voters_placed(
     let (mut heard, mut in_doubt_since) = (BTreeSet::new(), None);
     loop {
         let report = cluster.report(Freshness { last_known: true }).await?;
+        check_still_reserved(reserved, &report.view, &wave, request)?;
         let is_late = began.elapsed() > VOTER_MOVE_TIMEOUT;
         let Some(leader) = report.leader() else {
             // This node may be among those that are cut off from the new leader.
@@ -168,6 +169,7 @@ async fn await_leases(
     loop {
         let is_late = began.elapsed() > LEASE_REPORT_TIMEOUT;
         let report = cluster.report(Freshness { last_known: true }).await?;
+        check_still_reserved(reserved, &report.view, &wave, request)?;
         let keeps_lease = |node| {
             report
                 .reports
@@ -182,6 +184,25 @@ async fn await_leases(
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Once a reservation has ended, the wave's voters count as staying, so the checks above would prove nothing.
+fn check_still_reserved(
+    reserved: &View,
+    present: &View,
+    wave: &[NodeId],
+    request: &MaintenanceReservation,
+) -> Result<(), Problem> {
+    let is_reserved = |view: &View, node| view.member(node).is_some_and(|it| it.maintenance.is_some());
+    let has_ended = |&node: &NodeId| {
+        is_reserved(reserved, node) && !is_reserved(present, node) && present.is_present(node)
+    };
+    if !request.force && present.position() > reserved.position() && wave.iter().any(has_ended) {
+        return Err(refusal(request, "unsafe_to_stop")
+            .because("their reservation has ended before the nodes that stay were checked")
+            .next("repeat the command, with a longer --for if the reservation ran out"));
+    }
+    Ok(())
 }
 
 fn cut_off(request: &MaintenanceReservation, cause: &str) -> Problem {
