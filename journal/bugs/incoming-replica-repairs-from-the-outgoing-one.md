@@ -20,3 +20,7 @@ Such a repair, and so `paddock wait`, waits while neither of those can be reache
 ## Test
 
 `an_incoming_replica_does_not_repair_from_the_outgoing_one_alone` fails without the fix.
+
+## Attack
+
+A second tester's four runs of the case held. With the incoming replica cut off from both that stay, `wait` blocked, and ended within a second once one was in reach. By reading, a repair that had met damage could still end with the outgoing replica alone, so the rule now comes first.

@@ -30,3 +30,8 @@ Moves that wait still count against the others if none of their slot's damage is
 `moves_that_wait_for_last_good_copies_hold_up_no_other_slot`. For what remains, expected to fail: `moves_that_wait_for_last_good_copies_do_not_use_up_the_cluster_s_bound`.
 
 With the fix, none of 1,000 fresh seeds failed: 400 of `second-losses` from 620,000,000, 300 of `busy-operator` from 620,001,000, and 300 without an aim from 620,002,000.
+
+## Attack
+
+A tester put 330 damaged and 124 sound objects on an `Out` node of 15. The earlier program moved 92 of the sound ones, and this one 123, in all three runs. The last probably shared a slot with damage.
+With the node back, all 330 had three good copies after 32 s. After `node remove --force`, every move ended within 10 s.

@@ -271,3 +271,51 @@ fn an_incoming_replica_does_not_repair_from_the_outgoing_one_alone() {
 
     assert_eq!(cluster.copy_on(incoming, block), Some("tuesday"));
 }
+
+#[test]
+fn a_node_that_is_slow_to_finish_its_rejoin_makes_up_for_the_lost_hints_of_a_new_disk() {
+    let mut cluster = Sim::new().tune(|it| it.replica.anti_entropy_rest = minutes(600)).start();
+    let missing = cluster.nodes_but(&[cluster.leader().unwrap()])[0];
+    cluster.stop(missing, Ending::Kill);
+    let before = cluster.member(missing).rejoin_epoch;
+    cluster.launch(missing);
+    cluster.wait_until(|cluster| cluster.member(missing).rejoin_epoch > before);
+    cluster.hang_drive(missing);
+    assert!(!cluster.takes_requests(missing));
+
+    let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
+    let guest = cluster.open(gateway, block);
+    cluster.write_to(&cluster.nodes_but(&[missing]), guest, block, "monday");
+    cluster.stop(gateway, Ending::Kill);
+    cluster.launch(gateway);
+    cluster.run_for(cluster.lease() / 4);
+    cluster.resume(missing);
+    cluster.run_for(cluster.lease() * 2);
+
+    assert_eq!(cluster.copy_on(missing, block), Some("monday"));
+}
+
+#[test]
+fn a_cluster_is_not_settled_after_a_gone_gateway_s_write_although_both_replicas_that_have_it_restart() {
+    let mut story = CutOff::new(seven_nodes());
+    let (gateway, everyone) = (story.guest.gateway, story.cluster.everyone());
+    let id = story.cluster.gateway_id(gateway);
+    story.cluster.intercept(Traffic::Heartbeats, &[gateway], &everyone);
+    story.cluster.intercept(Traffic::Events, &[gateway], &everyone);
+    story.cluster.wait_until(|cluster| !cluster.state().gateway(id).unwrap().live);
+    story.cluster.release(story.resyncs);
+    story.cluster.run_for(story.cluster.lease() * 2);
+    story.write();
+    story.cluster.stop(gateway, Ending::Kill);
+
+    for node in story.reached {
+        story.cluster.stop(node, Ending::Kill);
+        story.cluster.start(node);
+        story.cluster.run_for(story.cluster.lease() * 2);
+    }
+
+    let has_three_copies = story.cluster.copy_on(story.missing, story.block) == Some("tuesday");
+    expect_failure("two copies", || {
+        assert!(has_three_copies || !story.is_settled(), "settled with two copies")
+    });
+}
