@@ -338,6 +338,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`wait` succeeded just after a read of a lost block had failed](wait-passes-just-after-a-failed-read.md)
 - [`paddock wait` could succeed, and status say "three copies", while a recent write had two](wait-passes-with-two-copies.md)
 - [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
+- [An export that was waiting when a loss was accepted put zeroes into its backup](waiting-export-outlasts-an-accepted-loss.md)
 - [Overwrites that waited for a coalesce kept a snapshot from being taken](waiting-overwrites-starve-a-snapshot.md)
 - [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)

@@ -1,8 +1,10 @@
 //! An operator's everyday work and last resorts, under load.
 
 use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
+use std::process::Stdio;
 
 use paddock_admin_types::{NewDisk, NodeState, Status, VoterState};
 use paddock_dev::Options;
@@ -270,6 +272,29 @@ fn an_accepted_loss_names_the_snapshots_that_it_changes_and_fails_their_readers(
     assert!(rig.run("accept-loss --yes").contains("image@clean"));
     rig.settle();
     assert!(backup.read(0, 4096).is_err(), "a backup would mix the data from before and after the loss");
+}
+
+#[test]
+fn an_export_that_waits_for_its_snapshot_s_comparison_fails_if_a_loss_is_accepted() {
+    let rig = Rig::new();
+    rig.run("disk create vm 4M");
+    rig.client("vm").write(0, &[7; 4096]).unwrap();
+    until("the disk is detached", || rig.admin().disk("vm").unwrap().attached_to.is_none());
+    rig.settle();
+    let wiped = &rig.replicas("vm", 0)[..2];
+    rig.wipe(wiped).unwrap();
+    rig.start(wiped).unwrap();
+    rig.until_status("the slot is lost", |status| status.slots.lost == 1);
+    rig.run("disk snapshot vm nightly");
+    let backup = rig.dir().join("backup");
+    let mut export = rig.command(&format!("disk export vm@nightly {}", backup.display()));
+    let mut export = export.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(export.stderr.take().unwrap()).lines();
+    assert!(said.next().is_some_and(|line| line.unwrap().contains("waiting")), "the export did not wait");
+
+    rig.run("accept-loss --yes");
+
+    assert!(!export.wait().unwrap().success() && !backup.exists(), "the backup may lack what was lost");
 }
 
 #[test]

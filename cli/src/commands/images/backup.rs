@@ -18,7 +18,14 @@ use crate::context::{Outcome, progress_bar};
 
 /// `export_diff` and `apply` return the bytes of data that they copied.
 impl Copier<'_> {
-    pub(super) fn export_diff(&self, name: &str, since: &str, check: Check, path: &Path) -> Outcome<u64> {
+    pub(super) fn export_diff(
+        &self,
+        name: &str,
+        is_unreconciled: bool,
+        since: &str,
+        check: Check,
+        path: &Path,
+    ) -> Outcome<u64> {
         let to = name.parse::<SnapshotName>().map_err(|_| {
             Problem::new(
                 Kind::Invalid,
@@ -29,7 +36,7 @@ impl Copier<'_> {
         })?;
         let since = since.strip_prefix(&format!("{}@", to.disk)).unwrap_or(since);
         let base_name = format!("{}@{since}", to.disk);
-        let (mut disk, mut base) = (self.open(name)?, self.open(&base_name)?);
+        let (mut disk, mut base) = (self.open_source(name, is_unreconciled)?, self.open(&base_name)?);
         let size = disk.export().size;
         let ranges = self.map(name, Map::ChangedSince(since), size)?;
         let digest = self.digest(&base_name, &mut base, check, &ranges)?;
