@@ -231,6 +231,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [An orphan write came back with a drive, after reads had settled that it never happened](orphan-write-comes-back-with-a-drive.md)
 - [One damaged copy and a node that is `Out` lose a write](out-node-beside-a-stale-replica.md)
 - [A resync asks again for pages that a slow link still carries](overtaken-page-is-asked-for-again.md)
+- [A snapshot that was pending when a loss was accepted was taken afterwards](pending-snapshot-outlasts-an-accepted-loss.md)
 - [A node with hundreds of open events loads one snapshot after another](proposals-keep-a-node-loading-snapshots.md)
 - [A migration's source behind a proxy lost its bar when the disk was to migrate back](proxied-source-is-let-in-by-a-migration-back.md)
 - [A slot moved away from a drive that had been put back, once its node was `Out`](put-back-drive-is-given-up-once-out.md)

@@ -168,6 +168,42 @@ fn a_loss_in_an_image_changes_its_snapshots_and_their_clones_to_any_depth() {
     assert_eq!(cluster.state.changes_since("child", "clean"), None, "stamps do not show what a loss changed");
 }
 
+fn accept_a_loss_of_two_drives(cluster: &mut Cluster) {
+    replace_drives(cluster, &["n1", "n2"]);
+    cluster.command(cluster.state.plan_loss(&[]).unwrap().command()).unwrap();
+}
+
+#[test]
+fn a_snapshot_that_is_pending_when_a_loss_is_accepted_is_withdrawn() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let gateway = cluster.hello("g1", 1);
+    cluster.open(gateway).unwrap();
+    snapshot(&mut cluster, "d1");
+    assert!(cluster.disk("d1").history.pending.is_some());
+
+    accept_a_loss_of_two_drives(&mut cluster);
+
+    let history = &cluster.disk("d1").history;
+    assert!(history.pending.is_none() && history.snapshots.is_empty(), "it would lack what was lost");
+}
+
+#[test]
+fn a_diff_that_was_written_before_a_loss_was_accepted_gets_no_snapshot_after_it() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (gateway, copy) = (cluster.hello("g1", 1), CopyId(7));
+    let Event::Clients(mut list) = cluster.client_list(gateway, &[]) else { unreachable!() };
+    list.clients = [ClientIdentity::Copy(copy)].into();
+    cluster.order(Event::Clients(list)).unwrap();
+    let Disk { id: disk, size, .. } = *cluster.disk("d1");
+    cluster.command(Command::BeginApply { disk, size, copy }).unwrap();
+
+    accept_a_loss_of_two_drives(&mut cluster);
+
+    let finished = cluster.command(Command::FinishApply { disk, copy, snapshot: "tuesday".into() });
+    assert_eq!(finished, Err(Refusal::CopyLostDisk { name: "d1".into() }));
+    assert!(cluster.disk("d1").unfinished.is_some());
+}
+
 #[test]
 fn a_late_report_of_a_rebuild_does_not_vouch_for_a_copy_that_was_given_up() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);

@@ -100,6 +100,10 @@ impl Change<'_> {
             // The copies that are left may disagree, as after any attachment that did not quiesce (unclean-disk
             // rule).
             self.fence_attachment(disk);
+            // A snapshot that was asked for before the loss would be taken after it, with nothing to show that.
+            if self.disk_mut(disk).history.pending.take().is_some() {
+                self.review_layers(disk);
+            }
         }
         for &(id, snapshot) in &plan.snapshots {
             let disk = self.disk_mut(id);

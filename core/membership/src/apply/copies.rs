@@ -17,9 +17,7 @@ impl Change<'_> {
     pub(super) fn begin_apply(&mut self, id: DiskId, size: u64, copy: CopyId) -> Outcome {
         let disk = self.disk(id)?;
         disk.check_finished()?;
-        if !disk.ownership.claims().any(|claim| claim.clients.contains(&ClientIdentity::Copy(copy))) {
-            return Err(Refusal::CopyLostDisk { name: disk.name.clone() });
-        }
+        self.check_open(id, copy)?;
         self.check_may_snapshot(disk)?;
         if size > disk.size {
             self.grow_disk(id, size)?;
@@ -35,8 +33,11 @@ impl Change<'_> {
     }
 
     /// The mark stays until the snapshot is sealed, which may take long. A guest could otherwise write first.
+    ///
+    /// The copy must still have the disk open. An accepted loss may otherwise have taken some of what it wrote.
     pub(super) fn finish_apply(&mut self, id: DiskId, copy: CopyId, snapshot: &str) -> Outcome {
         self.check_mark(id, Unfinished::Apply(copy))?;
+        self.check_open(id, copy)?;
         self.request_snapshot(id, snapshot)
     }
 
@@ -49,6 +50,15 @@ impl Change<'_> {
         let (position, disk) = (self.state.position, self.disk_mut(id));
         if disk.unfinished != unfinished {
             (disk.unfinished, disk.ownership_changed) = (unfinished, position);
+        }
+    }
+
+    fn check_open(&self, id: DiskId, copy: CopyId) -> Outcome {
+        let disk = self.disk(id)?;
+        if disk.ownership.claims().any(|claim| claim.clients.contains(&ClientIdentity::Copy(copy))) {
+            Ok(())
+        } else {
+            Err(Refusal::CopyLostDisk { name: disk.name.clone() })
         }
     }
 

@@ -1,0 +1,22 @@
+# A snapshot that was pending when a loss was accepted was taken afterwards
+
+## How it showed
+
+A tester of the operator's tools suspected it beside [the waiting export](waiting-export-outlasts-an-accepted-loss.md), and tests of the state confirmed it. The request stayed pending, so it would have succeeded with a snapshot that lacks what was lost. `accept-loss` did not name that snapshot.
+`disk apply` could also ask for its last snapshot after a loss that had followed its last write.
+
+## Cause
+
+An accepted loss looked only at the snapshots that existed. And a diff needed to have its disk open only to begin.
+
+## Fix
+
+An accepted loss withdraws the pending snapshot of each disk that it names. A diff must still have its disk open to ask for its snapshot.
+
+## Cost
+
+Such a `disk snapshot` must be repeated. Such a `disk apply` leaves the disk unfinished, and so may one whose gateway stops just after its last write.
+
+## Test
+
+`a_snapshot_that_is_pending_when_a_loss_is_accepted_is_withdrawn`, `a_diff_that_was_written_before_a_loss_was_accepted_gets_no_snapshot_after_it`
