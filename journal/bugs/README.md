@@ -87,6 +87,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [After a blackout, two whole zones ordered nothing without an operator](blackout-without-a-zone-needs-an-operator.md)
 - [After a forced quorum that was called safe, a candidate counted the replaced host](candidate-counts-a-replaced-host.md)
 - [A catch-up took the square of the node's slots](catch-up-takes-the-square-of-the-slots.md)
+- [A change to a name that ends in `previews` was sent as a read](change-passes-for-a-preview.md)
 - [A host released its claim while its guest's last write could still land](claim-released-before-its-last-write.md)
 - [A client that ended while its gateway was down left its disk held](client-that-ended-with-its-gateway-kept-its-disk.md)
 - [A coalesce and an inspection waited for each other for ever](coalesce-and-inspection-wait-for-each-other.md)

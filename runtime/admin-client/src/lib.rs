@@ -242,11 +242,11 @@ impl Client {
     }
 
     pub fn preview(&self, node: &str, change: &NodeChange) -> Result<Preview> {
-        self.send(&Request::new(Method::POST, format!("/nodes/{}/previews", escaped(node))).with(change))
+        self.send(&Request::preview(format!("/nodes/{}/previews", escaped(node))).with(change))
     }
 
     pub fn preview_join(&self, node: &NewNode) -> Result<Preview> {
-        self.send(&Request::new(Method::POST, "/join-previews").with(node))
+        self.send(&Request::preview("/join-previews").with(node))
     }
 
     /// With `force`, a removal gives up the last good copies that the node may have.
@@ -283,7 +283,7 @@ impl Client {
     }
 
     pub fn preview_settings(&self, change: &SettingsChange) -> Result<Preview> {
-        self.send(&Request::new(Method::POST, "/settings/previews").with(change))
+        self.send(&Request::preview("/settings/previews").with(change))
     }
 
     pub fn change_settings(&self, change: &SettingsChange) -> Result<Settings> {

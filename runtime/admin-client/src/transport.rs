@@ -63,6 +63,7 @@ pub(crate) struct Transport {
 pub(crate) struct Request {
     method: Method,
     path: String,
+    is_read: bool,
     body: Bytes,
     idempotency_key: u128,
     seen: Option<u64>,
@@ -86,17 +87,22 @@ enum NodeFailure {
 
 impl Request {
     pub(crate) fn new(method: Method, path: impl Into<String>) -> Self {
-        let (path, idempotency_key) = (path.into(), rand::random());
-        Self { method, path, body: Bytes::new(), idempotency_key, seen: None, addressee: None }
+        let (path, is_read, idempotency_key) = (path.into(), method == Method::GET, rand::random());
+        Self { method, path, is_read, body: Bytes::new(), idempotency_key, seen: None, addressee: None }
     }
 
     pub(crate) fn get(path: impl Into<String>) -> Self {
         Self::new(Method::GET, path)
     }
 
+    /// A preview has a body, so it is a POST, but it changes nothing.
+    pub(crate) fn preview(path: impl Into<String>) -> Self {
+        Self { is_read: true, ..Self::new(Method::POST, path) }
+    }
+
     /// Whether the request changes nothing.
     pub(crate) fn is_read(&self) -> bool {
-        self.method == Method::GET || self.path.ends_with("previews")
+        self.is_read
     }
 
     /// Whether the request is one of those that are for outages too.

@@ -37,6 +37,18 @@ fn a_roll_back_that_reaches_a_node_late_spares_what_was_written_since() {
 }
 
 #[test]
+fn a_late_removal_spares_a_newer_snapshot_whose_name_ends_like_the_path_of_a_preview() {
+    let site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    let client =
+        paddock_admin_client::Client::open(&site.path("n1/admin.toml")).unwrap().as_of_now().unwrap();
+
+    site.run("disk snapshot vm site-previews");
+
+    assert_eq!(client.remove_snapshot("vm", "site-previews").unwrap_err().code, "overtaken");
+}
+
+#[test]
 fn a_change_that_gets_no_answer_says_that_its_outcome_is_unknown() {
     let mut site = Site::with_nodes(3);
     let client =
