@@ -285,6 +285,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`scrub` gave an all-clear for a stopped node, after checking another at its address](scrub-checks-another-node.md)
 - [`scrub` finds no damage if the node restarts](scrub-gives-a-false-all-clear.md)
 - [`scrub` missed a restart if somebody else had scrubbed the node since](scrub-reports-another-s-result-after-a-restart.md)
+- [A scrub left the manifest and the superblock as they were, so the next start erased the store](scrub-skips-the-manifest.md)
 - [Two processes of one host could write one disk by accident](second-process-wrote-a-disk.md)
 - [A second `scrub` hid the damage that the first had found](second-scrub-hides-damage.md)
 - [The service's user could take over any folder, and so the host](service-user-takes-over-any-folder.md)

@@ -17,6 +17,8 @@ use crate::resync::Resync;
 
 /// Even a small store is scrubbed at this rate, so that its damage does not wait a whole period.
 const MIN_BYTES_PER_SECOND: u64 = 512 << 10;
+/// How often a pass looks whether the store has written its metadata anew.
+const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub(crate) struct Scrub {
@@ -89,6 +91,11 @@ impl Scrub {
         }
         if self.remaining.is_empty() {
             self.begin_pass(cx);
+        }
+        // An operator may stop the node as soon as the pass has ended.
+        if self.progress.running && cx.store.is_preparing_scrub() {
+            self.due = Some(cx.now + PREPARATION_POLL_INTERVAL);
+            return;
         }
         while let Some(range) = self.remaining.pop() {
             let end = *range.end();

@@ -41,6 +41,8 @@ pub(crate) struct Checkpoint {
     next_table_page: u64,
     /// Reusable once the checkpoint is over.
     pub(crate) freed: Vec<Place>,
+    /// It is part of the rewrite that a scrub has asked for.
+    pub(crate) is_for_scrub: bool,
 }
 
 /// Where recovery starts.
@@ -142,6 +144,7 @@ impl Checkpoint {
             next_data_page: 0,
             next_table_page: 0,
             freed,
+            is_for_scrub: false,
         }
     }
 

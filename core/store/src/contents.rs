@@ -359,6 +359,11 @@ impl Contents {
         self.tables.dirty_pages() + self.manifest.pending_pages() + self.holes / HOLES_PER_PAGE
     }
 
+    /// Has this segment's checkpoint write a page of the device's head.
+    pub(crate) fn write_head(&mut self, page: u64, bytes: Bytes) {
+        self.dirty.insert(page, Pending::Data(bytes));
+    }
+
     pub(crate) fn frozen_pages(&self) -> u64 {
         (self.frozen.len() + self.tables.frozen.len()) as u64
     }

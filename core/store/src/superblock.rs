@@ -1,5 +1,5 @@
 //! The superblock: the store's format version, identity, keys and geometry. It is written, in two copies, when the
-//! device is formatted.
+//! device is formatted, and again with the same bytes for each scrub.
 
 use std::io;
 use std::ops::Range;

@@ -156,6 +156,12 @@ impl TableCache {
         }
     }
 
+    /// Unlike a trim, this spares no clean page.
+    pub(crate) fn evict_all(&mut self) {
+        self.turn += 1;
+        self.trim(0);
+    }
+
     /// Evicts down to the limit, but spares what was touched since the last trim: an operation that
     /// needs more pages than the limit must still come to have them all at once.
     pub(crate) fn trim(&mut self, max_pages: u64) {

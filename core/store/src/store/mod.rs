@@ -55,6 +55,8 @@ pub struct Store {
     checkpoint: Option<Checkpoint>,
     /// The next checkpoint is to start without waiting for more writes.
     is_checkpoint_requested: bool,
+    /// The copies of the superblock that have not been written since the last scrub began.
+    superblocks_to_rewrite: &'static [u64],
     space: Space,
     reservations: Reservations,
     loans: Loans,

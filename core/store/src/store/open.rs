@@ -62,6 +62,7 @@ impl Store {
             uncommitted: Uncommitted::default(),
             checkpoint: None,
             is_checkpoint_requested: false,
+            superblocks_to_rewrite: &[],
             reservations: Reservations::default(),
             loans: Default::default(),
             reserve_used: BTreeMap::new(),

@@ -7,6 +7,7 @@ mod layout;
 mod limits;
 mod races;
 mod read_errors;
+mod scrubs;
 mod shadows;
 mod tables;
 
