@@ -123,6 +123,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`replace-drive` refused a node that had only just died](drive-of-a-dead-node-is-not-replaced.md)
 - [Intact drives that are put back were not trusted](drives-that-are-put-back-are-not-trusted.md)
 - [A process of an earlier commit was not refused for its version](earlier-program-is-not-refused-clearly.md)
+- [`accept-loss --node ""` gave up every node that was out](empty-name-gives-up-every-node.md)
 - [A write of a guest that had ended at a migration's source appeared between two reads at the destination](ended-source-writes-behind-the-destination.md)
 - [While epochs keep coming, a busy gateway completes no request](epochs-starve-a-busy-gateway.md)
 - [While epochs keep coming, a resync over a slow link never ends](epochs-starve-a-slow-resync.md)

@@ -250,6 +250,7 @@ fn a_slot_with_two_copies_wiped_stalls_until_the_operator_accepts_the_loss() {
     rig.until_status("the slot is lost", |status| status.slots.lost == 1);
     assert!(rig.status().exceptions.iter().any(|exception| exception.names == ["vm"]));
     assert_eq!(rig.attempt("accept-loss").status.code(), Some(2), "it needs confirmation");
+    assert_eq!(rig.attempt("accept-loss --node= --yes").status.code(), Some(5), "an empty name is no node's");
 
     rig.run("accept-loss --yes");
     rig.settle();

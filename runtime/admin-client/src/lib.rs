@@ -339,6 +339,10 @@ impl Client {
 
     /// What accepting a loss would give up: in the slots of these nodes, or in all if there are none.
     pub fn loss(&self, nodes: &[String]) -> Result<Loss> {
+        // An empty name would read as no name, and so stand for every node.
+        if nodes.iter().any(String::is_empty) {
+            return Err(Problem::no_such_node("\"\""));
+        }
         self.send(&Request::get(format!("/loss?nodes={}", escaped(&nodes.join(",")))))
     }
 
