@@ -256,6 +256,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Over vhost-user-blk, a write that had been read and overwritten came back after the gateway was killed](repeated-vhost-write-comes-back.md)
 - [While epochs follow each other, a gateway's repeats fill its slow link](repeats-fill-a-slow-link.md)
 - [`replace-drive` does not check the other copies](replace-drive-checks-nothing.md)
+- [After a change of zones, `replace-drive` promised two copies where one was left](replace-drive-overlooks-its-own-zone.md)
 - [`credential replace` could print a revocation that covered the new key too](replaced-credential-is-revoked-with-the-old.md)
 - [A replaced VM wrote again over TCP or through a proxy, and a proxy's close released its disk](replaced-guest-writes-over-tcp-or-a-proxy.md)
 - [A replaced process still voted, so two hosts of one name split the cluster](replaced-host-still-votes.md)

@@ -281,6 +281,26 @@ fn a_stopped_node_s_drive_is_not_replaced_while_another_copy_is_missing_or_nothi
 }
 
 #[test]
+fn no_drive_is_replaced_while_a_node_is_away_that_shares_the_zone_and_still_shares_slots() {
+    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    rig.run("disk create vm 10G");
+    rig.settle();
+    rig.run("recovery pause");
+    rig.run("node zone n1 z2");
+    rig.stop(&["n1"]).unwrap();
+    rig.run("node remove n1 --yes");
+    rig.until_status("the voters are whole", |status| {
+        status.voters.iter().all(|voter| voter.node != "n1" && voter.state.votes())
+    });
+    rig.stop(&["n3"]).unwrap();
+    until("n3 is away", || rig.member("n3").state != NodeState::Up);
+
+    let file = rig.process("n1").command.last().unwrap().clone();
+    let replace = format!("node replace-drive --file {file} --data {}/new --yes", rig.dir().display());
+    assert_eq!(rig.attempt(&replace).status.code(), Some(3));
+}
+
+#[test]
 fn the_drive_of_a_node_that_has_only_just_died_is_replaced_although_it_has_missed_writes() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     rig.run("disk create vm 1M");

@@ -23,6 +23,9 @@ super::json! {
         /// Whether another replica has a damaged block of which this node may have a good copy.
         #[serde(default)]
         pub backs_damaged_copies: bool,
+        /// Whether any of its slots has two replicas in one zone, as after a change of a node's zone.
+        #[serde(default)]
+        pub has_zone_conflicts: bool,
         /// From the node's last heartbeat, as is the capacity.
         pub used_bytes: Option<u64>,
         pub capacity_bytes: Option<u64>,

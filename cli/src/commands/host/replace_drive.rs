@@ -165,14 +165,19 @@ impl Cluster {
         bytes.checked_div(slots).unwrap_or_default() * u64::from(self.me.slots)
     }
 
-    /// Any node of another zone may have one of the two copies that are left of a slot.
+    /// Any node of another zone may have one of the two copies that are left of a slot. After a change of zones, so
+    /// may one of this zone.
     fn check_other_copies(&self) -> Outcome {
         if self.me.backs_damaged_copies {
             let cause = "it may have the last good copy of blocks that are damaged on other nodes";
             return Err(refusal(&self.me.name, cause));
         }
         let is_in_doubt = |node: &&Node| {
-            node.zone != self.me.zone && node.slots > 0 && (node.state != NodeState::Up || node.rebuilding)
+            let is_in_conflict =
+                node.name != self.me.name && node.has_zone_conflicts && self.me.has_zone_conflicts;
+            (node.zone != self.me.zone || is_in_conflict)
+                && node.slots > 0
+                && (node.state != NodeState::Up || node.rebuilding)
         };
         match self.nodes.iter().find(is_in_doubt).filter(|_| self.me.slots > 0) {
             Some(peer) => {

@@ -155,6 +155,7 @@ fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
         slots: report.view.slot_count(node),
         rebuilding: report.view.has_incomplete_copies(node),
         backs_damaged_copies: report.view.backs_damaged_copies(node),
+        has_zone_conflicts: report.view.has_zone_conflicts(node),
         used_bytes: store.map(|store| store.used_bytes),
         capacity_bytes: store.map(|store| store.capacity_bytes),
         grace_left_seconds: (member.state == MemberState::Away)
