@@ -281,6 +281,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A roll skipped the nodes that a failed one had finished, and said that it had rebooted them](roll-skips-nodes-in-silence.md)
 - [A roll takes a hang for a reboot, and has two zones down at once](roll-takes-a-hang-for-a-reboot.md)
 - [A roll skipped the nodes whose namesakes in another cluster had been rebooted](roll-uses-another-cluster-s-progress.md)
+- [A roll waited for a node that was removed during its reboot](roll-waits-for-a-removed-node.md)
 - [A disk that is rolled back to an unreconciled snapshot could read two ways](rollback-to-an-unreconciled-snapshot-reads-two-ways.md)
 - [Two bad sectors in the last commit lost an acknowledged write silently](rot-in-the-last-commit-loses-a-write.md)
 - [A runbook said that one `accept-loss` is enough after a forced quorum](runbook-promises-one-acceptance.md)

@@ -202,6 +202,21 @@ fn a_roll_goes_on_without_a_node_that_died_in_its_reboot_and_was_removed() {
     disks.read_back().unwrap().assert_clean();
 }
 
+#[test]
+fn a_running_roll_does_not_wait_for_a_node_that_is_removed_during_its_reboot() {
+    let rig = Rig::with(&Options { nodes: 6, ..rig::options() });
+    let dev = |verb| format!("{PADDOCK} dev {verb} --dir {} {{}}", rig.dir().display());
+    let reboot = format!("{} && {{ test {{}} = n6 || {}; }}", dev("stop"), dev("start"));
+    let roll = Background::spawn(&mut roll(&rig, "", &reboot));
+    until("the second wave is told to reboot", || asked(&rig).len() >= 4);
+    await_command(&rig.admin_config(), "n6");
+    until("n5 is released", || rig.member("n5").maintenance_reservation_left_seconds.is_none());
+
+    rig.run("node remove n6 --yes");
+
+    assert!(roll.finish().success());
+}
+
 /// Three nodes, of which n3 has little space.
 fn with_a_small_node() -> Rig {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });

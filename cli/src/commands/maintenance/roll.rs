@@ -14,7 +14,7 @@ use std::{io, slice, thread};
 
 use indicatif::ProgressBar;
 use paddock_admin_client::Client;
-use paddock_admin_types::{Kind, MaintenanceReservation, Node, NodeState, Problem};
+use paddock_admin_types::{Intent, Kind, MaintenanceReservation, Node, NodeState, Problem};
 use serde_json::json;
 
 use super::progress::{BootIds, Progress, unusable};
@@ -255,6 +255,13 @@ impl Roll {
         let began = Instant::now();
         loop {
             let mut back = client.nodes()?;
+            let is_removed = |name: &str| {
+                back.iter()
+                    .any(|it| it.name == name && it.state == NodeState::Out && it.intent == Intent::Remove)
+            };
+            if progress.wave().iter().any(|name| is_removed(name)) {
+                progress.leave_out(is_removed)?;
+            }
             back.retain(|node| progress.is_back(node, || boot_id_of(client, node)));
             if !back.is_empty() {
                 release(client, progress, &back)?;
