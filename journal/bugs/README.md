@@ -250,6 +250,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A removal without `--force` gives up the last good copy of a block](removal-gives-up-the-last-good-copy.md)
 - [A removed node joins again when its drive is emptied](removed-node-comes-back.md)
 - [A removed node comes back with a credential from `credential issue`](removed-node-returns-with-an-issued-credential.md)
+- [`node add` refused the name of a removed node](removed-node-s-name-cannot-be-added.md)
 - [In a full cluster, removing a snapshot freed nothing](removed-snapshot-frees-nothing-in-a-full-cluster.md)
 - [A repair at a migration's source could change a block that the destination had read](repair-undoes-what-a-destination-has-read.md)
 - [A repeated request got another answer once its disk had been removed](repeated-request-gets-another-answer.md)

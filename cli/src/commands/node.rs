@@ -130,7 +130,7 @@ impl Add {
         result["token"] = token.token.clone().into();
         context.show(&result, &token.token);
         if wait {
-            recovery::await_node(&client, |node| node.name == name)?;
+            recovery::await_node(&client, |node| node.name == name && node.intent != Intent::Remove)?;
             recovery::follow_node(&client, &name, Goal::Whole)?;
             eprintln!("{name} has joined, and holds its share");
         }

@@ -136,6 +136,24 @@ fn the_first_node_gets_a_new_drive_and_is_rebuilt_by_as_much_as_the_preview_said
 }
 
 #[test]
+fn a_node_is_added_under_the_name_of_one_that_was_removed() {
+    let mut site = Site::with_nodes(4);
+    site.run("node remove n4 --yes");
+    site.await_exit("n4");
+    std::fs::remove_dir_all(site.path("n4")).unwrap();
+
+    let mut waiting = site.command("node add n4 --wait").stdout(Stdio::piped()).spawn().unwrap();
+    let token = std::io::BufRead::lines(std::io::BufReader::new(waiting.stdout.as_mut().unwrap())).next();
+    let token = token.expect("the name is refused").unwrap();
+    site.run_with(&token, &format!("join node {}", node_arguments("n4", free_address())));
+    site.start("node", "n4");
+
+    assert!(waiting.wait().unwrap().success());
+    let nodes: Value = serde_json::from_str(&site.run("node list --json")).unwrap();
+    assert_eq!(nodes[3]["intent"], "serve");
+}
+
+#[test]
 fn a_node_that_is_added_is_given_as_many_slots_as_the_preview_said() {
     let mut site = Site::with_nodes(3);
     site.run("disk create web-1 500G");

@@ -99,7 +99,12 @@ pub(super) async fn preview_join(
 ) -> JsonResult<Preview> {
     let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
     let NewNode { name, zone, weight } = node;
-    if view.member_named(&name).is_some() {
+    let is_removed = |node, member: &Member| {
+        member.intent == membership::Intent::Remove
+            && member.state == MemberState::Out
+            && view.slot_count(node) == 0
+    };
+    if view.member_named(&name).is_some_and(|(node, member)| !is_removed(node, member)) {
         let problem =
             Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
         return Err(problem
