@@ -293,6 +293,19 @@ fn a_mistyped_serial_is_refused_for_a_node_whose_key_was_replaced_while_it_runs(
 }
 
 #[test]
+fn the_revocation_that_a_replacement_prints_is_accepted_for_an_issued_credential_that_was_never_used() {
+    let site = Site::with_nodes(2);
+    site.run("credential issue node n2 issued.pem --authority n1/authority.pem");
+    let serial = Credential::load(&site.path("issued.pem")).unwrap().identity().serial.0;
+    site.run_with(&site.run("token create --name n2"), "credential replace issued.pem");
+
+    let revoked = site.feed("", &format!("credential revoke node n2 --yes --through {serial}"));
+
+    let said = String::from_utf8_lossy(&revoked.stderr);
+    paddock_known_issue::expect_failure("that serial", || assert!(revoked.status.success(), "{said}"));
+}
+
+#[test]
 fn only_a_token_that_names_an_admin_admits_another_host_under_that_name() {
     let site = Site::with_nodes(1);
     site.add_admin("alice");
