@@ -39,3 +39,10 @@ By someone who did not write the two changes to the audit, from their difference
 
 `hostile_gateway` has since been made strict again. Just after the coalesce, the only exception allowed is a `WRITES_MISSED` that nodes alone report, and the bound on the used space holds there too.
 After the wait, the former assertion must hold at ten moments half a second apart, which nothing has picked, while the attack goes on.
+
+`hostile_gateway` then failed now and then, because the status just after the last removal of a snapshot named the honest g1. The scenario was wrong. A removal makes epochs.
+A replica that has installed the next one refuses a write that the other two have acknowledged, so g1 owes a hint, and status says so. A tester measured this on the scenario's cluster and load, with no attacker.
+Status named g1 within 1.5 s in 18 of 24 rounds of eight removals, and in 11 of 12 rounds of changes of weight. It did in none of the 36 rounds without an epoch.
+
+That one status may now name g1 beside the nodes. It still fails if it names the attacker g2, nobody, or a gateway that the leader does not hear. With four names at most, the list is never cut short.
+The wait and the ten statuses after it are unchanged.

@@ -134,10 +134,12 @@ def hostile_gateway(t):
         t.say(counts, "messages were answered")
         require(sum(counts.values()) > 100, "hardly a message was understood, so this shows nothing")
         require(not stolen.value, "a gateway has read a disk that is attached to another")
-        # The replicas compare a disk after each coalesce, and status is degraded until they have.
+        # The replicas compare a disk after each coalesce, and status is degraded until they have. A removal also makes
+        # epochs, and a replica refuses a write of the epoch before. The honest g1 then owes a hint, and says so.
         status = t.ask("status")
         is_honest = all(
-            exception["code"] == "WRITES_MISSED" and re.search(r"slots?; reported by n\d+((, | and )n\d+)*$", exception["message"])
+            exception["code"] == "WRITES_MISSED"
+            and re.search(r"slots?; reported by (g1|n\d+)((, | and )(g1|n\d+))*$", exception["message"])
             for exception in status["exceptions"]
         )
         is_explained = status["health"] == "ok" or status["exceptions"]
