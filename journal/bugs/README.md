@@ -77,6 +77,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)
 - [The API's description lacked the bodies of 15 requests](api-description-lacks-bodies.md)
 - [The API dropped unknown fields, so a mistyped limit removed all limits](api-drops-unknown-fields.md)
+- [`disk apply` failed if its diff grew the disk and the gateway had `reconnect_on_growth`](apply-is-hung-up-on-as-its-disk-grows.md)
 - [`disk apply` overwrote a VM's writes, and took a wrong snapshot](apply-overwrites-a-guests-writes.md)
 - [A disk that had been slow for long was not throttled for just as long](arrears-have-no-bound.md)
 - [`disk attach` let a replaced VM overwrite its successor's data](attaching-let-a-replaced-vm-write.md)

@@ -13,7 +13,7 @@ use paddock_load::nbd::{self, Error, Map, Mapper};
 use paddock_load::{Client, Uri};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::nbd::small_cluster;
+use crate::nbd::{reconfigure, small_cluster};
 use crate::rig::{self, PADDOCK, Rig, WAIT_TIMEOUT, succeed, until};
 
 /// What one request of a copy carries.
@@ -350,6 +350,25 @@ fn a_diff_whose_file_is_overwritten_by_another_after_its_check_takes_no_snapshot
 
     assert!(!apply.wait().unwrap().success());
     assert_refused(&rig, "g1", "copy", "paddock disk roll-back");
+}
+
+#[test]
+fn a_diff_that_grows_its_disk_is_applied_although_the_gateway_hangs_up_on_the_clients_of_such_disks() {
+    let rig = small_cluster(1);
+    reconfigure(&rig, "reconnect_on_growth = true");
+    for disk in ["vm", "copy"] {
+        rig.run(&format!("disk create {disk} 1M"));
+        rig.run(&format!("disk snapshot {disk} monday"));
+    }
+    rig.run("disk grow vm 2M");
+    rig.client("vm").write(1 << 20, &[2]).unwrap();
+    rig.run("disk snapshot vm tuesday");
+    let diff = rig.dir().join("diff");
+    rig.run(&format!("disk export vm@tuesday {} --since monday", diff.display()));
+
+    rig.run(&format!("disk apply {} copy", diff.display()));
+
+    assert_eq!(rig.client("copy@tuesday").read(1 << 20, 1).unwrap(), [2]);
 }
 
 #[test]

@@ -20,8 +20,8 @@ use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
 use crate::traffic::DiskActivity;
 use crate::{
-    ClientContext, Disconnect, Ending, Export, Frontend, IoError, OpenError, Outcome, PendingClient,
-    ReceiveStatus, Time, identity,
+    ClientContext, ClientIdentity, Disconnect, Ending, Export, Frontend, IoError, OpenError, Outcome,
+    PendingClient, ReceiveStatus, Time, identity,
 };
 
 /// Well above the number of connections that any client opens, and far below the limit on open files.
@@ -57,6 +57,7 @@ pub(crate) struct Clients {
 
 struct Client {
     stage: Stage,
+    identity: ClientIdentity,
     usage: ClientUsage,
     /// The disk's size, as the client was last told it.
     size: u64,
@@ -114,7 +115,8 @@ impl Clients {
             {
                 client.size = export.size;
                 let was_told = frontend.announce_growth(export);
-                if !was_told && self.reconnect_on_growth {
+                // A copy never reconnects, and would fail.
+                if !was_told && self.reconnect_on_growth && !client.identity.is_copy() {
                     to_reconnect.push(key);
                 }
             }
@@ -147,6 +149,7 @@ impl Clients {
         core.forget_exited(now, id, identity::has_exited);
         let usage = ClientUsage::new(id, self.disks.add_client(name, key));
         self.clients.insert(Client {
+            identity: pending.identity(),
             stage: Stage::Opening(pending),
             usage,
             size: u64::MAX,
