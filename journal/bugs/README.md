@@ -41,6 +41,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A reader that had named itself got another snapshot after its proxy restarted](named-reader-gets-another-snapshot.md)
 - [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
 - [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
+- [One close released the disk of a VM that had another connection to come back](one-close-releases-an-awaited-disk.md)
 - [One broken link between two nodes made reads of new snapshots wait for ever](one-link-stalls-new-snapshots.md)
 - [Ordinary proxies were not recognised, so that their restart let a VM's disk change under it](proxies-that-were-not-recognised.md)
 - [A drive that is put back deletes the last good copy beside a stale replica](put-back-drive-beside-a-stale-replica.md)

@@ -1,7 +1,7 @@
 //! What a front end asks of the gateway, and what it gets back.
 
 use bytes::Bytes;
-use paddock_membership::{State, Unfinished};
+use paddock_membership::{ClientIdentity, State, Unfinished};
 use paddock_types::{BLOCK_BYTES, Generation};
 use smallvec::SmallVec;
 
@@ -42,6 +42,11 @@ pub enum ClientKind {
 impl ClientKind {
     pub fn is_relayed(self) -> bool {
         matches!(self, Self::Relayed | Self::Proxy)
+    }
+
+    /// Whether a client of this kind is a hypervisor whose process the gateway can see end.
+    pub fn is_local_hypervisor(self, identity: ClientIdentity) -> bool {
+        self == Self::Hypervisor && identity.is_process()
     }
 }
 

@@ -328,6 +328,7 @@ impl Clients {
     pub(crate) fn stop(&mut self, now: Time, core: &mut Gateway) {
         self.stopping = true;
         core.prepare_to_stop();
+        core.forget_all_exited(now, identity::has_exited);
         for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
             self.dismiss(now, core, key);
         }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::Attachment;
+use paddock_membership::{AbsentClient, Attachment};
 use paddock_types::Position;
 
 use crate::WorkerPool;
@@ -25,9 +25,14 @@ pub(crate) async fn watch(pool: &WorkerPool, me: Attachment) {
             (watched, watched_as_of) = (view.perhaps_absent_clients(me), view.position());
         }
         drop(view);
-        for absent in watched.iter().filter(|absent| has_exited(absent.client)) {
-            pool.report_exit(absent.export.clone(), absent.client);
-        }
+        report(pool, &watched);
         tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Tells the workers of those clients that have ended.
+pub(crate) fn report(pool: &WorkerPool, watched: &[AbsentClient]) {
+    for absent in watched.iter().filter(|absent| has_exited(absent.client)) {
+        pool.report_exit(absent.export.clone(), absent.client);
     }
 }

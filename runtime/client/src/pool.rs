@@ -126,6 +126,8 @@ impl WorkerPool {
     /// Finishes the I/O in flight, hangs up on every client and detaches every disk. Returns whether all
     /// workers had finished by the deadline. Stop the front ends first, so that they open no further disk.
     pub fn stop(&self, deadline: Instant) -> bool {
+        // A host that shuts down ends its VMs just before its gateway, and their disks must not stay held.
+        exits::report(self, &self.view().perhaps_absent_clients(self.environment.attachment()));
         let table = self.table.lock().expect("nothing panics under this lock");
         let running = || table.workers.iter().flatten();
         for worker in running() {

@@ -88,8 +88,13 @@ impl Claimant {
                     let is_shared = identity.is_address()
                         || (identity.is_process() && self.connections[index].kind.is_relayed());
                     let is_back = !is_shared || !admission.may_write;
-                    if is_back && self.awaited.remove(&identity) && admission.may_write {
-                        self.note_proxied_comeback(cx);
+                    if is_back && self.awaited.contains(&identity) {
+                        if !self.connections[index].kind.is_local_hypervisor(identity) {
+                            self.awaited.remove(&identity);
+                        }
+                        if admission.may_write {
+                            self.note_proxied_comeback(cx);
+                        }
                     }
                     self.connections[index].may_write = admission.may_write;
                     self.connections[index].state = ConnectionState::Open(claim_since);

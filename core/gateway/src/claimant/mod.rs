@@ -6,6 +6,9 @@
 //! process. A listed client that has no connection is *awaited*: the host keeps the disk for it. One client
 //! is the claim's *writer*, and the others may only read, so that two guests never write one disk.
 //!
+//! A hypervisor may have several connections to one disk, each of which reconnects only when it is next used. So one
+//! that has lost a connection stays awaited until its process ends, whatever it opens or closes meanwhile.
+//!
 //! A proxy can be restarted under its guest. So a connection through one counts for two clients: the proxy's process,
 //! and [whoever is behind it](ClientIdentity::Proxied).
 //!
@@ -34,7 +37,7 @@ use crate::{ClientId, ClientKind, Ending};
 pub(crate) struct Claimant {
     name: String,
     connections: Vec<Connection>,
-    /// Clients in the host's claim or bar that have no connection, and may come back.
+    /// Clients in the host's claim or bar that have lost a connection, and may come back.
     awaited: BTreeSet<ClientIdentity>,
     /// Clients whose process is known to have ended.
     exited: BTreeSet<ClientIdentity>,
@@ -153,7 +156,9 @@ impl Claimant {
     pub(crate) fn note_write(&mut self, cx: &Context, id: ClientId) {
         if let Some(connection) = self.connections.iter_mut().find(|connection| connection.id == id) {
             connection.has_written = true;
-            self.awaited.remove(&connection.identity);
+            if !connection.kind.is_local_hypervisor(connection.identity) {
+                self.awaited.remove(&connection.identity);
+            }
             self.note_proxied_comeback(cx);
         }
     }

@@ -116,7 +116,27 @@ impl Gateway {
         has_exited: impl Fn(ClientIdentity) -> bool,
     ) {
         self.cx.now = now;
-        let Some(Client { export, .. }) = self.clients.get(&client) else { return };
+        let Some(&Client { ref export, identity, kind, .. }) = self.clients.get(&client) else { return };
+        let export = export.clone();
+        // This process is certainly of this machine, so its end counts even while the whole host is barred.
+        if kind.is_local_hypervisor(identity)
+            && self.cx.view.is_barred(&export, self.cx.me.gateway)
+            && has_exited(identity)
+        {
+            self.client_exited(now, &export, identity);
+        }
+        self.forget_exited_of(&export, has_exited);
+    }
+
+    /// Does the same for every export whose clients this core still has to list.
+    pub fn forget_all_exited(&mut self, now: Time, has_exited: impl Fn(ClientIdentity) -> bool) {
+        self.cx.now = now;
+        for export in Vec::from_iter(self.claimants.keys().cloned()) {
+            self.forget_exited_of(&export, &has_exited);
+        }
+    }
+
+    fn forget_exited_of(&mut self, export: &str, has_exited: impl Fn(ClientIdentity) -> bool) {
         // As in `State::perhaps_absent_clients`, no end counts while the whole host is barred.
         if self.cx.view.is_barred(export, self.cx.me.gateway) {
             return;
@@ -127,7 +147,7 @@ impl Gateway {
             claimant.note_exit(identity);
         }
         if !exited.is_empty() {
-            self.review_claim(&export.clone());
+            self.review_claim(export);
         }
     }
 

@@ -86,6 +86,7 @@ impl Gateway {
     pub(super) fn end_guarding(&mut self, client: ClientId, ending: Ending) -> Ending {
         let Some(record) = self.clients.get_mut(&client) else { return ending };
         let is_address = record.identity.is_address();
+        let is_hypervisor = record.kind.is_local_hypervisor(record.identity);
         let Some(ended) = record.guard.take() else { return ending };
         let loses_newest = ended.newer.is_empty() && ending != Ending::Closed;
         let others = [ended.older, ended.newer].concat();
@@ -99,6 +100,8 @@ impl Gateway {
         }
         // The other connections of an address may be another program's, but any other client's are its own.
         let is_replaced = ended.is_replaced || (ended.is_superseded && !is_address && !others.is_empty());
+        // A hypervisor closes a connection that it replaces. Any other is a further device, which reconnects.
+        let is_replaced = is_replaced && !is_hypervisor;
         match ending {
             Ending::Closed if ended.has_outlived_newest => Ending::Broken,
             _ if self.cx.is_stopping => ending,

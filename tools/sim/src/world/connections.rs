@@ -45,6 +45,10 @@ enum State {
 pub(crate) const UNSEEN_PROXY: ClientIdentity =
     ClientIdentity::Process { boot: MachineBoot(0), pid: u32::MAX };
 
+/// A local program that is neither a hypervisor nor a proxy.
+pub(crate) const PLAIN_PROGRAM: ClientIdentity =
+    ClientIdentity::Process { boot: MachineBoot(0), pid: u32::MAX - 1 };
+
 /// The identity of a client that is a process of its own, made from the simulator's number for that client.
 pub(crate) fn process_identity(number: u64) -> ClientIdentity {
     ClientIdentity::Process { boot: MachineBoot(0), pid: number.try_into().expect("runs are short") }

@@ -9,7 +9,7 @@ use paddock_membership::{Command, Event, Limits};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Interception, Sim, Thread, Traffic};
 use paddock_wire::ReplyBody;
 
-use crate::ownership::monday_over_tcp;
+use crate::ownership::{monday_in_a_program, monday_over_tcp};
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 /// Names the second gateway as the destination, and opens the disk there.
@@ -652,7 +652,7 @@ fn a_guest_that_starts_beside_a_reader_after_the_destination_s_hold_bars_the_des
 /// The guest has closed its newer connection itself, so only the hang-up on the older one shows that it will be back.
 #[test]
 fn a_source_keeps_its_disk_although_its_gateway_has_hung_up_on_the_connection_that_it_kept() {
-    let (mut cluster, older, block) = monday(Sim::new());
+    let (mut cluster, older, block) = monday_in_a_program();
     open_at_destination(&mut cluster, block);
     let newer = cluster.reconnect(older, "web-1").unwrap();
     cluster.write(newer, block, "tuesday");
@@ -664,7 +664,7 @@ fn a_source_keeps_its_disk_although_its_gateway_has_hung_up_on_the_connection_th
 
 #[test]
 fn a_source_keeps_its_disk_although_its_gateway_has_hung_up_on_all_its_connections() {
-    let (mut cluster, older, block) = monday(Sim::new());
+    let (mut cluster, older, block) = monday_in_a_program();
     cluster.command(Command::SetHold(cluster.lease()));
     let destination = open_at_destination(&mut cluster, block);
     let newer = cluster.reconnect(older, "web-1").unwrap();
@@ -829,8 +829,10 @@ fn the_first_write_of_a_guest_over_tcp_that_has_ended_unseen_does_not_appear_aft
 
 /// A destination is cut off for longer than its hold, with its first write waiting. The source's gateway restarts
 /// under its idle guest, which reconnects. Then comes `meanwhile`, and the destination returns.
-fn first_write_after_a_long_cut(meanwhile: impl FnOnce(&mut Cluster, Guest, Block)) -> Result<(), IoError> {
-    let (mut cluster, source, block) = monday(Sim::new());
+fn first_write_after_a_long_cut(
+    (mut cluster, source, block): (Cluster, Guest, Block),
+    meanwhile: impl FnOnce(&mut Cluster, Guest, Block),
+) -> Result<(), IoError> {
     cluster.command(Command::SetHold(cluster.lease()));
     let destination = open_at_destination(&mut cluster, block);
     let cuts = cut_off(&mut cluster, destination);
@@ -860,8 +862,8 @@ fn a_destination_that_was_cut_off_keeps_its_disk_however_the_source_s_idle_guest
         cluster.run_for(cluster.lease() * 4);
         cluster.reconnect(source, "web-1").unwrap();
     };
-    assert_eq!(first_write_after_a_long_cut(restart), Ok(()));
-    assert_eq!(first_write_after_a_long_cut(break_connection), Ok(()));
+    assert_eq!(first_write_after_a_long_cut(monday(Sim::new()), restart), Ok(()));
+    assert_eq!(first_write_after_a_long_cut(monday(Sim::new()), break_connection), Ok(()));
 }
 
 /// The source sees the same when the destination's host has died, and a new guest is started in its place.
@@ -873,7 +875,7 @@ fn a_destination_that_was_cut_off_loses_its_disk_to_a_client_that_closes_it_at_t
         cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
         cluster.reconnect(source, "web-1").unwrap();
     };
-    assert_eq!(first_write_after_a_long_cut(open_anew), Err(IoError::Fenced));
+    assert_eq!(first_write_after_a_long_cut(monday_in_a_program(), open_anew), Err(IoError::Fenced));
 }
 
 #[test]

@@ -51,6 +51,17 @@ pub(crate) fn monday_over_tcp() -> (Cluster, Guest, Block) {
     (cluster, guest, block)
 }
 
+/// Like [`monday`], for a program that is no hypervisor. A hypervisor that has lost a connection keeps its disk
+/// until it ends, however its other connections count.
+pub(crate) fn monday_in_a_program() -> (Cluster, Guest, Block) {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk("web-1");
+    let guest = cluster.open_as_program(cluster.gateway(1), "web-1").unwrap();
+    cluster.write(guest, block, "monday");
+    cluster.settle();
+    (cluster, guest, block)
+}
+
 /// A new process on the host reads "monday", and cannot write.
 #[track_caller]
 fn assert_only_reads(cluster: &mut Cluster, host: HostId, block: Block) {
@@ -246,7 +257,7 @@ fn a_write_that_was_left_in_a_dead_connection_does_not_change_what_the_next_has_
 
 #[test]
 fn a_client_that_reconnects_before_its_gateway_sees_the_break_releases_its_disk_as_it_closes() {
-    let (mut cluster, dead, block) = monday(Sim::new());
+    let (mut cluster, dead, block) = monday_in_a_program();
     let guest = cluster.reconnect(dead, "web-1").unwrap();
     cluster.write(guest, block, "tuesday");
     cluster.break_connection(dead);
@@ -256,7 +267,7 @@ fn a_client_that_reconnects_before_its_gateway_sees_the_break_releases_its_disk_
 
 #[test]
 fn a_client_keeps_its_disk_when_the_gateway_hangs_up_on_its_last_connection_although_it_had_a_newer_one() {
-    for (mut cluster, guest, block) in [monday(Sim::new()), monday_over_tcp()] {
+    for (mut cluster, guest, block) in [monday_in_a_program(), monday_over_tcp()] {
         let newer = cluster.reconnect(guest, "web-1").unwrap();
         cluster.write(newer, block, "tuesday");
         cluster.disconnect(newer);
@@ -732,7 +743,7 @@ fn a_disk_stays_held_for_a_client_that_has_gone_unseen_until_it_is_taken_over() 
 
 #[test]
 fn a_guest_keeps_its_disk_if_a_late_write_costs_it_its_new_connection_and_the_old_one_then_closes() {
-    let (mut cluster, old, block) = monday(Sim::new());
+    let (mut cluster, old, block) = monday_in_a_program();
     cluster.abandon(old);
     let new = cluster.reconnect(old, "web-1").unwrap();
     cluster.write(old, block, "tuesday");
@@ -751,7 +762,7 @@ fn a_guest_keeps_its_disk_if_a_late_write_costs_it_its_new_connection_and_the_ol
 
 #[test]
 fn a_guest_keeps_its_disk_if_its_new_connection_breaks_and_the_old_one_then_delivers_a_write_and_closes() {
-    let (mut cluster, old, block) = monday(Sim::new());
+    let (mut cluster, old, block) = monday_in_a_program();
     cluster.abandon(old);
     let new = cluster.reconnect(old, "web-1").unwrap();
     cluster.break_connection(new);
@@ -764,7 +775,7 @@ fn a_guest_keeps_its_disk_if_its_new_connection_breaks_and_the_old_one_then_deli
 
 #[test]
 fn a_guest_keeps_its_disk_if_its_old_connection_closes_while_the_gateway_stops() {
-    let (mut cluster, old, block) = monday(Sim::new());
+    let (mut cluster, old, block) = monday_in_a_program();
     cluster.abandon(old);
     let new = cluster.reconnect(old, "web-1").unwrap();
     cluster.break_connection(new);
@@ -787,4 +798,48 @@ fn a_gateway_that_loses_a_disk_while_it_stops_hangs_up_and_gives_no_error() {
     cluster.command(Command::TakeOver { disk: block.disk });
 
     assert!(cluster.stalls(write), "the write was answered");
+}
+
+/// The guest's gateway restarts. The guest then opens its disk once more, perhaps writes, and closes that connection.
+/// Returns whether another host is refused afterwards.
+fn keeps_its_disk_after_one_close(cluster: &mut Cluster, guest: Guest, block: Block, writes: bool) -> bool {
+    let second = restart_and_reconnect(cluster, guest).unwrap();
+    if writes {
+        cluster.write(second, block, "monday");
+    }
+    cluster.disconnect(second);
+    cluster.try_open(cluster.gateway(2), block).is_err()
+}
+
+#[test]
+fn a_hypervisor_that_has_lost_a_connection_keeps_its_disk_until_it_ends_although_it_closes_another() {
+    for writes in [false, true] {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        assert!(keeps_its_disk_after_one_close(&mut cluster, guest, block, writes));
+
+        cluster.end_process(guest);
+        cluster.wait_until(|cluster| cluster.disk(block).ownership == Ownership::Free);
+    }
+}
+
+#[test]
+fn a_hypervisor_keeps_its_disk_if_the_gateway_hangs_up_on_one_connection_and_the_other_closes() {
+    let (mut cluster, first, block) = monday(Sim::new());
+    let second = cluster.reconnect(first, "web-1").unwrap();
+    cluster.write(second, block, "tuesday");
+    cluster.begin_write(first, block, "wednesday");
+    cluster.run_for(MOMENT);
+
+    cluster.disconnect(second);
+
+    assert!(cluster.try_open(cluster.gateway(2), block).is_err());
+}
+
+/// The gateway sees just what it sees of a client that reconnects and is then done.
+#[test]
+fn a_client_that_is_no_hypervisor_keeps_its_disk_although_it_closes_one_of_two_connections() {
+    let (mut cluster, guest, block) = named_guest();
+    cluster.reconnect(guest, "web-1").unwrap();
+    let is_kept = keeps_its_disk_after_one_close(&mut cluster, guest, block, false);
+    expect_failure("was released", || assert!(is_kept, "the disk was released"));
 }
