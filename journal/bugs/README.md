@@ -341,6 +341,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`paddock verify` waited for ever for the last requests of a scan](verify-waits-for-ever.md)
 - [A vhost-user queue stopped for good when the hypervisor mapped its memory anew](vhost-queue-stopped-when-memory-was-remapped.md)
 - [A vhost-user socket that was asked for during a shortage of descriptors never appeared](vhost-socket-never-appears.md)
+- [A replaced vhost-user VM wrote again if QEMU had shut its socket](vhost-user-guest-shuts-its-socket.md)
 - [A vhost-user write that its guest had given up by a reset landed after a snapshot or a destination's read](vhost-write-outlives-a-reset.md)
 - [vhost-user-blk wrote zeroes to the disk when a hypervisor's memory was lost](vhost-wrote-zeroes-from-lost-memory.md)
 - [A voter whose event log waited for space counted as voting](voter-without-space-counts-as-voting.md)

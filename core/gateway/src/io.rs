@@ -16,7 +16,8 @@ pub enum Ending {
     Closed,
     /// The gateway hung up. The client may reconnect, so its host keeps the disk for it.
     Lost,
-    /// The network or a relay ended the connection. The host keeps the disk for as long as its hold.
+    /// The network or a relay ended the connection, or a client that may reconnect all the same. The host keeps the
+    /// disk for as long as its hold, or for a process until that ends.
     Broken,
 }
 

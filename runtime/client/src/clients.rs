@@ -20,8 +20,8 @@ use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
 use crate::traffic::DiskActivity;
 use crate::{
-    ClientContext, ClientIdentity, Disconnect, Ending, Export, Frontend, IoError, OpenError, Outcome,
-    PendingClient, ReceiveStatus, Time, identity,
+    ClientContext, ClientIdentity, ClientKind, Disconnect, Ending, Export, Frontend, IoError, OpenError,
+    Outcome, PendingClient, ReceiveStatus, Time, identity,
 };
 
 /// Well above the number of connections that any client opens, and far below the limit on open files.
@@ -58,6 +58,7 @@ pub(crate) struct Clients {
 struct Client {
     stage: Stage,
     identity: ClientIdentity,
+    kind: ClientKind,
     usage: ClientUsage,
     /// The disk's size, as the client was last told it.
     size: u64,
@@ -150,6 +151,7 @@ impl Clients {
         let usage = ClientUsage::new(id, self.disks.add_client(name, key));
         self.clients.insert(Client {
             identity: pending.identity(),
+            kind: pending.kind(),
             stage: Stage::Opening(pending),
             usage,
             size: u64::MAX,
@@ -163,6 +165,13 @@ impl Clients {
         for key in self.disks.clients_of(name).to_vec() {
             if matches!(&self.clients[key].stage, Stage::Open(frontend) if frontend.has_hung_up()) {
                 self.disconnect(now, core, key, &Disconnect::Left);
+            }
+            // The requests that a killed VM has left must not keep the next from being the disk's writer.
+            if let Some(client @ Client { stage: Stage::Disconnected(_), .. }) = self.clients.get_mut(key)
+                && client.is_ended_vm()
+            {
+                client.stage = Stage::Disconnected(Ending::Closed);
+                core.begin_closing(now, client.usage.id);
             }
         }
     }
@@ -406,7 +415,9 @@ impl Clients {
     fn disconnect(&mut self, now: Time, core: &mut Gateway, key: usize, reason: &Disconnect) {
         let client = &mut self.clients[key];
         reason.log(&self.disks.by_key[client.usage.disk].name);
+        let is_ended_vm = client.is_ended_vm();
         let ending = match &mut client.stage {
+            Stage::Open(_) if is_ended_vm => Ending::Closed,
             Stage::Open(frontend) => frontend.ending(),
             Stage::Opening(_) => Ending::Lost,
             Stage::Disconnected(ending) => *ending,
@@ -452,6 +463,11 @@ impl Clients {
 }
 
 impl Client {
+    /// Whether the client was a hypervisor's process that has ended, and so has closed, whatever its socket shows.
+    fn is_ended_vm(&self) -> bool {
+        self.kind.is_local_hypervisor(self.identity) && identity::has_exited(self.identity)
+    }
+
     /// Whether the client has tied up memory for too long.
     fn has_stalled(&self, now: Time) -> bool {
         self.stalled_since().is_some_and(|since| now - since >= STALL_TIMEOUT)

@@ -8,12 +8,14 @@ mod resets;
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::Shutdown;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
 pub(crate) use self::bridge::bridge;
 use paddock_admin_types::Disk;
+use paddock_load::{Client, Uri};
 use rustix::process::Pid;
 
 use self::hypervisor::Hypervisor;
@@ -66,6 +68,42 @@ fn a_hypervisor_that_is_refused_and_lives_on_does_not_keep_the_disk() {
     await_hang_up(&mut UnixStream::connect(rig.vhost_socket("g1", "vm")).unwrap());
     drop(guest);
     until("the disk is free", || rig.json::<Disk>("disk info vm").attached_to.is_none());
+}
+
+/// As QEMU's `yank` does. Returns once the gateway has seen it.
+fn shut_socket(hypervisor: &mut Hypervisor) {
+    hypervisor.stream.shutdown(Shutdown::Write).unwrap();
+    await_hang_up(&mut hypervisor.stream);
+}
+
+#[test]
+fn a_hypervisor_that_shuts_its_socket_and_lives_on_keeps_its_disk() {
+    let rig = small_cluster(2);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let socket = rig.vhost_socket("g1", "vm");
+    let mut hypervisor = Hypervisor::connect(&socket);
+
+    shut_socket(&mut hypervisor);
+
+    let elsewhere = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT);
+    assert!(elsewhere.is_err(), "another host has got the disk");
+    hypervisor.reconnect(&socket).unwrap();
+}
+
+#[test]
+fn a_replaced_hypervisor_that_has_shut_its_socket_stays_out_when_its_host_is_readmitted() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let socket = rig.vhost_socket("g1", "vm");
+    let mut hypervisor = Hypervisor::connect(&socket);
+    rig.run("disk take-over vm --yes");
+
+    shut_socket(&mut hypervisor);
+    rig.run("gateway readmit g1");
+
+    assert!(hypervisor.reconnect(&socket).is_err(), "the replaced guest was let in");
 }
 
 #[test]
