@@ -249,6 +249,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [In a full cluster with a node away, reads could wait for space](reads-wait-in-a-full-cluster.md)
 - [An epoch that a drive had recorded still counted after a forced quorum](recorded-epoch-after-a-forced-quorum.md)
 - [The record of an epoch stalled a node whose file system was full](recorded-epoch-stalls-a-full-node.md)
+- [A reconnection with a dirty bitmap could release its disk, or get another snapshot's bitmap](refused-bitmap-releases-the-disk.md)
 - [A refused vhost-user client held the disk for as long as its process lived](refused-hypervisor-holds-the-disk.md)
 - [A removal without `--force` gives up the last good copy of a block](removal-gives-up-the-last-good-copy.md)
 - [A removed node joins again when its drive is emptied](removed-node-comes-back.md)

@@ -11,6 +11,7 @@ use std::{fs, thread};
 use paddock_admin_types::{Disk, Gateway};
 use paddock_dev::Options;
 use paddock_known_issue::expect_failure;
+use paddock_load::nbd::{self, Map, Mapper};
 use paddock_load::{Client, Uri};
 use paddock_membership::Claim;
 use rustix::net::{RecvFlags, recv};
@@ -679,6 +680,55 @@ fn a_reader_that_has_named_itself_gets_no_later_snapshot_after_its_proxy_has_hun
 
     assert!(!open_and_hang_up(&rig, "vm@nightly/running"), "the reader got another snapshot");
     assert!(open_and_hang_up(&rig, "vm@nightly/closed"));
+}
+
+fn open_bitmap(rig: &Rig, export: &str) -> Result<Mapper, nbd::Error> {
+    Mapper::open(&rig.process("g1").socket, export, Map::ChangedSince("nightly"))
+}
+
+#[test]
+fn a_reconnection_that_is_refused_for_its_dirty_bitmap_releases_no_disk() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm nightly");
+    let _lost = open_bitmap(&rig, "vm/backup").unwrap();
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+    rig.run("disk remove vm@nightly --yes");
+
+    assert!(open_bitmap(&rig, "vm/backup").is_err());
+
+    rig.refusal_at("g2");
+}
+
+#[test]
+fn a_first_open_that_is_refused_for_its_dirty_bitmap_holds_no_disk() {
+    let rig = two_hosts(LONG_HOLD);
+    assert!(open_bitmap(&rig, "vm/backup").is_err());
+    until("the disk is free", || rig.vm().attached_to.is_none());
+}
+
+#[test]
+fn a_client_that_reconnects_gets_no_dirty_bitmap_of_a_later_snapshot_of_the_same_name() {
+    for restarts in [false, true] {
+        let rig = two_hosts(LONG_HOLD);
+        let lose_connections = || {
+            if restarts {
+                rig.kill(&["g1"]).unwrap();
+                rig.start_gateway("g1");
+            }
+        };
+        rig.run("disk snapshot vm nightly");
+        let _first = open_bitmap(&rig, "vm/backup").unwrap();
+        lose_connections();
+        let _second = open_bitmap(&rig, "vm/backup").expect("the snapshot is the same");
+        lose_connections();
+
+        rotate_snapshot(&rig);
+
+        let refusal = open_bitmap(&rig, "vm/backup").err().expect("the bitmap has another base");
+        assert!(refusal.to_string().contains("start a new client"), "{refusal}");
+        open_bitmap(&rig, "vm/next-backup").unwrap();
+    }
 }
 
 /// The gateway sees just what it sees of a backup that is killed, and of the next night's.

@@ -213,4 +213,9 @@ pub enum OpenError {
     Exclusive { name: String, owner: String },
     #[error("{name} does not descend from a snapshot named {since}, or that has lost data")]
     NoAncestor { name: String, since: String },
+    #[error(
+        "this client may have had the dirty bitmap of {name} for an earlier snapshot named {since}, so it may not \
+         reconnect; start a new client, which over TCP or a proxy must ask for `{name}/NEW-CLIENT-NAME`"
+    )]
+    NewerBase { name: String, since: String },
 }

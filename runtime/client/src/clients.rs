@@ -146,7 +146,7 @@ impl Clients {
         }
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
-        core.open(now, id, &name, pending.identity(), pending.kind());
+        core.open(now, id, &name, pending.identity(), pending.kind(), pending.base());
         core.forget_exited(now, id, identity::has_exited);
         let usage = ClientUsage::new(id, self.disks.add_client(name, key));
         self.clients.insert(Client {
@@ -192,7 +192,10 @@ impl Clients {
             panic!("a client was opened twice")
         };
         let name = &self.disks.by_key[client.usage.disk].name;
-        match result.and_then(|export| pending.prepare(name, core.view()).map(|()| export)) {
+        if let Some(generation) = core.changes_since(id) {
+            pending.show_changes_since(generation);
+        }
+        match result {
             Ok(export) => match pending.accept(name, export) {
                 Ok(frontend) => {
                     client.stage = Stage::Open(frontend);

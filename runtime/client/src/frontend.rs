@@ -12,7 +12,8 @@ use mio::{Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use crate::{
-    ClientContext, ClientIdentity, ClientKind, Ending, Export, Io, IoError, OpenError, Outcome, Time, View,
+    ClientContext, ClientIdentity, ClientKind, Ending, Export, Generation, Io, IoError, OpenError, Outcome,
+    Time,
 };
 
 /// Distinguishes a client's secondary token from its primary one.
@@ -38,11 +39,13 @@ pub trait PendingClient: Send {
         ClientKind::Hypervisor
     }
 
-    /// Called just before [`accept`](Self::accept), with a view that is known to be current for this export,
-    /// which no earlier one is. An error refuses the client after all.
-    fn prepare(&mut self, _name: &str, _view: &View) -> Result<(), OpenError> {
-        Ok(())
+    /// The snapshot since which the client wants to know the changes, if it has asked for a dirty bitmap.
+    fn base(&self) -> Option<&str> {
+        None
     }
+
+    /// Called just before [`accept`](Self::accept), with the generation of the [`base`](Self::base), if there is one.
+    fn show_changes_since(&mut self, _: Generation) {}
 
     /// The disk is open. The worker next calls [`Frontend::receive`], without waiting for an event.
     ///

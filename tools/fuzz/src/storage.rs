@@ -227,6 +227,7 @@ impl Cluster {
             name,
             ClientIdentity::Process { boot: MachineBoot(1), pid: 1 },
             ClientKind::Hypervisor,
+            None,
         );
         self.run_until(WAIT_TIMEOUT, |it| it.opened.contains_key(&id));
         assert_eq!(self.opened.get(&id), Some(&true), "{name} does not open");

@@ -1,6 +1,6 @@
 //! Decides whether a connection that asks for a disk is admitted, is refused, or goes on waiting.
 
-use paddock_membership::{Claim, Disk, Event, ExportStatus, Hold, Obstacle, SnapshotId};
+use paddock_membership::{Claim, Disk, Era, Event, ExportStatus, Hold, Obstacle, SnapshotId};
 use paddock_types::{DiskId, Generation, Position, Time};
 
 use super::{Claimant, Connection, ConnectionState, barred_clients};
@@ -18,6 +18,7 @@ pub(crate) type ExportId = (DiskId, Option<SnapshotId>);
 pub(crate) struct Admission {
     pub target: ExportId,
     pub may_write: bool,
+    changes_since: Option<Generation>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,6 +98,7 @@ impl Claimant {
                         }
                     }
                     self.connections[index].may_write = admission.may_write;
+                    self.connections[index].changes_since = admission.changes_since;
                     self.connections[index].state = ConnectionState::Open(claim_since);
                 }
                 Decision::Refuse(error) => {
@@ -165,6 +167,10 @@ impl Claimant {
         else {
             return Decision::Wait(None);
         };
+        let changes_since = match self.resolve_base(cx, connection, claim) {
+            Ok(generation) => generation,
+            Err(error) => return Decision::Refuse(error),
+        };
         let rival = claim.writer.filter(|&writer| !self.may_write_beside(writer, connection));
         // A guest must not fail to start because somebody is taking a brief look at its disk.
         if let Some(due) = rival.and_then(|rival| self.may_be_inspecting_until(cx, rival))
@@ -173,7 +179,33 @@ impl Claimant {
             return Decision::Wait(Some(due));
         }
         let may_write = claim.writer.is_some() && rival.is_none();
-        Decision::Admit(Admission { target: (disk.id, snapshot), may_write }, claim.since)
+        Decision::Admit(Admission { target: (disk.id, snapshot), may_write, changes_since }, claim.since)
+    }
+
+    /// The generation since which the connection's dirty bitmap shows the changes, if it has asked for one.
+    ///
+    /// A client that reconnects must not get a later snapshot of the same name, or blocks that it has yet to copy would
+    /// turn clean. The state does not say which snapshot an awaited client had. But one that is older than the claim
+    /// has had its name all along.
+    fn resolve_base(
+        &self,
+        cx: &Context,
+        connection: &Connection,
+        claim: &Claim,
+    ) -> Result<Option<Generation>, OpenError> {
+        let Some(since) = connection.base.clone() else { return Ok(None) };
+        let name = self.name.clone();
+        let Some(sealed) = cx.view.changes_since(&name, &since) else {
+            return Err(OpenError::NoAncestor { name, since });
+        };
+        let is_awaited = connection.clients().any(|client| self.awaited.contains(&client));
+        let has_other = self
+            .connections_of(connection.identity)
+            .any(|it| it.base == connection.base && it.changes_since.is_some_and(|other| other != sealed));
+        if has_other || (is_awaited && Era::and_position(sealed).1 > claim.since) {
+            return Err(OpenError::NewerBase { name, since });
+        }
+        Ok(Some(sealed))
     }
 
     /// The probe that a waiting connection needs, if one does.

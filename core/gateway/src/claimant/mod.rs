@@ -25,7 +25,7 @@ use std::iter;
 use paddock_membership::{
     Bar, Claim, ClientIdentity, ClientList, Event, ExportStatus, Hold, Presence, SnapshotId, View,
 };
-use paddock_types::{DiskId, GatewayId, Position, Time};
+use paddock_types::{DiskId, GatewayId, Generation, Position, Time};
 
 use self::admission::Opening;
 pub(crate) use self::admission::{Admission, ExportId};
@@ -59,6 +59,10 @@ struct Connection {
     state: ConnectionState,
     arrived: Time,
     kind: ClientKind,
+    /// The snapshot since which it wants to know the changes, if it has asked for a dirty bitmap.
+    base: Option<String>,
+    /// That snapshot's generation, once the connection has been admitted.
+    changes_since: Option<Generation>,
     /// False once the connection has been admitted only to read, or its client has closed it.
     may_write: bool,
     has_written: bool,
@@ -119,6 +123,7 @@ impl Claimant {
         id: ClientId,
         identity: ClientIdentity,
         kind: ClientKind,
+        base: Option<&str>,
     ) {
         self.serial = serial;
         let state = ConnectionState::Opening(Opening::new(now, serial));
@@ -128,6 +133,8 @@ impl Claimant {
             state,
             arrived: now,
             kind,
+            base: base.map(str::to_owned),
+            changes_since: None,
             may_write: true,
             has_written: false,
         });
@@ -178,6 +185,10 @@ impl Claimant {
         if self.awaited.remove(&identity) {
             self.exited.insert(identity);
         }
+    }
+
+    pub(crate) fn changes_since(&self, id: ClientId) -> Option<Generation> {
+        self.connections.iter().find(|connection| connection.id == id)?.changes_since
     }
 
     pub(crate) fn open_connections(&self) -> impl Iterator<Item = ClientId> {

@@ -1,6 +1,6 @@
 //! Opening and closing disks and snapshots.
 
-use paddock_membership::{ClientIdentity, View};
+use paddock_membership::ClientIdentity;
 use paddock_types::{Generation, Time};
 
 use super::reconnection::ReconnectGuard;
@@ -32,7 +32,8 @@ pub(super) struct Client {
 
 impl Gateway {
     /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`, and answers with [`Output::Opened`]. Opening a disk
-    /// claims it for this host. A client must have the same `identity` whenever it reconnects.
+    /// claims it for this host. A client must have the same `identity` whenever it reconnects. If it wants a dirty
+    /// bitmap, `base` names that bitmap's snapshot.
     pub fn open(
         &mut self,
         now: Time,
@@ -40,6 +41,7 @@ impl Gateway {
         export: &str,
         identity: ClientIdentity,
         kind: ClientKind,
+        base: Option<&str>,
     ) {
         self.cx.now = now;
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));
@@ -59,14 +61,13 @@ impl Gateway {
             },
         );
         let serial = self.cx.draw_serial();
-        self.claimant(export).connect(now, serial, client, identity, kind);
+        self.claimant(export).connect(now, serial, client, identity, kind, base);
         self.review_claim(export);
     }
 
-    /// The view that was installed last. Once a client has been admitted, it has every event about the
-    /// client's export that was logged before the client came.
-    pub fn view(&self) -> &View {
-        &self.cx.view
+    /// What an admitted client that has named a base must ask [`Io::Changes`](crate::Io::Changes) for.
+    pub fn changes_since(&self, client: ClientId) -> Option<Generation> {
+        self.claimants.get(&self.clients.get(&client)?.export)?.changes_since(client)
     }
 
     /// Says that either side has hung up, although requests may still be read from the connection. During a
@@ -220,7 +221,7 @@ impl Gateway {
 
     fn answer_open(&mut self, client: ClientId, admission: Result<Admission, OpenError>) {
         let record = self.clients.get_mut(&client).expect("only clients open");
-        let result = admission.map(|Admission { target, may_write }| {
+        let result = admission.map(|Admission { target, may_write, .. }| {
             (record.target, record.may_write) = (Some(target), may_write);
             record.admitted_in =
                 self.cx.view.disk(target.0).expect("it was just found in this view").generation;
