@@ -14,15 +14,17 @@ QEMU collects the gateway's marks of written pages once in each pass. Going by i
 - A device that is started during a migration marks all of the guest's memory, and answers the hypervisor only after that. This also covers pages that were written before QEMU had shared the new log.
 - If the migration ends before that, only the used rings are sent again. So before the gateway answers a read during a migration, it notes the hypervisor in them, and it clears that when the rings are stopped or the migration is given up.
   Another hypervisor that brings such a note is not served until its guest resets the device. The gateway logs why.
+- A guest can copy from one disk to another. So if its hypervisor has several devices and has read through this gateway, each gets the note as soon as the migration begins.
 
 ## Cost
 
 - A migration sends all of the memory again whenever the device is started during it: after a gateway's restart, a pause or a guest's reboot.
-- A guest that has read during its migration, and arrives while its last gateway is away, must be reset, or resumed at its source. That holds even if QEMU had already collected the marks.
+- A guest that has read during its migration, and arrives while its last gateway is away, must be reset, or resumed at its source. That holds even if QEMU had already collected the marks, and for a guest with several disks even if it has not read since.
+- The same goes for two guests whose memory is intact. One was paused while that gateway was away, since QEMU then never stops its queues. The other's migration was cancelled and repeated, with the gateway still down.
 
 ## What remains
 
-That guest still has the wrong data in its memory until it is reset. Only its disk is protected, and not even that if its driver declines event indices, or if both hypervisors get the same note, as one pair in 127 does.
+That guest still has the wrong data in its memory until it is reset. Only its disk is protected, and not even that if its driver declines event indices, or if both hypervisors get the same note, as one pair in 127 does. Nor is a disk that it reaches in another way, such as NBD, or an idle second disk if its first read since the gateway started comes during the migration.
 
 We tried the one full cure that the protocol allows: to hold a read's answer back until QEMU has collected its marks. A read in a guest of 128 MiB, migrating at 1 MiB a second, then took 12 s, until the migration had ended.
 Since a queue answers in order, that would freeze every migrating guest's disk for a whole pass, with no fault at all. We did not keep it. The cure belongs in QEMU, which has only to collect the log before it drops it.
@@ -32,3 +34,13 @@ Since a queue answers in order, that would freeze every migrating guest's disk f
 `a_gateway_that_is_restarted_during_a_migration_has_every_page_sent_again` and `a_guest_that_is_migrated_while_its_gateway_is_away_writes_no_stale_page_to_its_disk` fail without the fix.
 `a_guest_that_is_migrated_while_its_gateway_is_away_has_all_that_it_has_read` is expected to fail. They use the tests' own hypervisor.
 With QEMU, the tester's case now has the right data if the gateway is started again, after SIGTERM and SIGKILL. If it stays away, the guest is served only after a reset.
+
+## Attack
+
+A second tester compared the guest's memory after 203 migrations with QEMU whose gateway came back in time, and found no difference and no refusal. Of 446 whose gateway ended near the switch-over, 16 lost pages unnoticed: 12 had no event indices, and in two, probably four, the hypervisors had the same note.
+The tester found the two refusals of intact guests above, and two gaps:
+
+- A second disk took the stale pages. With QEMU it is now refused if the guest had read before the migration, as one that has booted has. The tester's own case had not, and still fails. Test: `a_guest_s_second_disk_is_protected_from_the_stale_pages_of_the_first`.
+- A gateway that died between the stops of two queues left the first without a note. One note now stops the whole device. Test: `a_guest_whose_gateway_ends_between_the_stops_of_two_queues_writes_no_stale_page_to_its_disk`.
+
+One older fault showed too. QEMU starts the queues of a paused VM when it reconnects, and if the gateway then answers a request, that VM's migration fails with an error from QEMU. Resume the VM before you migrate it.

@@ -21,3 +21,7 @@ The gateway's statistics count such a write as failed.
 
 `a_write_that_a_guest_has_given_up_by_a_reset_does_not_appear_at_the_destination` and `a_write_that_a_guest_has_given_up_by_a_reset_does_not_land_after_a_snapshot` fail without the fix.
 `a_guest_that_was_only_paused_for_a_snapshot_has_its_write_repeated_on_the_same_connection` guards the other side. Both of the tester's cases now pass with QEMU.
+
+## Attack
+
+A second tester ran 305 rounds with QEMU of held writes, a reset or a pause, and then a snapshot or a migration. All were right. The earlier program failed within three rounds.

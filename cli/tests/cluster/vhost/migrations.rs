@@ -30,11 +30,41 @@ fn a_guest_that_is_migrated_while_its_gateway_is_away_writes_no_stale_page_to_it
     rig.kill(&["g1"]).unwrap();
     rig.start(&["g1"]).unwrap();
 
-    let mut guest = at_another_hypervisor(guest);
+    writes_no_stale_page(&rig, at_another_hypervisor(guest));
+}
+
+/// A hypervisor collects the marks only once it has stopped the last queue.
+#[test]
+fn a_guest_whose_gateway_ends_between_the_stops_of_two_queues_writes_no_stale_page_to_its_disk() {
+    let (rig, mut guest, _) = guest_that_has_read_during_a_migration();
+    guest.stop_queue(0);
+    rig.kill(&["g1"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+
+    writes_no_stale_page(&rig, at_another_hypervisor(guest));
+}
+
+#[test]
+fn a_guest_s_second_disk_is_protected_from_the_stale_pages_of_the_first() {
+    let (rig, _first_disk, _) = guest_that_has_read_during_a_migration();
+    rig.run("disk create second 4M");
+    let mut second_disk = Hypervisor::connect(&rig.vhost_socket("g1", "second"));
+    second_disk.stop_queues();
+    second_disk.clear_queues();
+    second_disk.features = EVENT_INDICES;
+    second_disk.start_queues().unwrap();
+
+    second_disk.start_log();
+    second_disk.await_turn().unwrap();
+
+    assert!(!notes_of(&second_disk).contains(&0), "another hypervisor would be served");
+}
+
+fn writes_no_stale_page(rig: &Rig, mut guest: Hypervisor) {
     guest.memory.write_all_at(&[0; 512], DATA).unwrap();
     guest.queue(true);
     guest.memory.write_all_at(&[2], AVAILABLE + 2).unwrap();
-    reconnect(&rig, &mut guest);
+    reconnect(rig, &mut guest);
     until("the gateway has said why it serves no queue, or has done the write", || {
         guest.bytes_at(USED + 2, 1) == [2]
             || fs::read_to_string(rig.process("g1").log).unwrap().contains("Reset the VM")

@@ -6,7 +6,7 @@ use std::mem::offset_of;
 use std::sync::Arc;
 
 use mio::{Registry, Token};
-use paddock_client::{Export, Io, IoError, MAX_REQUEST_BYTES, Outcome};
+use paddock_client::{ClientIdentity, Export, Io, IoError, MAX_REQUEST_BYTES, Outcome, identity};
 use paddock_types::BLOCK_BYTES;
 use paddock_virtqueue::{DirtyLog, MAX_SEGMENTS, MAX_ZERO_SECTORS, Memory, QueueError, SECTOR_BYTES};
 use vhost::VhostUserMemoryRegionBase;
@@ -18,6 +18,7 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 use virtio_queue::QueueT;
 use vm_memory::{GuestAddress, GuestRegionMmap};
 
+use crate::hypervisor::Hypervisor;
 use crate::mapping;
 use crate::queue::{Kick, Queue};
 
@@ -30,6 +31,7 @@ pub(crate) struct Device {
     pub(crate) memory: Memory,
     pub(crate) queues: Vec<Queue>,
     pub(crate) log: DirtyLog,
+    hypervisor: Hypervisor,
     /// Kept to translate addresses: the hypervisor gives a ring's place in its own address space, not the guest's.
     regions: Vec<VhostUserMemoryRegion>,
     /// The virtio features that the guest has accepted.
@@ -39,12 +41,18 @@ pub(crate) struct Device {
 }
 
 impl Device {
-    pub(crate) fn new(export: Export, log: DirtyLog, registry: Arc<Registry>, kick_token: Token) -> Self {
+    pub(crate) fn new(
+        export: Export,
+        hypervisor: ClientIdentity,
+        registry: Arc<Registry>,
+        kick_token: Token,
+    ) -> Self {
         Self {
             export,
             memory: Memory::default(),
             queues: Vec::new(),
-            log,
+            log: DirtyLog::new(identity::fingerprint(hypervisor)),
+            hypervisor: Hypervisor::of(hypervisor),
             regions: Vec::new(),
             features: 0,
             registry,
@@ -59,10 +67,21 @@ impl Device {
         number: u64,
         result: std::result::Result<Outcome, IoError>,
     ) -> std::result::Result<Option<Io>, QueueError> {
-        if self.log.is_enabled() && matches!(result, Ok(Outcome::Data(_))) {
-            self.note_uncollected_marks(true)?;
+        if matches!(result, Ok(Outcome::Data(_))) {
+            self.hypervisor.note_read();
+            if self.log.is_enabled() {
+                self.note_uncollected_marks(true)?;
+            }
         }
         self.queues[ring].ring.proceed(number, result, &self.log)
+    }
+
+    /// During a migration, notes in the rings that the guest may rely on the marks of another device.
+    pub(crate) fn note_marks_of_other_devices(&self) -> std::result::Result<(), QueueError> {
+        if self.log.is_enabled() && self.hypervisor.may_read_elsewhere() {
+            self.note_uncollected_marks(true)?;
+        }
+        Ok(())
     }
 
     fn note_uncollected_marks(&self, has_any: bool) -> std::result::Result<(), QueueError> {

@@ -9,6 +9,7 @@
 
 mod connection;
 mod device;
+mod hypervisor;
 mod mapping;
 mod messages;
 mod queue;
