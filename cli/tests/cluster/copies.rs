@@ -11,7 +11,7 @@ use paddock_admin_types::Disk;
 use paddock_dev::{Options, Partition};
 use paddock_load::nbd::{self, Error, Map, Mapper};
 use paddock_load::{Client, Uri};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 
 use crate::nbd::{reconfigure, small_cluster};
 use crate::rig::{self, PADDOCK, Rig, WAIT_TIMEOUT, succeed, until};
@@ -33,7 +33,7 @@ fn spawn(mut command: Command) -> Child {
 }
 
 fn signal(child: &Child, signal: Signal) {
-    kill_process(Pid::from_child(child), signal).unwrap();
+    crate::rig::send_signal(Pid::from_child(child), signal);
 }
 
 fn info(rig: &Rig, name: &str) -> Disk {

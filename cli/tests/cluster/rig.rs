@@ -230,6 +230,21 @@ pub(crate) fn until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// After SIGSTOP it waits until every thread stands still. The signal goes to one of them, and while that is in a sync,
+/// the others go on answering.
+#[track_caller]
+pub(crate) fn send_signal(pid: Pid, signal: Signal) {
+    kill_process(pid, signal).unwrap();
+    let is_running = |thread: fs::DirEntry| {
+        let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['R', 'S', 'D']))
+    };
+    let threads = || fs::read_dir(format!("/proc/{}/task", pid.as_raw_pid())).into_iter().flatten().flatten();
+    if signal == Signal::STOP {
+        until("the process stands still", || !threads().any(is_running));
+    }
+}
+
 /// Runs any program that must succeed, and returns what it printed.
 #[track_caller]
 pub(crate) fn succeed(command: &mut Command) -> String {

@@ -17,7 +17,7 @@ use paddock_daemon::Config;
 use paddock_known_issue::expect_failure;
 use paddock_net::Lane;
 use paddock_types::NodeId;
-use rustix::process::{Signal, kill_process};
+use rustix::process::Signal;
 use rustls::{ServerConnection, StreamOwned};
 use serde_json::json;
 
@@ -37,7 +37,7 @@ impl Site {
 
     fn signal(&self, names: &[&str], signal: Signal) {
         for name in names {
-            kill_process(self.pid(name), signal).unwrap();
+            crate::rig::send_signal(self.pid(name), signal);
         }
     }
 
