@@ -19,3 +19,7 @@ An export that waits now fails if its gateway stops. It counts among the snapsho
 ## Test
 
 *cluster* `an_export_that_waits_for_its_snapshot_s_comparison_fails_if_a_loss_is_accepted`
+
+## Attack
+
+A second tester's five waiting exports all failed after the loss, with gateways paused, restarted or evicted. 553 rounds of export and apply through 138 faults matched a model.

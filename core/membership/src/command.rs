@@ -179,7 +179,7 @@ pub enum Command {
         size: u64,
         copy: CopyId,
     },
-    /// Lets other clients open the disk. Refused unless this copy began it.
+    /// Lets other clients open the disk. Refused unless this copy began it, and still has it open.
     FinishImport {
         disk: DiskId,
         copy: CopyId,

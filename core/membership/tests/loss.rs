@@ -205,6 +205,21 @@ fn a_diff_that_was_written_before_a_loss_was_accepted_gets_no_snapshot_after_it(
 }
 
 #[test]
+fn an_import_that_was_written_before_a_loss_was_accepted_is_not_finished_after_it() {
+    let mut cluster = Cluster::new(3, 3);
+    let (gateway, copy) = (cluster.hello("g1", 1), CopyId(7));
+    cluster.command(Command::BeginImport { name: "d1".into(), size: 1 << 20, copy }).unwrap();
+    let Event::Clients(mut list) = cluster.client_list(gateway, &[]) else { unreachable!() };
+    list.clients = [ClientIdentity::Copy(copy)].into();
+    cluster.order(Event::Clients(list)).unwrap();
+
+    accept_a_loss_of_two_drives(&mut cluster);
+
+    let finished = cluster.command(Command::FinishImport { disk: cluster.disk("d1").id, copy });
+    assert_eq!(finished, Err(Refusal::CopyLostDisk { name: "d1".into() }));
+}
+
+#[test]
 fn a_late_report_of_a_rebuild_does_not_vouch_for_a_copy_that_was_given_up() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     replace_drives(&mut cluster, &["n1"]);

@@ -28,6 +28,7 @@ impl Change<'_> {
 
     pub(super) fn finish_import(&mut self, id: DiskId, copy: CopyId) -> Outcome {
         self.check_mark(id, Unfinished::Import(copy))?;
+        self.check_open(id, copy)?;
         self.set_unfinished(id, None);
         Ok(())
     }
