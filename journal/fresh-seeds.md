@@ -436,4 +436,7 @@ Two of those failures are above. These are the others, and a developer's. Four o
 After the last fix, 10,000 seeds from 520,000,000 ran at c81dfc4a, half of them with `second-losses` or `late-rollbacks`. 1,227 were checked only in part, and 2 lost a write from both drives.
 One failed: in 520022836 a voter still did not vote after the faults had stopped. It fails in the same way at b65583a3. That was [a bug, which is fixed](bugs/re-enrolled-node-never-votes.md).
 
+In 560004926 of `absent-orphans`, at fcaba198, a read waited for a hung replica. Full drives had left the newest version's data on that one alone, and another had its stamp, so it may have been acknowledged.
+The wait is right, and the check does not allow for it. The check is unchanged.
+
 The 15 mutants that are new or changed since a1078199 were applied at 1d5052c8, and all were caught. The other 390 were not applied again.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 *cluster* `a_late_removal_spares_a_newer_snapshot_whose_name_ends_like_the_path_of_a_preview`
+
+## Attack
+
+A second tester got no wrong answer from the previews.

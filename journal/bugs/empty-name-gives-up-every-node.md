@@ -19,3 +19,7 @@ None.
 ## Test
 
 *cluster* `a_slot_with_two_copies_wiped_stalls_until_the_operator_accepts_the_loss` has one more assertion.
+
+## Attack
+
+A second tester got no wrong answer from 11 odd values of `--node`.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 *cluster* `a_node_is_added_under_the_name_of_one_that_was_removed`
+
+## Attack
+
+A second tester added three such names with the old host restarted, and got no wrong answer.

@@ -19,3 +19,7 @@ Until the slots have moved, such a node can refuse the command although it share
 ## Test
 
 *cluster* `no_drive_is_replaced_while_a_node_is_away_that_shares_the_zone_and_still_shares_slots`
+
+## Attack
+
+A second tester got no wrong answer in four scenes. One lead was not tried: a full list of damage may still be ignored in the node's own zone.

@@ -19,3 +19,7 @@ None.
 ## Test
 
 *cluster* `a_running_roll_does_not_wait_for_a_node_that_is_removed_during_its_reboot`
+
+## Attack
+
+A second tester got no wrong answer from three rolls with a removal.

@@ -46,3 +46,5 @@ Status named g1 within 1.5 s in 18 of 24 rounds of eight removals, and in 11 of 
 
 That one status may now name g1 beside the nodes. It still fails if it names the attacker g2, nobody, or a gateway that the leader does not hear. With four names at most, the list is never cut short.
 The wait and the ten statuses after it are unchanged.
+
+A tester who did not write the change to `hostile_gateway` tried its pattern, which still rejects g2 in any position, and ran it three times. It is as strict, except that this one status may name g1, and a node names only its last hinter.

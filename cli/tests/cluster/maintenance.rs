@@ -252,6 +252,21 @@ fn maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced() {
     rig.run("maintenance begin n1 --force");
 }
 
+/// The command line sends such copies by itself.
+#[test]
+fn a_copy_of_a_request_that_comes_after_its_reservation_has_ended_approves_nothing() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    rig.settle();
+    let config = AdminConfig::load(&rig.admin_config()).unwrap();
+    let api = Api::new(&config.credential, config.nodes[0].parse().unwrap());
+    let wave = json!({"nodes": ["n1"], "lasts_seconds": 3600}).to_string();
+    let begin = || api.call("POST /maintenance/begin", &["idempotency-key: 4f1c"], &wave);
+    until("the request has its answer", || [200, 409].contains(&begin().0));
+    rig.run("maintenance end n1");
+
+    assert_eq!(begin().0, 409, "n1 may stop although it is not reserved");
+}
+
 #[test]
 fn a_large_wave_that_was_refused_is_not_reserved_by_a_late_copy_of_that_request() {
     let rig = with_a_small_node();

@@ -163,6 +163,7 @@ async fn await_leases(
 ) -> Result<(), ApiError> {
     let began = Instant::now();
     let wave = Vec::from_iter(request.nodes.iter().filter_map(|name| Some(reserved.member_named(name)?.0)));
+    check_still_reserved(reserved, reserved, &wave, request)?;
     let since = wave.iter().filter_map(|&node| Some(reserved.member(node)?.maintenance?.since)).max();
     let Some(since) = since.filter(|_| !request.force) else { return Ok(()) };
     let needed = relied_on_without(reserved, &wave);
@@ -186,18 +187,18 @@ async fn await_leases(
     }
 }
 
-/// Once a reservation has ended, the wave's voters count as staying, so the checks above would prove nothing.
+/// Once a reservation has ended, the wave's voters count as staying, so the checks above would prove nothing. For a late
+/// copy of the request it may have ended in `reserved` already.
 fn check_still_reserved(
     reserved: &View,
     present: &View,
     wave: &[NodeId],
     request: &MaintenanceReservation,
 ) -> Result<(), Problem> {
-    let is_reserved = |view: &View, node| view.member(node).is_some_and(|it| it.maintenance.is_some());
     let has_ended = |&node: &NodeId| {
-        is_reserved(reserved, node) && !is_reserved(present, node) && present.is_present(node)
+        present.member(node).is_some_and(|it| it.state.is_present() && it.maintenance.is_none())
     };
-    if !request.force && present.position() > reserved.position() && wave.iter().any(has_ended) {
+    if !request.force && present.position() >= reserved.position() && wave.iter().any(has_ended) {
         return Err(refusal(request, "unsafe_to_stop")
             .because("their reservation has ended before the nodes that stay were checked")
             .next("repeat the command, with a longer --for if the reservation ran out"));
