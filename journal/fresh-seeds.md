@@ -432,6 +432,7 @@ Two of those failures are above. These are the others, and a developer's. Four o
 | 510012422 | A read failed with every copy damaged. | After an accepted loss n2 and n3 had only the block's stamp. n1 came back with an old drive, went `Out`, and was given up as a verifier. Its drive had the data up to the failure. | The cluster deleted no last copy. In a story the block is read again once that node returns, unless the slot has moved. [The check was wrong](changed-tests/simulator.md#after-the-last-seeds-were-diagnosed), and the seed now passes. |
 | 510057894 | A request had not ended after the faults. | A replica went `Out`, which withdrew an acceptance, and the state listed the slot as lost. The simulated operator rightly refused to accept again: two other slots were lost too, because the cluster had emptied a verifier's copies by itself. | [A bug, fixed](bugs/rebuild-s-end-deletes-a-new-write.md). A story shows that status reports `DATA_LOST` after a withdrawn acceptance. |
 | 500063880, 510003852 (`late-rollbacks`) | A stale read, and a write on no drive. | Both drives that acknowledged the write went back to before it. | The first limit of promise 7. The simulator does not count these apart, probably since one of the two was being rebuilt. |
+| 540002327 (`late-rollbacks`, at 89268781) | **An acknowledged write was left on one drive.** | n7 lost the write unnoticed, and n6 was untrusted but still had it. n5 was excluded, so `accept-loss` ended the wait for n6. | [A new bug, fixed](bugs/accepted-loss-skips-a-running-verifier.md). With the fix applied to that commit, the seed no longer fails. |
 
 After the last fix, 10,000 seeds from 520,000,000 ran at c81dfc4a, half of them with `second-losses` or `late-rollbacks`. 1,227 were checked only in part, and 2 lost a write from both drives.
 One failed: in 520022836 a voter still did not vote after the faults had stopped. It fails in the same way at b65583a3. That was [a bug, which is fixed](bugs/re-enrolled-node-never-votes.md).

@@ -74,6 +74,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [An accepted loss in an image changed its clones and snapshots under their clients](accepted-loss-changes-running-clones.md)
 - [After `accept-loss`, a further loss was accepted silently, even that of the last whole copy](accepted-loss-covers-later-losses.md)
 - [`accept-loss` ended a drive's wait for its verifier although it kept the copy](accepted-loss-ends-a-wait-too-early.md)
+- [`accept-loss` ended the wait for a verifier that ran and still had the write](accepted-loss-skips-a-running-verifier.md)
 - [After `accept-loss`, the end of one rebuild deleted a new write on another replica](rebuild-s-end-deletes-a-new-write.md)
 - [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)
 - [The API's description lacked the bodies of 15 requests](api-description-lacks-bodies.md)

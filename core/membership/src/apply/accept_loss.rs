@@ -70,11 +70,15 @@ impl Change<'_> {
     /// Replaces the replicas that are out, and lets each untrusted one rebuild from all that are not.
     fn rebuild_from_what_is_left(&mut self, slot: SlotId) {
         self.call_off(slot);
+        let third = self.untrusted_third(slot);
         for PlannedMove { outgoing_replica, incoming_replica, .. } in self.state.replacements(slot) {
             self.assign_empty(slot, outgoing_replica, incoming_replica);
         }
-        // Every read hears both trusted copies, if there are two, or a rebuilt one, which has what any verifier had.
-        self.state.update_verifiers(slot, |_, _, _| Role::None);
+        // A rebuilt copy has what any verifier had. But two trusted copies answer reads without one, so they go on
+        // waiting for what the third has left.
+        self.state.update_verifiers(slot, |_, by, role| {
+            if role != Role::None && Some(by) == third { Role::Verifier } else { Role::None }
+        });
         // A copy that was given up must not return with its writes, under clients that have gone on without.
         let replicas = self.state.slots.nodes(slot).expect("the plan lists slots in use");
         if let Some(node) = replicas.into_iter().find(|&node| self.state.is_out(node)) {
@@ -85,6 +89,13 @@ impl Change<'_> {
             .accepted_losses
             .insert(slot, AcceptedLoss { at: self.epoch, data_given_up_at: Some(self.epoch) });
         self.causes.count("slot", "accepted as lost");
+    }
+
+    /// The slot's only untrusted replica, if none is out.
+    fn untrusted_third(&self, slot: SlotId) -> Option<NodeId> {
+        let replicas = self.state.slots.nodes(slot)?;
+        let mut missed = replicas.into_iter().filter(|&node| !self.state.has_trusted_copy(node, slot));
+        missed.next().filter(|&node| !self.state.is_out(node) && missed.next().is_none())
     }
 
     /// Gives the outgoing replica's place to a node that begins with no data, which may be the same node.

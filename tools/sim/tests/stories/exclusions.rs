@@ -720,6 +720,45 @@ fn one_dead_drive_beside_an_unverified_and_an_excluded_replica_cuts_no_guest_off
     expect_failure("the guest was cut off", || assert_eq!(answer, Ok("monday"), "the guest was cut off"));
 }
 
+/// The second drive goes back too, but only to just after the write.
+#[test]
+fn an_accepted_loss_beside_an_excluded_replica_keeps_a_write_that_the_untrusted_drive_still_has() {
+    let sim = seven_nodes().tune(|it| it.consensus.balancer.watermark_interval = minutes(10));
+    let (mut cluster, old, block) = monday(sim);
+    let [unverified, untrusted, excluded] = cluster.replicas(block);
+    let guest = take_over_without(excluded, &mut cluster, old, block);
+    cluster.wait_until(|cluster| is_excluded(cluster, block));
+    cluster.run_for(MOMENT);
+    let before_the_write = cluster.back_up(unverified);
+    cluster.write(guest, block, "wednesday");
+    cluster.stop_all(&[unverified, untrusted, guest.gateway], Ending::PowerLoss);
+    cluster.restore(unverified, before_the_write);
+    let after_the_write = cluster.back_up(untrusted);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    [unverified, untrusted].into_iter().for_each(|node| cluster.launch(node));
+    cluster.run_for(cluster.lease() * 2);
+    cluster.stop(untrusted, Ending::PowerLoss);
+    cluster.lose(resyncs);
+    cluster.restore(untrusted, cluster.back_up(untrusted).with_store_of(after_the_write));
+    for host in [untrusted, excluded, guest.gateway] {
+        cluster.launch(host);
+        cluster.run_for(cluster.lease());
+    }
+    assert!(cluster.state().trusts(cluster.id(unverified), cluster.slot_id(block)));
+    assert!(cluster.state().has_lost_data(cluster.slot_id(block)));
+    assert_eq!(cluster.copy_on(untrusted, block), Some("wednesday"));
+
+    let rebuild = cluster.intercept(Traffic::Resyncs, &[untrusted], &[unverified, excluded]);
+    cluster.accept_loss();
+    let guest = cluster.take_over(guest.gateway, block);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(cluster.lease());
+    cluster.lose(rebuild);
+
+    assert_eq!(cluster.finish(read), Ok("wednesday"));
+    cluster.settle();
+}
+
 /// The log keeps the exclusion, but no drive counts as proven any more.
 #[test]
 fn a_forced_quorum_does_not_hide_drives_that_have_gone_back_to_before_an_exclusion() {
