@@ -27,6 +27,19 @@ It also does in the second case, if another replica lists a damaged block of the
 Keeping only the listed blocks there too would delete the last good copy of every block that did not fit, which is what the drive was put back for.
 To keep both, a store would have to lower single stamps after hearing both other replicas, [which we have rejected](../fresh-seeds.md#wrong-answers), or the lists would need no bound.
 
+## What was tried
+
+**Do without the bound.** The drive always emptied the slot. But first it asked each replica with a full list for the stamps of all its objects, and saved those that were damaged there. That took about 60 lines.
+The orphan stayed hidden, and all 65 lost blocks came back, also if the power was cut at any of 40 moments. So they did beside one full list and a stale replica. None of 57 stories about such drives failed.
+But it deleted the last good copy of a block whose damage neither replica had found yet, which the drive now keeps: `a_replaced_drive_keeps_the_last_good_copy_of_unfound_damage_beside_full_lists` failed.
+That is [a known loss](put-back-drive-is-emptied-for-nothing.md#what-remains) in one more case, and drives with full lists are the likeliest to have such damage. The attempt also holds every saved block in memory, with no bound.
+We did not keep it, and ran no seeds with it.
+
+This does not show that no cure exists. The others could read their data before they answer, which should find that damage. We did not build that.
+
+**In the second case, empty the slot although a block is listed.** That takes one line, and the orphan stayed hidden. But the listed block's last good copy was deleted:
+`a_drive_that_is_put_back_while_a_stale_replica_cannot_read_its_stamps_keeps_the_last_good_copy` failed. A running node would have to save single blocks, as one that rejoins does. We did not build that either.
+
 ## Cost
 
 - New encodings of the list of damage and of the state.

@@ -479,6 +479,41 @@ fn a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_although_no_che
     expect_failure("has come back", || assert!(!copies.contains(&"forged"), "the other data has come back"));
 }
 
+#[test]
+fn a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_while_the_other_replicas_are_out() {
+    let (mut cluster, block, layer, old_drive) =
+        reconcile_without_a_drive(give_the_first_replica_other_data_in(seven_nodes().grace(minutes(1))));
+    let replicas @ [replaced, others @ ..] = cluster.replicas(block);
+    damage_everywhere_and_stop(&mut cluster, block, &[replaced]);
+    stop_until_out(&mut cluster, &others);
+    cluster.restore(replaced, old_drive);
+    cluster.launch(replaced);
+    cluster.run_for(minutes(1));
+
+    others.into_iter().for_each(|node| cluster.start(node));
+    cluster.run_for(minutes(1));
+
+    let copies = replicas.map(|node| cluster.layer_at(node, layer, block).1);
+    expect_failure("has come back", || assert!(!copies.contains(&"forged"), "the other data has come back"));
+}
+
+#[test]
+fn a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_although_the_lists_of_damage_are_full() {
+    let (mut cluster, block, layer, old_drive) =
+        reconcile_without_a_drive(give_the_first_replica_other_data());
+    let replicas @ [replaced, ..] = cluster.replicas(block);
+    let guest = check_disk(&mut cluster, block);
+    let lost = Vec::from_iter((1..=NEIGHBOURS).map(|offset| block.plus(offset)));
+    lost.iter().for_each(|&block| cluster.write(guest, block, "neighbour"));
+    lose_blocks(&mut cluster, &lost);
+
+    put_back(&mut cluster, replaced, old_drive);
+    cluster.run_for(minutes(1));
+
+    let copies = replicas.map(|node| cluster.layer_at(node, layer, block).1);
+    expect_failure("has come back", || assert!(!copies.contains(&"forged"), "the other data has come back"));
+}
+
 /// Replaces the first replica's drive, and then has a snapshot reconciled. Returns its layer, and the old drive.
 fn reconcile_without_a_drive((mut cluster, block): (Cluster, Block)) -> (Cluster, Block, LayerId, Backup) {
     let [replaced, ..] = cluster.replicas(block);
@@ -503,7 +538,11 @@ fn damage_everywhere_and_stop(cluster: &mut Cluster, block: Block, nodes: &[Host
 
 /// Under one stamp, a gateway gives the first replica "forged", and the other two "tuesday".
 fn give_the_first_replica_other_data() -> (Cluster, Block) {
-    let (mut cluster, hostile, block) = monday(seven_nodes());
+    give_the_first_replica_other_data_in(seven_nodes())
+}
+
+fn give_the_first_replica_other_data_in(sim: Sim) -> (Cluster, Block) {
+    let (mut cluster, hostile, block) = monday(sim);
     let [first, others @ ..] = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.write_to(&others, hostile, block, "tuesday");
@@ -648,6 +687,18 @@ fn a_replaced_drive_brings_no_orphan_write_back_although_the_lists_of_damage_are
     }
     let replicas = cluster.replicas(block);
     expect_failure("promise 6", || assert_eq!(cluster.read_from(&replicas[..2], guest, block), "monday"));
+}
+
+#[test]
+fn a_replaced_drive_keeps_the_last_good_copy_of_unfound_damage_beside_full_lists() {
+    let (mut cluster, _, block, sound, old_drive) = replace_a_drive_with_an_orphan_write();
+    lose_blocks(&mut cluster, &Vec::from_iter((1..NEIGHBOURS).map(|offset| block.plus(offset))));
+    let [_, others @ ..] = cluster.replicas(block);
+    others.into_iter().for_each(|node| cluster.corrupt_block_unnoticed(node, block.plus(NEIGHBOURS)));
+
+    put_back(&mut cluster, sound, old_drive);
+
+    assert_eq!(cluster.copy_on(sound, block.plus(NEIGHBOURS)), Some("neighbour"));
 }
 
 #[test]
