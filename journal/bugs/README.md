@@ -56,6 +56,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
 - [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
 - [A resumed roll rebooted a node again that had just gone down, and two zones were down at once](roll-commands-a-node-twice.md)
+- [A scrub left the manifest and the superblock as they were, so the next start erased the store](scrub-skips-the-manifest.md)
 - [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
 - [A rebuild that did not fit replaced an acknowledged write by a stamp without data](stamps-replace-an-acknowledged-write.md)
 - [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
@@ -294,7 +295,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`scrub` gave an all-clear for a stopped node, after checking another at its address](scrub-checks-another-node.md)
 - [`scrub` finds no damage if the node restarts](scrub-gives-a-false-all-clear.md)
 - [`scrub` missed a restart if somebody else had scrubbed the node since](scrub-reports-another-s-result-after-a-restart.md)
-- [A scrub left the manifest and the superblock as they were, so the next start erased the store](scrub-skips-the-manifest.md)
 - [Two processes of one host could write one disk by accident](second-process-wrote-a-disk.md)
 - [A second `scrub` hid the damage that the first had found](second-scrub-hides-damage.md)
 - [The service's user could take over any folder, and so the host](service-user-takes-over-any-folder.md)

@@ -1,7 +1,8 @@
 //! A scrub has the store write anew what only a start reads: the superblock, the checkpoint record and the manifest.
 
+use paddock_known_issue::expect_failure;
 use paddock_store::Settings;
-use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Outcome};
+use paddock_store_api::{Action, BlockStore, Device, FileSystemSpace, MemoryDevice, Outcome};
 use paddock_store_conformance::bench::{MIB, version, write};
 use paddock_store_conformance::model::object;
 use paddock_types::Content::Data;
@@ -53,6 +54,23 @@ fn a_scrub_makes_up_for_corruption_in_both_copies_of_all_that_only_a_start_reads
 
     bench.lose_power();
     assert_eq!(bench.contents(SlotId(0)), before);
+}
+
+#[test]
+fn a_scrub_makes_up_for_a_corrupt_manifest_although_the_file_system_is_nearly_full() {
+    let mut bench = with_objects(1, 1);
+    let before = bench.contents(SlotId(0));
+    bench.store.set_file_system_space(FileSystemSpace { free_bytes: 4 * MIB, overflow_bytes: 16 * MIB });
+    for offset in manifest_offsets(&mut bench).into_iter().flat_map(|offset| [offset, offset + TWIN]) {
+        bench.device.damage(offset, &[0xFF; 512]);
+    }
+
+    bench.store.prepare_scrub();
+    bench.run_until_idle();
+
+    bench.lose_power();
+    let after = bench.contents(SlotId(0));
+    expect_failure("the store is erased", || assert!(after == before, "the store is erased"));
 }
 
 #[test]
