@@ -18,7 +18,7 @@ Otherwise it refuses, and writes nothing. The mark can outlast the format, so ze
 ## Cost
 
 A node whose own device has been blanked only in part no longer rebuilds by itself. It needs `node replace-drive`, with `--erase` unless both ends are blank.
-An empty device without the mark is read from end to end at the start. On a large one that takes longer than systemd waits, so that needs `node replace-drive` too. The node's log says so.
+An empty device without the mark is read from end to end at the start. That [can take hours](blank-drive-never-starts.md). `node replace-drive` skips it, and the node's log says so.
 
 ## Test
 
@@ -27,4 +27,7 @@ An empty device without the mark is read from end to end at the start. On a larg
 ## Attack
 
 On real processes, a tester put one byte at five places in the first and last MiB of two loop devices, of odd sizes and with sectors of 512 and 4,096 bytes. Each start refused, and wrote nothing.
-A node that was killed within about 10 ms of its first write to a blank device started again, 30 times of 30, and `replace-drive --erase` worked; no power cut was tried. That was before the mark, which has not been attacked.
+A node that was killed within about 10 ms of its first write to a blank device started again, 30 times of 30, and `replace-drive --erase` worked; no power cut was tried. That was before the mark.
+
+Another tester cut the power 30 times during the mark and 58 times during the format. Every node restarted, and every read was right. One foreign byte at 16 boundaries was refused each time.
+A large blank drive [never started under systemd](blank-drive-never-starts.md).

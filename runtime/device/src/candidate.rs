@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -15,6 +16,8 @@ const END_BYTES: usize = 1 << 20;
 const MARK: &[u8] = b"This device is set aside for a Paddock store.";
 /// Just beyond the part in which a store is looked for.
 const MARK_OFFSET: usize = 128 << 10;
+/// A hard disk reads this much in a second or two.
+const STEP_BYTES: u64 = 256 << 20;
 /// Enough for a store's own records and a little data.
 const MIN_BYTES: u64 = 256 << 20;
 
@@ -90,19 +93,35 @@ enum Ends {
     Used,
 }
 
-/// Whether the operator has set the device aside for a store, or else it holds nothing at all.
-pub(crate) fn may_be_formatted(device: &File, bytes: u64) -> io::Result<bool> {
-    let ends = read_ends(device, bytes)?;
-    if ends != Ends::Blank {
-        return Ok(ends == Ends::Marked);
+/// Whether the operator has set the device aside for a store, or else it holds nothing at all. Its first `blank_bytes`
+/// have been read already.
+pub(crate) fn may_be_formatted(device: &File, bytes: u64, blank_bytes: u64) -> io::Result<bool> {
+    match read_ends(device, bytes)? {
+        Ends::Blank => is_blank(device, blank_bytes..bytes),
+        ends => Ok(ends == Ends::Marked),
     }
-    tracing::warn!(
-        "the device was not set aside for a store, so all of it is read to see that it is empty; to skip that, \
-         stop the node and run paddock node replace-drive"
-    );
+}
+
+/// Reads one step further into a device that is blank at both ends. Returns how many bytes are then known to be blank,
+/// or `None` if [`may_be_formatted`] has little left to do. That also reports any error.
+pub(crate) fn extend_blank_part(device: &File, bytes: u64, blank_bytes: u64) -> Option<u64> {
+    if blank_bytes == 0 {
+        if read_ends(device, bytes).ok()? != Ends::Blank {
+            return None;
+        }
+        tracing::warn!(
+            "the device was not set aside for a store, so all of it is read to see that it is empty; to skip that, \
+             stop the node and run paddock node replace-drive"
+        );
+    }
+    let end = blank_bytes + STEP_BYTES;
+    (end <= bytes && is_blank(device, blank_bytes..end).ok()?).then_some(end)
+}
+
+/// Reads whole MiB only. A device's last end covers what is left over.
+fn is_blank(device: &File, range: Range<u64>) -> io::Result<bool> {
     let mut part = AlignedBuffer::zeroed(END_BYTES);
-    // The last end covers what is left over.
-    for number in 1..bytes / END_BYTES as u64 {
+    for number in range.start / END_BYTES as u64..range.end / END_BYTES as u64 {
         device.read_exact_at(&mut part, number * END_BYTES as u64)?;
         if !is_zero(&part) {
             return Ok(false);

@@ -31,6 +31,8 @@ pub struct StoreFile {
     file: File,
     path: PathBuf,
     fixed_bytes: Option<u64>,
+    /// How far a block device has been found blank, before any store was opened on it.
+    blank_bytes: u64,
     in_memory: bool,
     /// `None` on a block device, and until the overflow file could be created.
     overflow: Mutex<Option<Overflow<File>>>,
@@ -89,6 +91,15 @@ impl StoreFile {
         Self::open_with(path, OpenOptions::new().read(true))
     }
 
+    /// A block device that was not set aside is formatted only if all of it is blank, and that can take hours to read.
+    /// This does one short step of that read ahead of the recovery. Returns whether to call it again.
+    pub fn read_on_while_blank(&mut self) -> bool {
+        let extend = |bytes| crate::candidate::extend_blank_part(&self.file, bytes, self.blank_bytes);
+        let Some(blank_bytes) = self.fixed_bytes.and_then(extend) else { return false };
+        self.blank_bytes = blank_bytes;
+        true
+    }
+
     /// Where the overflow area of the store in this file lies.
     pub fn overflow_path(path: &Path) -> PathBuf {
         path.with_added_extension("overflow")
@@ -120,6 +131,7 @@ impl StoreFile {
         Ok(Self {
             file,
             fixed_bytes,
+            blank_bytes: 0,
             in_memory,
             path: path.into(),
             is_overflowing: AtomicBool::new(overflow.as_ref().is_some_and(Overflow::is_in_use)),
@@ -337,7 +349,8 @@ impl Device for StoreFile {
 
     /// After a reboot the device's name may lead to another drive than the one that was offered.
     fn may_be_formatted(&self) -> io::Result<bool> {
-        self.fixed_bytes.map_or(Ok(true), |bytes| crate::candidate::may_be_formatted(&self.file, bytes))
+        self.fixed_bytes
+            .map_or(Ok(true), |bytes| crate::candidate::may_be_formatted(&self.file, bytes, self.blank_bytes))
     }
 
     /// Found by bisection, since `lseek` refuses an offset beyond it.

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixDatagram;
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
 use super::{Site, free_address, node_arguments};
-use crate::rig::{LoopDevice, succeed, until};
+use crate::rig::{LoopDevice, WAIT_TIMEOUT, succeed, until};
 
 #[test]
 fn as_root_a_device_that_holds_a_file_system_is_formatted_only_when_the_operator_says_so() {
@@ -94,6 +95,35 @@ fn as_root_a_node_formats_no_other_drive_that_is_blank_only_at_its_ends() {
     drive.sync_all().unwrap();
     site.start("node", "n3");
     until("n3 has joined with a drive that is empty", || site.status().nodes.up == 3);
+}
+
+#[test]
+fn as_root_a_node_that_reads_a_large_blank_device_asks_systemd_for_time_and_stops_when_told() {
+    let mut site = Site::with_nodes(1);
+    let device = LoopDevice::new(&site.path(""));
+    let arguments = node_arguments("n2", free_address());
+    site.run_with(&site.run("token create"), &format!("join node {arguments} --device {}", device.path));
+    // The name now leads to a new drive, which takes minutes to read.
+    let drive = fs::File::options().write(true).open(&device.path).unwrap();
+    drive.write_all_at(&vec![0; 1 << 20], 0).unwrap();
+    drive.sync_all().unwrap();
+    fs::File::options().write(true).open(site.path("device")).unwrap().set_len(4 << 40).unwrap();
+    succeed(Command::new("losetup").args(["--set-capacity", &device.path]));
+    let systemd = UnixDatagram::bind(site.path("notify")).unwrap();
+    systemd.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+
+    site.start_after("n2", "export NOTIFY_SOCKET=$PWD/notify");
+
+    for _ in 0..3 {
+        let mut message = [0; 256];
+        systemd.recv(&mut message).expect("it asks for more time");
+        assert!(String::from_utf8_lossy(&message).contains("EXTEND_TIMEOUT_USEC"));
+    }
+    // A socket that nobody reads would fill up, and block the node.
+    drop(systemd);
+    assert!(site.stop("n2").success());
+    let log = site.log("n2");
+    assert!(log.contains("paddock node replace-drive") && !log.contains("has started"), "{log}");
 }
 
 #[test]
