@@ -82,7 +82,8 @@ A client that does not read its replies [delays its gateway's stop](bugs/stop-cu
 
 ## The operator's tools
 
-A node whose device is blank only in part, or is empty and large, [needs `replace-drive`](bugs/start-formats-a-foreign-device.md#cost).
+A node whose device is blank only in part [needs `replace-drive`](bugs/start-formats-a-foreign-device.md#cost). An empty one [is read from end to end](bugs/blank-drive-never-starts.md#cost) without it.
+After `accept-loss --node`, a slot with a damaged block [may need `node remove --force`](bugs/accept-loss-forces-a-removal.md#cost).
 A resumed roll [waits for a node that does not answer](bugs/roll-commands-a-node-twice.md), and does not repeat its command. Nor does it repeat one that ended well and did nothing.
 An unnamed client that comes back through its proxy and only reads [leaves its disk held](bugs/look-through-a-proxy-releases-the-disk.md). So does any program that the gateway cannot see into, until it ends.
 A process that has ended [stays in a bar](bugs/replaced-guest-writes-at-a-renamed-host.md#cost) until its host is readmitted.

@@ -69,13 +69,16 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 ## Fixed
 
 - [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)
+- [`accept-loss --node` gave up a last good copy in a slot that it did not cover](accept-loss-forces-a-removal.md)
 - [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)
 - [`accept-loss` said that nothing was known to be lost, although blocks would stay unreadable](accept-loss-hides-blocks-without-data.md)
+- [Two refusals of `accept-loss` said something untrue](accept-loss-refusals-mislead.md)
 - [`accept-loss` let ruled-out writes back into a slot that it could not restart](accepted-loss-changes-a-slot-that-it-keeps.md)
 - [An accepted loss in an image changed its clones and snapshots under their clients](accepted-loss-changes-running-clones.md)
 - [After `accept-loss`, a further loss was accepted silently, even that of the last whole copy](accepted-loss-covers-later-losses.md)
 - [`accept-loss` ended a drive's wait for its verifier although it kept the copy](accepted-loss-ends-a-wait-too-early.md)
 - [`accept-loss` ended the wait for a verifier that ran and still had the write](accepted-loss-skips-a-running-verifier.md)
+- [A node with a new, blank drive never started under systemd](blank-drive-never-starts.md)
 - [After `accept-loss`, the end of one rebuild deleted a new write on another replica](rebuild-s-end-deletes-a-new-write.md)
 - [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)
 - [The API's description lacked the bodies of 15 requests](api-description-lacks-bodies.md)

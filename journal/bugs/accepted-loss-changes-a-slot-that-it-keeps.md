@@ -31,4 +31,7 @@ If other slots can go on, the command covers those and does not mention the rest
 
 ## Attack
 
-Not yet.
+A tester ran `accept-loss --node` 25 times on 15 nodes, 14 times with slots that could go on and slots that were kept. All that the command had not named read back exactly.
+In 12 runs with orphan writes that had been ruled out, none came back.
+
+Two refusals [said something untrue](accept-loss-refusals-mislead.md). And a named node [was given up in slots that the command did not cover](accept-loss-forces-a-removal.md).

@@ -12,7 +12,7 @@ Only the client checked, once, before its question. The log did not know whether
 ## Fix
 
 - The server refuses, unless the request has `force`. The client no longer checks.
-- The command carries `force`, and only that or `accept-loss` ends a slot's wait for the node. The consent lasts until the node rejoins or the removal is cancelled.
+- The command carries `force`, and only that, or an `accept-loss` [that covers the slot](accept-loss-forces-a-removal.md), ends a slot's wait for the node. The consent lasts until the node rejoins or the removal is cancelled.
 - A removal can be repeated with `--force`, and `NODES_OUT` says so. A removed node that still has a slot could always rejoin.
 
 ## Cost

@@ -81,10 +81,16 @@ pub enum Refusal {
     LossChanged,
     #[error(
         "the lost slots have too few nodes to go on, so nothing was given up\n  \
-         cause: no running node can take the place of their replicas that are out\n  \
-         next:  start or add nodes in 3 zones, then paddock accept-loss"
+         cause: the nodes that are to take the place of their replicas that are out are away, or there are none\n  \
+         next:  start or remove the nodes that are away, or add nodes until 3 zones have some; then paddock accept-loss"
     )]
     NoReplacements,
+    #[error(
+        "giving up only those nodes ends no loss, so nothing was given up\n  \
+         cause: the lost slots do not wait for them, or have a replica on another node that is out\n  \
+         next:  paddock status; name each node that will never return, or leave out --node"
+    )]
+    LossNotCovered,
     #[error(transparent)]
     Unsafe(#[from] UnsafeToStop),
     #[error(

@@ -323,3 +323,12 @@ fn an_acceptance_gives_up_nothing_until_its_slots_have_enough_nodes_to_go_on() {
     cluster.command(cluster.state.plan_loss(&[]).unwrap().command()).unwrap();
     assert_eq!(cluster.state.lost_slots(), []);
 }
+
+#[test]
+fn an_acceptance_that_names_too_few_nodes_does_not_deny_the_loss() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    black_out(&mut cluster, &["n1", "n2"]);
+    cluster.run_for(seconds(3600));
+    let plan = cluster.state.plan_loss(&[id("n1")]).unwrap();
+    assert_eq!(cluster.command(plan.command()), Err(Refusal::LossNotCovered));
+}

@@ -13,15 +13,21 @@ impl Change<'_> {
     pub(super) fn accept_loss(&mut self, nodes: &[NodeId], fingerprint: u64, clock: u64) -> Outcome {
         let plan = self.state.plan_loss(nodes)?;
         if plan.is_empty() {
-            let lacks_nodes = !plan.kept_slots.is_empty();
-            return Err(if lacks_nodes { Refusal::NoReplacements } else { Refusal::NothingLost });
+            return Err(if !plan.kept_slots.is_empty() {
+                Refusal::NoReplacements
+            } else if self.state.lost_slots().is_empty() && self.state.unconfirmed_copies().next().is_none() {
+                Refusal::NothingLost
+            } else {
+                Refusal::LossNotCovered
+            });
         }
         if plan.fingerprint != fingerprint {
             return Err(Refusal::LossChanged);
         }
         for &node in nodes {
             if !self.state.is_present(node) {
-                self.remove_node(node, true, clock).expect("the plan has tried that");
+                // Not by force: it may have the last good copy of a block in a slot that the plan does not cover.
+                self.remove_node(node, false, clock).expect("the plan has tried that");
             }
         }
         for &slot in &plan.unverified_slots {

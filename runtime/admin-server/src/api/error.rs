@@ -70,6 +70,7 @@ impl From<Refusal> for ApiError {
             Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),
             Refusal::NothingLost => (Kind::Failed, "nothing_lost"),
             Refusal::NoReplacements => (Kind::Failed, "no_replacements"),
+            Refusal::LossNotCovered => (Kind::Failed, "loss_not_covered"),
             Refusal::LossChanged => (Kind::Conflict, "loss_changed"),
             Refusal::NoSuchSnapshot { .. } => (Kind::NotFound, "no_such_snapshot"),
             Refusal::NoSuchGateway => (Kind::NotFound, "no_such_gateway"),

@@ -1274,6 +1274,29 @@ fn a_move_does_not_wait_for_a_replica_that_the_operator_has_given_up() {
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
 }
 
+#[test]
+fn a_node_that_an_acceptance_has_removed_can_bring_back_the_last_good_copy_of_a_slot_that_was_not_covered() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let replicas = cluster.replicas(block);
+    let partner = (0..).find_map(|number| {
+        let other = cluster.create_disk(&format!("other-{number}"));
+        let others = cluster.replicas(other);
+        others.into_iter().find(|node| others.contains(&replicas[0]) && !replicas.contains(node))
+    });
+    let named = [leave_last_good_copy_on_a_stopped_node(&mut cluster, block), partner.unwrap()];
+    cluster.stop(named[1], Ending::Goodbye);
+    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.id(named[1])));
+    cluster.accept_loss_of(&named);
+    assert_eq!(cluster.state().loss_accepted_at(cluster.slot_id(block)), None);
+
+    let has_moved = |cluster: &Cluster| !cluster.replicas(block).contains(&named[0]);
+    assert!(!cluster.comes_within(minutes(2), has_moved), "the last good copy was dropped");
+    cluster.start(named[0]);
+
+    cluster.wait_until(has_moved);
+    assert_eq!(try_read(&mut cluster, guest, block), Ok("monday"));
+}
+
 /// Returns that node, once both others list the block.
 fn leave_last_good_copy_on_a_stopped_node(cluster: &mut Cluster, block: Block) -> HostId {
     cluster.settle();
