@@ -21,3 +21,8 @@ None. Such a node proposes one event fewer.
 ## Test
 
 `a_removed_node_that_is_enrolled_again_votes_although_one_entry_revokes_its_old_host_and_lets_it_join` failed without the fix. The mutant is `join_forgets_the_former_host`. With the fix the seed passes.
+
+## Attack
+
+A tester enrolled nodes again 48 times on real processes, with paused voters and old hosts that returned. 69,993 requests were checked, and every node voted.
+But the program without the fix passed 19 rounds too, so these runs did not hit the race.

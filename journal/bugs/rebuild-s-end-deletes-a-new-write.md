@@ -13,11 +13,20 @@ So the node had been acknowledging writes, and the other's rebuild could have mi
 
 By reading, the same happened to a drive that was really put back, if its node stopped in the same way, the loss was accepted, and the node started again.
 
+## The first fix was incomplete
+
+017f163f emptied no copy while an acceptance held. But an acceptance lapses when any replica goes `Out`, even the one that rebuilds.
+A tester cut that node off as its rebuild ended, so that its report came after the lapse. On real processes **the write was lost** in 5 of 8 runs of three variants.
+
 ## Fix
 
-The end of a rebuild empties no copy while an acceptance holds in the slot. A rejoin already emptied none then.
+A drive's return is now the rejoin at which it took another drive's place, and lost every slot. A later rejoin with the same drive does not move that epoch.
+So an acceptance that the copy served under is never older than the return, and the end of a rebuild keeps the copy.
+A drive that has missed the record of a rejoin is thus treated like one that has recorded it.
 
-This keeps no data that the operator was not told of. Another drive's return withdraws the acceptance, so the copy is one that the acceptance covered, and the slot's clients were cut off then.
+This keeps no data that the operator was not told of. Another drive's return withdraws every acceptance and moves the epoch, so the copy is one that the acceptance covered.
+
+The condition of 017f163f is gone. An acceptance that holds is never older than the return, so it decided nothing any more.
 
 ## Cost
 
@@ -25,8 +34,12 @@ None was measured. No format or protocol changes.
 
 ## Test
 
-`a_write_that_follows_an_accepted_loss_is_not_deleted_when_another_rebuild_ends` failed without the fix, in the check of promises 1 and 4. The mutant is `accepted_copy_is_emptied`. With the fix the seed no longer fails.
+`a_write_that_follows_an_accepted_loss_is_not_deleted_when_another_rebuild_ends` failed without either fix, in the check of promises 1 and 4. With the first fix the seed no longer failed.
+`a_write_that_follows_an_accepted_loss_is_not_deleted_after_the_acceptance_has_lapsed` failed in the same way with the first fix alone. The mutant is `accepted_copy_is_emptied`.
 
 ## Attack
 
-One lead was not staged. The acceptance lapses if the third replica goes `Out`. If the report of the rebuild is held up until then, it still empties the copy. The slot then waits for that replica or for the operator.
+The tester drafted the second fix, and a developer reviewed it. With both fixes the write was lost in 0 of 4 real runs.
+An orphan write on a drive that was put back under an acceptance did not show, in 2 real runs and 7 stories.
+
+One lead was not staged. A node rejoins with an early image of its drive, serves nothing, and rejoins with a later image of the same drive. That passes for the same drive, so it neither withdraws an acceptance nor counts as a return.

@@ -4,7 +4,7 @@
 use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Code, Command, Event, MemberState};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
@@ -79,11 +79,11 @@ fn a_write_that_is_lost_after_an_accepted_loss_needs_a_new_acceptance() {
     assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
 }
 
-/// The drive of `late` has not recorded its node's last rejoin, and so passes for one that was put back.
-#[test]
-fn a_write_that_follows_an_accepted_loss_is_not_deleted_when_another_rebuild_ends() {
+/// The drive of `late` has not recorded its node's last rejoin, and so passes for one that was put back. It and `intact`
+/// acknowledge a write under an accepted loss, while the report that `wiped` is rebuilt is held up.
+fn write_beside_a_late_report() -> (Cluster, Block, [HostId; 3], Interception) {
     let (mut cluster, _, block) = monday(seven_nodes().zones(3).grace(minutes(1)));
-    let ([late, wiped, intact], slot) = (cluster.replicas(block), cluster.slot_id(block));
+    let [late, wiped, intact] = cluster.replicas(block);
     let rejoin_epoch = cluster.member(late).rejoin_epoch;
     cluster.stop(late, Ending::Goodbye);
     cluster.launch(late);
@@ -104,10 +104,27 @@ fn a_write_that_follows_an_accepted_loss_is_not_deleted_when_another_rebuild_end
     let guest = cluster.open(cluster.gateway(2), block);
     cluster.intercept(Traffic::Io, &[guest.gateway], &[wiped]);
     cluster.write(guest, block, "tuesday");
+    (cluster, block, [late, wiped, intact], report)
+}
+
+#[test]
+fn a_write_that_follows_an_accepted_loss_is_not_deleted_when_another_rebuild_ends() {
+    let (mut cluster, block, [late, wiped, intact], report) = write_beside_a_late_report();
     cluster.release(report);
-    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), slot));
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), cluster.slot_id(block)));
     cluster.run_for(minutes(1));
     assert_eq!([late, intact].map(|node| cluster.copy_on(node, block)), [Some("tuesday"); 2]);
+}
+
+#[test]
+fn a_write_that_follows_an_accepted_loss_is_not_deleted_after_the_acceptance_has_lapsed() {
+    let (mut cluster, block, [late, wiped, intact], report) = write_beside_a_late_report();
+    cluster.stop(intact, Ending::PowerLoss);
+    cluster.wait_until(|cluster| cluster.member(intact).state == MemberState::Out);
+    cluster.release(report);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), cluster.slot_id(block)));
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.copy_on(late, block), Some("tuesday"));
 }
 
 #[test]
