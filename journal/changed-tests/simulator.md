@@ -156,6 +156,14 @@ No workload, seed or timeout changed. A run that passed before takes the same co
 
 `a_verifier_that_was_given_up_brings_the_last_data_of_a_block_back_unless_it_was_replaced` is the story of the first. `a_last_copy_that_goes_out_after_an_accepted_loss_needs_a_new_acceptance` also looks at status now.
 
+### Review
+
+By a tester who did not write 89268781. The trial beside a paused node is as strict. The other two checks were **not**, and have been tightened as the tester asked.
+
+- **A verifier that is `Out`.** The check looked at the drives at the read, or when the slot moved. So it excused an `EIO` even if the cluster had dropped a reachable replica's data after the acceptance.
+  It now records at the acceptance which versions have their data on no replica in reach, and excuses only those.
+- **A new stamp.** It counted even if a replica still had the data under the older stamp. Now no replica may have that data intact.
+
 ## A drive that is put back beside a damaged replica
 
 `a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it` is new, and expected to fail. Its first draft expected that of its own last assertion, but the check of

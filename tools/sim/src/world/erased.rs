@@ -34,8 +34,9 @@ pub(super) struct Erased {
     /// The versions whose last data is on an incoming replica, by that node, its slot and its assignment. They are
     /// erased only if that move is called off.
     but_for_backfills: BTreeMap<(NodeId, SlotId, Epoch), Versions>,
-    /// The copies that were `Out` when a loss of their slot was accepted, until their nodes return.
-    out_of_reach: BTreeSet<(NodeId, SlotId)>,
+    /// The copies that were `Out` when a loss of their slot was accepted, until their nodes return. Each has the
+    /// versions whose data no replica in reach had at that moment.
+    out_of_reach: BTreeMap<(NodeId, SlotId), BTreeSet<BlockVersion>>,
 }
 
 impl BlockVersion {
@@ -134,8 +135,10 @@ impl World {
         for (block, version, _) in blocks.iter().filter(|it| it.1.content == Content::Damaged) {
             let copies = self.copies_of(&disk, top, block).into_iter().map(|(_, it)| it.version.stamp);
             let newest = copies.filter(|&stamp| stamp < version.stamp).max();
-            let erased = newest.and_then(|it| self.erased.everywhere.get(&BlockVersion::new(top, block, it)));
-            if let Some(&next_tag) = erased {
+            if let Some(older) = newest.map(|stamp| BlockVersion::new(top, block, stamp))
+                && let Some(&next_tag) = self.erased.everywhere.get(&older)
+                && !self.has_data(&older)
+            {
                 self.erased
                     .everywhere
                     .entry(BlockVersion::new(top, block, version.stamp))
@@ -145,33 +148,49 @@ impl World {
     }
 
     /// Records the replicas that an acceptance in these slots has given up, although they keep their copies.
-    /// Those copies are erased if the slot moves to another node before they return.
+    /// What only they had then is erased if the slot moves to another node before they return.
     pub(super) fn note_out_of_reach(&mut self, accepted: &BTreeSet<SlotId>, head: &State) {
-        for &id in accepted {
-            let replicas = head.slot(id).into_iter().flat_map(|slot| slot.old_replicas());
-            self.erased.out_of_reach.extend(replicas.map(|node| (node, id)));
-        }
         let is_out = |node| head.member(node).is_some_and(|it| it.state == MemberState::Out);
-        self.erased.out_of_reach.retain(|&(node, _)| is_out(node));
+        for (id, slot) in accepted.iter().filter_map(|&id| Some((id, head.slot(id)?))) {
+            for node in slot.old_replicas().into_iter().filter(|&node| is_out(node)) {
+                let mut versions = with_data(&self.host(self.host_of(node)).media);
+                versions.retain(|version| version.slot == id);
+                let in_reach = slot.all_replicas().filter(|&it| !is_out(it)).map(|it| self.host_of(it));
+                for host in in_reach.filter(|host| !self.retired.contains(host)) {
+                    versions = &versions - &with_data(&self.host(host).media);
+                }
+                self.erased.out_of_reach.insert((node, id), versions);
+            }
+        }
+        self.erased.out_of_reach.retain(|&(node, _), _| is_out(node));
         let is_replaced =
             |&(node, slot): &(NodeId, SlotId)| head.slot(slot).is_some_and(|it| !it.is_old_replica(node));
-        let replaced = BTreeSet::from_iter(self.erased.out_of_reach.extract_if(.., is_replaced));
-        if !replaced.is_empty() {
-            self.note_given_up(&replaced);
+        let replaced = Vec::from_iter(self.erased.out_of_reach.extract_if(.., |copy, _| is_replaced(copy)));
+        for ((node, _), versions) in replaced {
+            let drive = self.host(self.host_of(node)).media.clone();
+            self.note_last_data(&versions & &with_data(&drive));
+            self.note_overwritten(&drive);
         }
     }
 
     /// Whether the data of the block's newest version is only on replicas that the operator has given up, and that
-    /// have not returned, while another has its stamp. The write `tag` is as for [`Self::is_erased`].
+    /// have not returned, while another has its stamp. No other replica may have had that data at the acceptance.
+    /// The write `tag` is as for [`Self::is_erased`].
     pub(super) fn is_out_of_reach(&self, disk: &Disk, block: u64, tag: u64) -> bool {
         let (top, range) = locate(disk, block);
         let mut copies = self.copies_of(disk, top, range.start);
         let newest = copies.iter().map(|(_, it)| it.version.stamp).max();
         copies.retain(|(_, it)| Some(it.version.stamp) == newest);
+        let recorded = |node| self.erased.out_of_reach.get(&(node, top.slot));
         let (given_up, others): (Vec<_>, Vec<_>) =
-            copies.iter().partition(|(node, _)| self.erased.out_of_reach.contains(&(*node, top.slot)));
+            copies.iter().partition(|(node, _)| recorded(*node).is_some());
+        let was_last_data = |node, stamp| {
+            recorded(node).is_some_and(|it| it.contains(&BlockVersion::new(top, range.start, stamp)))
+        };
         self.precedes_accepted_loss(top.slot, tag)
-            && given_up.iter().any(|(_, it)| it.intact && it.version.content == Content::Data)
+            && given_up.iter().any(|(node, it)| {
+                it.intact && it.version.content == Content::Data && was_last_data(*node, it.version.stamp)
+            })
             && !others.is_empty()
             && others.iter().all(|(_, it)| it.version.content == Content::Damaged)
     }
@@ -195,17 +214,19 @@ impl World {
     pub(super) fn is_erased(&self, disk: &Disk, block: u64, tag: u64) -> bool {
         let (wanted, range) = locate(disk, block);
         let Some(slot) = self.head().slot(wanted.slot) else { return false };
-        let hosts = Vec::from_iter(slot.all_replicas().map(|node| self.host_of(node)));
-        let has_data = |version: &BlockVersion| {
-            let mut drives = hosts.iter().filter(|host| !self.retired.contains(host));
-            drives.any(|&host| with_data(&self.host(host).media).contains(version))
-        };
-        hosts.iter().flat_map(|&host| self.erased_on(host)).any(|(object, version)| {
+        slot.all_replicas().flat_map(|node| self.erased_on(self.host_of(node))).any(|(object, version)| {
             (object.layer == disk.top || disk.history.sealed.contains(&object.layer))
                 && version == BlockVersion::new(wanted, range.start, version.stamp)
                 && tag < self.erased.everywhere[&version]
-                && !has_data(&version)
+                && !self.has_data(&version)
         })
+    }
+
+    /// Whether any replica has the version's data intact.
+    fn has_data(&self, version: &BlockVersion) -> bool {
+        let replicas = self.head().slot(version.slot).into_iter().flat_map(|slot| slot.all_replicas());
+        let mut hosts = replicas.map(|node| self.host_of(node)).filter(|host| !self.retired.contains(host));
+        hosts.any(|host| with_data(&self.host(host).media).contains(version))
     }
 
     /// Whether a running node has the stamp of an erased version, in a slot whose loss was accepted.
