@@ -36,6 +36,7 @@ None was measured. No format or protocol changes.
 
 `a_write_that_follows_an_accepted_loss_is_not_deleted_when_another_rebuild_ends` failed without either fix, in the check of promises 1 and 4. With the first fix the seed no longer failed.
 `a_write_that_follows_an_accepted_loss_is_not_deleted_after_the_acceptance_has_lapsed` failed in the same way with the first fix alone. The mutant is `accepted_copy_is_emptied`.
+With the second fix alone, the tester's script kept the write in 2 of 2 real runs. Of 1,000 seeds of `second-losses` from 650,000,000, and 500 of `late-rollbacks` from 650,100,000, none failed.
 
 ## Attack
 
