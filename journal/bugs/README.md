@@ -114,6 +114,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [A corrupt event log could lose its claim, so that three voters needed an operator](corrupt-log-loses-its-claim.md)
 - [A node that keeps crashing is never replaced](crashing-node-is-never-replaced.md)
 - [A migration's destination that was cut off for longer than its hold was barred, and rightly so](cut-off-destination-is-barred.md)
+- [Damage in one block made a resync destroy both good copies of another](damage-in-one-block-destroys-another.md)
 - [A node's service could not use a data folder under /home](data-folder-under-home-is-refused.md)
 - [Two dependencies had security advisories](dependencies-with-advisories.md)
 - [A migration's destination was barred after the source's gateway had hung up on its own guest](destination-barred-after-the-source-was-hung-up-on.md)

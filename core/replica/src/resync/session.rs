@@ -17,6 +17,7 @@ use super::compare;
 use super::later_writes::LaterWrites;
 use super::reason::{Reason, Scope};
 use super::task::CopiedDamage;
+use super::witnesses::Witnesses;
 use crate::context::{Context, StoreResult, after, read_one_layer};
 use crate::job::{Job, SessionId, SessionJob, Step};
 
@@ -133,6 +134,7 @@ impl Session {
         cx: &mut Context<impl BlockStore>,
         query: Query,
         reply: Reply,
+        witnesses: &mut Witnesses,
     ) -> Result<(), Failure> {
         self.check(cx)?;
         // An answer from an older epoch could carry an orphan write that the replicas of this epoch have
@@ -166,7 +168,7 @@ impl Session {
                     let op = Op::Refute { slot, layers: smallvec![layer], index, blocks, stamps_suffice };
                     self.submit(cx, Step::Confirm { object, theirs }, op);
                 } else if theirs.is_complete() && with_data {
-                    self.store(cx, object, theirs)?;
+                    self.store(cx, object, theirs, witnesses)?;
                 } else if with_data {
                     return Err(Failure::Source);
                 } else {
@@ -188,6 +190,7 @@ impl Session {
         job: SessionJob,
         result: StoreResult,
         later_writes: Option<&LaterWrites>,
+        witnesses: &mut Witnesses,
     ) -> Result<(), Failure> {
         self.check(cx)?;
         self.in_flight -= 1;
@@ -217,7 +220,7 @@ impl Session {
                 if self.is_stamps_only {
                     let (to_fetch, stamps) = compare::split_overwrites(&ours, &theirs, cx.tuning.page_blocks);
                     self.fetch(object, to_fetch);
-                    return self.store(cx, object, stamps);
+                    return self.store(cx, object, stamps, witnesses);
                 }
                 if self.reason == Reason::Backfill && compare::share_damage(&ours, &theirs) {
                     self.saw_damage = true;
@@ -226,7 +229,7 @@ impl Session {
                 let missing = compare::missing(&ours, &theirs, cx.tuning.page_blocks);
                 self.fetch(object, missing.to_fetch);
                 if let Some(without_data) = missing.without_data {
-                    self.store(cx, object, without_data)?;
+                    self.store(cx, object, without_data, witnesses)?;
                 }
             }
             (Step::Confirm { object, theirs }, Done::Blocks(verdicts)) => {
@@ -352,31 +355,61 @@ impl Session {
         &mut self,
         cx: &mut Context<impl BlockStore>,
         object: ObjectId,
-        mut blocks: Blocks,
+        blocks: Blocks,
+        witnesses: &mut Witnesses,
     ) -> Result<(), Failure> {
         if cx.view.layer(object.layer).is_none() || self.is_left_out(cx, object) {
             return Ok(());
         }
-        for span in blocks.spans.iter_mut().filter(|span| span.version.content == Content::Damaged) {
-            self.saw_damage = true;
-            self.saw_unreadable |= blocks.has_unreadable;
-            let is_acknowledged = cx.view.is_acknowledged(object.layer, span.version.stamp);
-            self.saw_acknowledged_damage |= is_acknowledged;
-            let is_copied = match self.copies_damage {
-                CopiedDamage::None => false,
-                CopiedDamage::Acknowledged => is_acknowledged,
-                CopiedDamage::All => true,
-            };
-            if !is_copied {
-                span.version = Version::UNWRITTEN;
-            }
-        }
+        let mut blocks = self.without_uncopied_damage(cx, object, blocks, witnesses);
         if self.is_stamps_only && blocks.data.is_empty() {
             for span in blocks.spans.iter_mut().filter(|span| span.version.has_data()) {
                 span.version.content = Content::Damaged;
             }
         }
         self.write(cx, object, blocks)
+    }
+
+    /// Notes the source's damaged stamps, and leaves out those that are not to be copied. See
+    /// [`Task::damage_to_copy`](super::task::Task::damage_to_copy).
+    fn without_uncopied_damage(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        object: ObjectId,
+        blocks: Blocks,
+        witnesses: &mut Witnesses,
+    ) -> Blocks {
+        if !blocks.has_damage() {
+            return blocks;
+        }
+        self.saw_damage = true;
+        self.saw_unreadable |= blocks.has_unreadable;
+        let replicas = cx.view.slot(object.slot).map(|slot| slot.replica_set());
+        let is_verifying = matches!(self.reason, Reason::Read | Reason::CatchUp)
+            && cx.view.verifiers(cx.me, object.slot).any(|node| node == self.source);
+        let mut kept = BlocksBuilder::new(blocks.start);
+        for (block, version) in iter::zip(blocks.start.., blocks.versions()) {
+            if version.content != Content::Damaged {
+                kept.push(version, None);
+                continue;
+            }
+            if is_verifying {
+                witnesses.note(object, block, cx.me);
+            }
+            let copies = witnesses.note(object, block, self.source);
+            let is_orphan = replicas.is_some_and(|it| it.was_never_acknowledged(copies));
+            let is_acknowledged = cx.view.is_acknowledged(object.layer, version.stamp);
+            self.saw_acknowledged_damage |= is_acknowledged;
+            let is_copied = match self.copies_damage {
+                CopiedDamage::None => false,
+                CopiedDamage::Acknowledged => is_acknowledged,
+                CopiedDamage::Witnessed => is_acknowledged || !is_orphan,
+                CopiedDamage::All => true,
+            };
+            kept.push(if is_copied { version } else { Version::UNWRITTEN }, None);
+        }
+        // A damaged block has no data, so the data stays as it is.
+        Blocks { spans: kept.finish().spans, ..blocks }
     }
 
     /// If the store must first record an entry, the blocks are compared again instead. See [`crate::reliance`].

@@ -1644,3 +1644,82 @@ fn try_read(cluster: &mut Cluster, guest: Guest, block: Block) -> Result<&'stati
     let read = cluster.begin_read(guest, block);
     cluster.finish(read)
 }
+
+/// One replica reboots, and misses "tuesday" in the second block of an object. Then "wednesday" is written to the first
+/// block, reaches only the first of the other replicas, and its gateway dies. The stories choose what rots meanwhile.
+struct MissedWrites {
+    cluster: Cluster,
+    block: Block,
+    behind: HostId,
+    others: [HostId; 2],
+}
+
+impl MissedWrites {
+    /// If `hides_a_write`, the other replicas had acknowledged "tuesday" in the first block too.
+    fn new(is_swapped: bool, hides_a_write: bool) -> Self {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        cluster.settle();
+        let [behind, mut others @ ..] = cluster.replicas(block);
+        if is_swapped {
+            others.reverse();
+        }
+        cluster.intercept_all(Traffic::ConsistencyChecks);
+        cluster.stop(behind, Ending::Goodbye);
+        if hides_a_write {
+            cluster.write(guest, block, "tuesday");
+        }
+        // Corruption in the very last commit may pass for a torn write.
+        for number in [1, 2] {
+            cluster.write(guest, block.plus(number), "tuesday");
+        }
+        let orphans = cluster.intercept(Traffic::Io, &[guest.gateway], &others[1..]);
+        for block in [block, block.plus(3)] {
+            cluster.begin_write(guest, block, "wednesday");
+            cluster.wait_for_copy(others[0], block, "wednesday");
+        }
+        cluster.stop(guest.gateway, Ending::Kill);
+        cluster.lose(orphans);
+        cluster.stop_all(&others, Ending::Goodbye);
+        Self { cluster, block, behind, others }
+    }
+
+    /// Lets the replicas resync. Returns whether the one that was behind still has data in the first block, and what
+    /// that then reads as.
+    fn resync_and_read(&mut self) -> (bool, Result<&'static str, IoError>) {
+        let Self { cluster, block, behind, others } = self;
+        for node in [others[0], others[1], *behind] {
+            cluster.start(node);
+        }
+        cluster.run_for(minutes(1));
+        let has_data = cluster.version_at(*behind, *block).has_data();
+        let guest = cluster.take_over(cluster.gateway(2), *block);
+        (has_data, try_read(cluster, guest, *block))
+    }
+}
+
+#[test]
+fn damage_in_one_block_does_not_spread_the_corrupt_orphan_of_another() {
+    for (is_swapped, rotten_copies) in [(false, 1), (true, 1), (false, 2), (true, 2)] {
+        let mut it = MissedWrites::new(is_swapped, false);
+        it.cluster.corrupt_block_unnoticed(it.others[0], it.block);
+        for node in it.others.into_iter().rev().take(rotten_copies) {
+            it.cluster.corrupt_block_unnoticed(node, it.block.plus(1));
+        }
+        assert_eq!(
+            it.resync_and_read(),
+            (true, Ok("monday")),
+            "swapped: {is_swapped}, rotten copies: {rotten_copies}"
+        );
+    }
+}
+
+#[test]
+fn a_catch_up_copies_damage_that_two_sources_show_in_one_block_under_different_stamps() {
+    for is_swapped in [false, true] {
+        let mut it = MissedWrites::new(is_swapped, true);
+        for node in it.others {
+            it.cluster.corrupt_block_unnoticed(node, it.block);
+        }
+        assert_eq!(it.resync_and_read(), (false, Err(IoError::Damaged)));
+    }
+}
