@@ -37,6 +37,7 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 ## Clients over TCP or behind a proxy
 
 - A name that has lost a disk [is refused at every gateway](bugs/replaced-name-writes-through-another-gateway.md) until `readmit --force`.
+- A new program that gives no name [can be refused a live disk's dirty bitmap](bugs/refused-bitmap-releases-the-disk.md#cost) after a restart of the gateway.
 - A reader that has named itself and is killed [is waited for](bugs/named-reader-gets-another-snapshot.md#cost), as a writer is.
 - A claim [records which of its clients are unreachable](bugs/killed-readers-shut-others-out.md#cost), which changes the event log and control messages.
 - A map of a disk from the address of a VM that gives no name [makes that VM reconnect](bugs/late-write-fills-a-reported-hole.md#cost).
@@ -47,6 +48,9 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 - A migration's source [refuses new readers](bugs/reader-at-the-source-lets-a-second-vm-in.md#cost) while its writer has no connection.
 - Stalled connections that keep all of a disk's memory from another [are hung up on](bugs/suspended-reader-hangs-the-vm.md#cost).
 - A disk [cannot grow](bugs/guest-brings-a-size-that-its-destination-lacks.md#cost) while both sides of its migration have it open.
+- A vhost-user VM [cannot migrate back](bugs/vhost-user-guest-shuts-its-socket.md#cost) without `readmit --force` to a gateway that cannot see its process.
+- A hypervisor that has lost a connection to a snapshot [is refused the next one of that name](bugs/one-close-releases-an-awaited-disk.md#cost), although it has closed the first.
+- A command on a disk that is in use [is refused only after 3 s](bugs/commands-refused-after-a-vm-has-ended.md#cost).
 - A disk whose name has over 20 bytes [has a new serial number](bugs/long-names-share-a-serial-number.md#cost) over vhost-user-blk.
 
 ## Resyncs

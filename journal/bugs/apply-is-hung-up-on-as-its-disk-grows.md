@@ -19,3 +19,7 @@ None.
 ## Test
 
 *cluster* `a_diff_that_grows_its_disk_is_applied_although_the_gateway_hangs_up_on_the_clients_of_such_disks`.
+
+## Attack
+
+A tester had it in the program with which [the fix for awaited hypervisors](one-close-releases-an-awaited-disk.md#attack) was attacked, and reported nothing against it.

@@ -20,6 +20,7 @@ The gateway looks for ended processes every 200 ms, and now once more as it stop
 
 After a restart of its gateway, a VM that gives a disk up and runs on keeps that disk until `take-over`. If it loses the disk, it stays barred until it ends or gets `readmit --force`.
 That goes for `qemu-storage-daemon` and `qemu-nbd` too. When such a process ends, its disk is free up to 200 ms later than before.
+The same holds for a snapshot. A QEMU that lives through a restart with `d@last` open, and then closes it, is refused the next `d@last`. Give each snapshot a new name, or start a new process.
 
 ## What remains
 
@@ -30,3 +31,8 @@ Every such client that had ever reconnected would keep its disk until `take-over
 
 The stories `a_hypervisor_that_has_lost_a_connection_keeps_its_disk_until_it_ends_although_it_closes_another` and `a_hypervisor_keeps_its_disk_if_the_gateway_hangs_up_on_one_connection_and_the_other_closes`.
 `a_client_that_is_no_hypervisor_keeps_its_disk_although_it_closes_one_of_two_connections` is expected to fail.
+
+## Attack
+
+A tester ran 13 scenarios of the audit, which all passed, and 411 migrations with QEMU under 383 faults, with no wrong read. All 16 VMs that were started again at once got their disks. None of 96 disks was held after its host's shutdown.
+The tester found the cost for snapshots, and that [commands were refused just after a VM had ended](commands-refused-after-a-vm-has-ended.md).

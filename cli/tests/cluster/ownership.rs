@@ -126,6 +126,29 @@ fn a_disk_stays_as_it_is_under_its_guest_while_the_gateway_stops_dies_or_hangs()
 }
 
 #[test]
+fn a_command_waits_for_the_gateway_to_notice_that_an_awaited_guest_has_ended() {
+    for command in ["remove vm --yes", "roll-back vm@before --yes", "detach vm", "migrate vm --finish"] {
+        let rig = two_hosts(LONG_HOLD);
+        let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
+        guest.run("read -q 0 4k");
+        if command.contains('@') {
+            rig.run("disk snapshot vm before");
+        }
+        rig.kill(&["g1"]).unwrap();
+        rig.start_gateway("g1");
+        until("the guest is awaited", || rig.vm().held);
+        let _target = command.contains("migrate").then(|| {
+            rig.run("disk migrate vm --to g2");
+            rig.open_at("g2").unwrap()
+        });
+
+        drop(guest);
+
+        rig.run(&format!("disk {command}"));
+    }
+}
+
+#[test]
 fn an_inspection_from_the_guest_s_own_host_does_not_release_a_disk_that_is_held() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm before");
@@ -729,6 +752,22 @@ fn a_client_that_reconnects_gets_no_dirty_bitmap_of_a_later_snapshot_of_the_same
         assert!(refusal.to_string().contains("start a new client"), "{refusal}");
         open_bitmap(&rig, "vm/next-backup").unwrap();
     }
+}
+
+#[test]
+fn a_client_whose_other_connection_is_back_first_gets_no_dirty_bitmap_of_a_later_snapshot() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm nightly");
+    let _lost = (rig.open_disk_at("g1", "vm/backup").unwrap(), open_bitmap(&rig, "vm/backup").unwrap());
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+    rotate_snapshot(&rig);
+
+    let _data = rig.open_disk_at("g1", "vm/backup").unwrap();
+
+    let refusal = open_bitmap(&rig, "vm/backup").err().expect("the bitmap has another base");
+    assert!(refusal.to_string().contains("start a new client"), "{refusal}");
+    open_bitmap(&rig, "vm/next-backup").unwrap();
 }
 
 /// The gateway sees just what it sees of a backup that is killed, and of the next night's.

@@ -303,6 +303,11 @@ impl Claim {
     pub fn protects(&self) -> bool {
         self.hold != Hold::Expired
     }
+
+    /// Whether a running gateway will end the claim once it notices that the clients have closed or ended.
+    pub fn may_be_released(&self) -> bool {
+        matches!(self.hold, Hold::Unneeded | Hold::Suspended)
+    }
 }
 
 impl Ownership {

@@ -12,6 +12,7 @@ use std::net::Shutdown;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 pub(crate) use self::bridge::bridge;
 use paddock_admin_types::Disk;
@@ -22,7 +23,7 @@ use self::hypervisor::Hypervisor;
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::raw::await_hang_up;
 use crate::nbd::{reconfigure_gateway, small_cluster};
-use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, steady, until, without_descriptors};
+use crate::rig::{Background, Rig, WAIT_TIMEOUT, keeps_writing, steady, until, without_descriptors};
 
 #[test]
 fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
@@ -104,6 +105,35 @@ fn a_replaced_hypervisor_that_has_shut_its_socket_stays_out_when_its_host_is_rea
     rig.run("gateway readmit g1");
 
     assert!(hypervisor.reconnect(&socket).is_err(), "the replaced guest was let in");
+}
+
+/// To that gateway, a VM that has ended looks just like one that has shut its socket and will reconnect.
+#[test]
+fn a_vm_migrates_back_to_a_gateway_that_cannot_see_its_process_only_once_it_is_readmitted() {
+    let rig = small_cluster(2);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let (socket, process) = (rig.vhost_socket("g1", "vm"), rig.process("g1"));
+    rig.kill(&["g1"]).unwrap();
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--pid", "--kill-child"]).args(&process.command);
+    let _gateway =
+        Background::spawn(command.stderr(File::options().append(true).open(&process.log).unwrap()));
+    rig.run("disk create probe 4M");
+    until("the gateway serves", || Client::open(&Uri::unix(&process.socket, "probe"), WAIT_TIMEOUT).is_ok());
+    let probe = rig.vhost_socket("g1", "probe");
+    until("the gateway has its sockets", || UnixStream::connect(&probe).is_ok());
+    let mut hypervisor = Hypervisor::connect(&socket);
+    rig.run("disk migrate vm --to g2");
+    let mut moved = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT).unwrap();
+    moved.write(0, &[1]).unwrap();
+    shut_socket(&mut hypervisor);
+
+    rig.run("disk migrate vm --to g1");
+
+    assert!(hypervisor.reconnect(&socket).is_err(), "what may be the old VM was let in");
+    rig.run("gateway readmit g1 --disk vm --force");
+    until("the VM is let in", || hypervisor.reconnect(&socket).is_ok());
 }
 
 #[test]

@@ -85,6 +85,7 @@ impl Claimant {
                 }
                 Decision::Admit(admission, claim_since) => {
                     answers.opened.push((id, Ok(admission)));
+                    self.connections[index].is_comeback = self.may_be_reconnection(&self.connections[index]);
                     // Another program may share the guest's address or its proxy, so there only a write counts.
                     let is_shared = identity.is_address()
                         || (identity.is_process() && self.connections[index].kind.is_relayed());
@@ -198,11 +199,10 @@ impl Claimant {
         let Some(sealed) = cx.view.changes_since(&name, &since) else {
             return Err(OpenError::NoAncestor { name, since });
         };
-        let is_awaited = connection.clients().any(|client| self.awaited.contains(&client));
         let has_other = self
             .connections_of(connection.identity)
             .any(|it| it.base == connection.base && it.changes_since.is_some_and(|other| other != sealed));
-        if has_other || (is_awaited && Era::and_position(sealed).1 > claim.since) {
+        if has_other || (self.may_be_reconnection(connection) && Era::and_position(sealed).1 > claim.since) {
             return Err(OpenError::NewerBase { name, since });
         }
         Ok(Some(sealed))

@@ -63,6 +63,8 @@ struct Connection {
     base: Option<String>,
     /// That snapshot's generation, once the connection has been admitted.
     changes_since: Option<Generation>,
+    /// It came or wrote while its client was awaited. That client may have lost another, which is not back yet.
+    is_comeback: bool,
     /// False once the connection has been admitted only to read, or its client has closed it.
     may_write: bool,
     has_written: bool,
@@ -135,6 +137,7 @@ impl Claimant {
             kind,
             base: base.map(str::to_owned),
             changes_since: None,
+            is_comeback: false,
             may_write: true,
             has_written: false,
         });
@@ -163,6 +166,7 @@ impl Claimant {
     pub(crate) fn note_write(&mut self, cx: &Context, id: ClientId) {
         if let Some(connection) = self.connections.iter_mut().find(|connection| connection.id == id) {
             connection.has_written = true;
+            connection.is_comeback |= connection.clients().any(|client| self.awaited.contains(&client));
             if !connection.kind.is_local_hypervisor(connection.identity) {
                 self.awaited.remove(&connection.identity);
             }
@@ -424,6 +428,13 @@ impl Claimant {
         let has_new_guest = is_readmitted
             && opening.is_some_and(|it| matches!(it.kind, ClientKind::Other | ClientKind::SharedWriter));
         (self.awaited.contains(&client) && !has_new_guest) || (is_fenced && !opens_anew)
+    }
+
+    /// Whether the connection could stand for one that its client has lost.
+    fn may_be_reconnection(&self, connection: &Connection) -> bool {
+        connection.clients().any(|client| {
+            self.awaited.contains(&client) || self.connections_of(client).any(|it| it.is_comeback)
+        })
     }
 
     fn connections_of(&self, client: ClientIdentity) -> impl Iterator<Item = &Connection> {

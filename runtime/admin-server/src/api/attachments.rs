@@ -81,23 +81,27 @@ pub(super) async fn take_over(
 }
 
 async fn set_access(cluster: &Cluster, key: IdempotencyKey, name: &str, access: Access) -> JsonResult<Disk> {
-    _ = timeout(GATEWAY_TIMEOUT, until_ready(cluster, name, access)).await;
+    await_gateway(cluster, |view| awaits_a_gateway(view, name, access)).await;
     let committed =
         cluster.command(key, |view| Ok(Command::SetAccess { disk: find_disk(view, name)?.id, access }));
     changed_disk(&committed.await?)
 }
 
-async fn until_ready(cluster: &Cluster, name: &str, access: Access) -> Result<(), ApiError> {
-    let mut view = cluster.view().await?;
-    while awaits_a_gateway(&view, name, access)? {
-        view = cluster.handle.view_at(view.position().next()).await;
-    }
-    Ok(())
+/// Waits briefly while the state `is_behind` what a gateway may be about to log. The command then gives any refusal.
+pub(super) async fn await_gateway(cluster: &Cluster, is_behind: impl Fn(&View) -> Result<bool, ApiError>) {
+    let wait = async {
+        let mut view = cluster.view().await?;
+        while is_behind(&view)? {
+            view = cluster.handle.view_at(view.position().next()).await;
+        }
+        Ok::<_, ApiError>(())
+    };
+    _ = timeout(GATEWAY_TIMEOUT, wait).await;
 }
 
-/// Whether another host still has the disk open, or the gateway that is to get it has not registered yet.
+/// Whether another host may be about to release the disk, or the gateway that is to get it has not registered yet.
 fn awaits_a_gateway(view: &View, name: &str, access: Access) -> Result<bool, ApiError> {
-    let owner = view.connected_owner(find_disk(view, name)?);
-    Ok(owner.is_some_and(|owner| !access.allows(GatewayId::of(&owner.name)))
+    let owner = find_disk(view, name)?.ownership.owner();
+    Ok(owner.is_some_and(|owner| owner.may_be_released() && !access.allows(owner.host()))
         || matches!(access, Access::Only(to) if view.gateway(to).is_none()))
 }

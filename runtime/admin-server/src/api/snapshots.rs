@@ -10,6 +10,7 @@ use paddock_types::GatewayId;
 use tokio::time::timeout;
 
 use super::JsonResult;
+use super::attachments::await_gateway;
 use super::cluster::{Cluster, Committed, IdempotencyKey, IdempotencyKeyHeader};
 use super::disks::{changed_disk, find_disk};
 
@@ -137,6 +138,11 @@ pub(super) async fn finish_migration(
     Path(disk): Path<String>,
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
+    await_gateway(&cluster, |view| {
+        let migration = find_disk(view, &disk)?.ownership.migration();
+        Ok(migration.and_then(|it| it.source.as_ref()).is_some_and(|source| source.may_be_released()))
+    })
+    .await;
     let committed =
         cluster.command(key, |view| Ok(Command::FinishMigration { disk: find_disk(view, &disk)?.id }));
     changed_disk(&committed.await?)
