@@ -48,6 +48,7 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 - A migration's source [refuses new readers](bugs/reader-at-the-source-lets-a-second-vm-in.md#cost) while its writer has no connection.
 - Stalled connections that keep all of a disk's memory from another [are hung up on](bugs/suspended-reader-hangs-the-vm.md#cost).
 - A disk [cannot grow](bugs/guest-brings-a-size-that-its-destination-lacks.md#cost) while both sides of its migration have it open.
+- A live migration over vhost-user-blk [sends all of the memory again](bugs/vhost-migration-loses-reads.md#cost) after a restart of its gateway. A guest that arrives before that must be reset.
 - A vhost-user VM [cannot migrate back](bugs/vhost-user-guest-shuts-its-socket.md#cost) without `readmit --force` to a gateway that cannot see its process.
 - A hypervisor that has lost a connection to a snapshot [is refused the next one of that name](bugs/one-close-releases-an-awaited-disk.md#cost), although it has closed the first.
 - A command on a disk that is in use [is refused only after 3 s](bugs/commands-refused-after-a-vm-has-ended.md#cost).
@@ -101,6 +102,11 @@ A slot that `accept-loss` cannot restart [keeps its waits for verifiers](bugs/ac
 - A roll with a corrected command [reboots its finished nodes again](bugs/roll-skips-nodes-in-silence.md). One that is killed as it gets a reservation [leaves that to the operator](bugs/roll-ends-another-s-reservation.md).
 - A roll's progress file [names its cluster](bugs/roll-uses-another-cluster-s-progress.md), and `credential replace` [needs a token that is newer](bugs/replaced-credential-is-revoked-with-the-old.md) than the credential.
 - `maintenance begin` [waits for a leader outside the wave](bugs/maintenance-approves-beside-a-cut.md), and for two more heartbeats of every node. Control messages have version 6 for that. If it refuses then, the operator must end the reservation.
+- A repeat of `maintenance begin` after its reservation has ended [is refused](bugs/maintenance-approves-beside-a-cut.md#attack), and so no longer gets the first answer.
+- An import or an apply whose gateway stops just after its last write [may fail](bugs/pending-snapshot-outlasts-an-accepted-loss.md#cost), and so does [an export that waits](bugs/waiting-export-outlasts-an-accepted-loss.md#cost).
+- Each scrub [rewrites the store's manifest](bugs/scrub-skips-the-manifest.md#cost).
+- A hint [waits for a node that is behind](bugs/hint-for-a-new-slot-is-dropped.md#cost), and an incoming replica's repair [for one that stays](bugs/incoming-replica-repairs-from-the-outgoing-one.md#cost).
+- After `accept-loss`, reads may [wait for an untrusted replica that runs](bugs/accepted-loss-skips-a-running-verifier.md#cost).
 - Diffs have [a new format](bugs/diff-that-is-pieced-together-is-applied.md), and earlier ones are refused.
 - A removal without `--force` [waits for an absent node](bugs/removal-gives-up-the-last-good-copy.md) that may have a last good copy. The log has a new command for it, and a member's record two new fields.
 - A token that was made before a removal [does not bring that node back](bugs/removed-node-returns-with-an-issued-credential.md).

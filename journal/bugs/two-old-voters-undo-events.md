@@ -31,4 +31,4 @@ None.
 
 ## Attack
 
-Not yet.
+There is no fix to attack.

@@ -770,6 +770,22 @@ fn a_client_whose_other_connection_is_back_first_gets_no_dirty_bitmap_of_a_later
     open_bitmap(&rig, "vm/next-backup").unwrap();
 }
 
+#[test]
+fn a_client_that_has_closed_its_other_connection_gets_no_dirty_bitmap_of_a_later_snapshot() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm nightly");
+    let _lost = (rig.open_disk_at("g1", "vm/backup").unwrap(), open_bitmap(&rig, "vm/backup").unwrap());
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+    rotate_snapshot(&rig);
+
+    drop(rig.open_disk_at("g1", "vm/backup").unwrap());
+    until("the disk is released", || !rig.vm().in_use);
+
+    let is_refused = open_bitmap(&rig, "vm/backup").is_err();
+    expect_failure("another base", || assert!(is_refused, "the bitmap has another base"));
+}
+
 /// The gateway sees just what it sees of a backup that is killed, and of the next night's.
 #[test]
 fn a_reader_without_a_name_gets_no_later_snapshot_after_its_proxy_has_hung_up() {

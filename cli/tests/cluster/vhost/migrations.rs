@@ -97,6 +97,24 @@ fn a_guest_whose_gateway_stays_during_its_migration_is_served_at_the_destination
     assert_is_served(&mut at_another_hypervisor(guest));
 }
 
+/// QEMU starts a paused guest's queues when it reconnects, and does not stop them when the migration ends.
+#[test]
+fn a_paused_guest_whose_pages_have_all_been_sent_again_is_served_at_the_destination() {
+    let (rig, mut guest, _) = guest_that_has_read_during_a_migration();
+    guest.features |= LOG_ALL;
+    restart_the_gateway(&rig, &mut guest);
+    let log = guest.start_log();
+    guest.await_turn().unwrap();
+
+    log.write_all_at(&[0; 8], 0).unwrap();
+    guest.await_turn().unwrap();
+
+    let notes = notes_of(&guest);
+    expect_failure("would be refused", || {
+        assert!(notes == [0; QUEUES as usize], "the guest would be refused")
+    });
+}
+
 /// Only a mark that the hypervisor has collected is sure to outlast the gateway.
 #[test]
 fn a_guest_that_is_migrated_while_its_gateway_is_away_has_all_that_it_has_read() {
