@@ -29,3 +29,8 @@ With the fix applied to 89268781, the seed takes the same course up to the accep
 
 In a first form of the story, the second drive came back, went back and came back again before the first had rejoined. Its copy of the write was then gone before the operator was asked.
 By reading, it emptied the slot, since the first still counted as whole. That takes two drives that go back, and ends as in [the second limit of promise 7](both-drives-lose-a-write.md#with-accept-loss). We tried no cure.
+
+## Attack
+
+A tester staged the case on 13 real nodes. The earlier program read the older data, and this one the acknowledged write. In 12 scenes the untrusted replica was then restarted, hung, removed or wiped, and the operator always had a way on.
+Not tried: a replica that is left out, and a drive that is really full.

@@ -58,6 +58,6 @@ A second tester attacked the check of the leases. None of 327 reservations on 5 
 - A reservation that ran out or was ended during the wait caused an approval, since the wave's voters then counted as staying. It is now refused, with the true reason.
   `no_wave_is_approved_because_its_reservation_has_run_out_during_the_checks` fails without that.
   A third tester showed that the command's own late copies were still approved after the end, in 1 of 51 runs. Those are now refused too, at the cost that such a repeat no longer gets the first answer.
-  Test: `a_copy_of_a_request_that_comes_after_its_reservation_has_ended_approves_nothing`.
+  Test: `a_copy_of_a_request_that_comes_after_its_reservation_has_ended_approves_nothing`. A fourth tester saw a wave refused because one of its nodes came back from `Out` meanwhile. That stays, and the message now names that cause too.
 - With a lease of 55 s, the reports took longer than the client waits. The leader now passes them on at once. From 60 s on, healthy waves are refused, as they were before.
 - With `--for 0s` the refusal said that the nodes stay reserved.

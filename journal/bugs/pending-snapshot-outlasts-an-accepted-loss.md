@@ -25,4 +25,4 @@ Such a `disk snapshot` must be repeated. Such a `disk apply` leaves the disk unf
 
 A second tester saw four pending snapshots withdrawn, and three applies fail after an accepted loss, as they should. Five whose gateway was killed or paused after the last write had the right data.
 But `disk import` still succeeded, with zeroes in 4 of 16 blocks, if the loss was accepted while it read the zeroes at its image's end. It too must now still have its disk open to finish, at the same cost.
-`an_import_that_was_written_before_a_loss_was_accepted_is_not_finished_after_it` fails without that.
+`an_import_that_was_written_before_a_loss_was_accepted_is_not_finished_after_it` fails without that. A third tester's 921 plain imports all succeeded, and four across an accepted loss all failed.

@@ -44,3 +44,5 @@ The tester found the two refusals of intact guests above, and two gaps:
 - A gateway that died between the stops of two queues left the first without a note. One note now stops the whole device. Test: `a_guest_whose_gateway_ends_between_the_stops_of_two_queues_writes_no_stale_page_to_its_disk`.
 
 One older fault showed too. QEMU starts the queues of a paused VM when it reconnects, and if the gateway then answers a request, that VM's migration fails with an error from QEMU. Resume the VM before you migrate it.
+
+A third tester migrated a VM with two disks 292 times without a fault, also paused, cancelled and reset, and 84 times with restarts of the gateway. None was refused, and no read was wrong.

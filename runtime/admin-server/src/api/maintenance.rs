@@ -199,9 +199,10 @@ fn check_still_reserved(
         present.member(node).is_some_and(|it| it.state.is_present() && it.maintenance.is_none())
     };
     if !request.force && present.position() >= reserved.position() && wave.iter().any(has_ended) {
+        let nodes = request.nodes.join(" ");
         return Err(refusal(request, "unsafe_to_stop")
-            .because("their reservation has ended before the nodes that stay were checked")
-            .next("repeat the command, with a longer --for if the reservation ran out"));
+            .because("not all are reserved: the reservation has ended, or one that was out has rejoined")
+            .next(format!("paddock maintenance end {nodes}; then repeat the command, with a longer --for if that ran out")));
     }
     Ok(())
 }
