@@ -51,7 +51,7 @@ An earlier comparison, of cdf07e0 with 25426621 under a load that checks every a
 - A live migration over vhost-user-blk [sends all of the memory again](bugs/vhost-migration-loses-reads.md#cost) after a restart of its gateway. A guest that arrives before that must be reset.
 - A vhost-user VM [cannot migrate back](bugs/vhost-user-guest-shuts-its-socket.md#cost) without `readmit --force` to a gateway that cannot see its process.
 - A hypervisor that has lost a connection to a snapshot [is refused the next one of that name](bugs/one-close-releases-an-awaited-disk.md#cost), although it has closed the first.
-- A command on a disk that is in use [is refused only after 3 s](bugs/commands-refused-after-a-vm-has-ended.md#cost).
+- `remove` and `roll-back` [can be refused for 200 ms after a VM has ended](bugs/commands-refused-after-a-vm-has-ended.md#cost). `attach`, `detach` and `migrate --finish` refuse a disk that is in use only after 3 s.
 - A disk whose name has over 20 bytes [has a new serial number](bugs/long-names-share-a-serial-number.md#cost) over vhost-user-blk.
 
 ## Resyncs

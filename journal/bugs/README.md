@@ -32,6 +32,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 ## Fixed in part
 
 - [A drive that was put back was emptied for a comparison that it had taken part in](check-that-saw-the-drive-empties-it.md)
+- [Commands were refused as "in use" just after a VM had ended](commands-refused-after-a-vm-has-ended.md)
 - [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
 - [A drive that was put back spread an orphan write](drive-that-is-put-back-spreads-an-orphan.md)
 - [A destination's request for the disk outlived the guest whose write made it](ended-guest-s-switch-over-is-not-withdrawn.md)
@@ -79,7 +80,6 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [`accept-loss` ended a drive's wait for its verifier although it kept the copy](accepted-loss-ends-a-wait-too-early.md)
 - [`accept-loss` ended the wait for a verifier that ran and still had the write](accepted-loss-skips-a-running-verifier.md)
 - [A node with a new, blank drive never started under systemd](blank-drive-never-starts.md)
-- [Commands were refused as "in use" just after a VM had ended](commands-refused-after-a-vm-has-ended.md)
 - [After `accept-loss`, the end of one rebuild deleted a new write on another replica](rebuild-s-end-deletes-a-new-write.md)
 - [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)
 - [The API's description lacked the bodies of 15 requests](api-description-lacks-bodies.md)

@@ -6,8 +6,7 @@ use std::time::Duration;
 use paddock_admin_types::{Attachment, Connection, Disk, Limits};
 use serde_json::json;
 
-use super::images;
-use super::snapshots::{self, SnapshotName};
+use super::{images, snapshots};
 use crate::context::{Confirmation, Context, Outcome};
 use crate::format::{list, parse_size, size, table};
 
@@ -178,9 +177,6 @@ impl Command {
             Self::Images(command) => command.run(context, &client)?,
             Self::Snapshots(command) => command.run(context, &client)?,
             Self::Remove { name, force, confirmation } => {
-                if !force && name.parse::<SnapshotName>().is_err() {
-                    snapshots::await_release(&client, &name)?;
-                }
                 let client = client.as_of_now()?;
                 if let Ok(snapshot) = name.parse() {
                     return snapshots::remove_snapshot(context, &client, &snapshot, &confirmation);

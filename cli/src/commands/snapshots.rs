@@ -14,8 +14,6 @@ use crate::format::{size, table};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A wait that is shorter than this needs no explanation.
 const QUIET_WAIT: Duration = Duration::from_secs(3);
-/// A script may run a command just after it has stopped the VM, whose end the gateway has yet to notice and log.
-const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -98,7 +96,6 @@ impl Command {
                 );
             }
             Self::RollBack { snapshot: name, confirmation } => {
-                await_release(client, &name.disk)?;
                 let (SnapshotName { disk, snapshot }, client) = (&name, client.as_of_now()?);
                 confirmation
                     .ask(format!("This deletes what was written to {disk} since its last snapshot."), disk)?;
@@ -183,12 +180,6 @@ fn poll_while(client: &Client, mut disk: Disk, is_busy: impl Fn(&Disk) -> bool) 
         disk = client.disk(&disk.name)?;
     }
     Ok(disk)
-}
-
-/// Waits briefly for a disk to be free. Call it before [`Client::as_of_now`], since a later release voids the command.
-pub(super) fn await_release(client: &Client, name: &str) -> Outcome {
-    let deadline = Instant::now() + RELEASE_TIMEOUT;
-    poll_while(client, client.disk(name)?, |disk| disk.in_use && Instant::now() < deadline).map(drop)
 }
 
 impl FromStr for SnapshotName {

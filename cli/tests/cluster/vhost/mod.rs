@@ -119,10 +119,12 @@ fn a_vm_migrates_back_to_a_gateway_that_cannot_see_its_process_only_once_it_is_r
     command.args(["--map-root-user", "--pid", "--kill-child"]).args(&process.command);
     let _gateway =
         Background::spawn(command.stderr(File::options().append(true).open(&process.log).unwrap()));
-    rig.run("disk create probe 4M");
-    until("the gateway serves", || Client::open(&Uri::unix(&process.socket, "probe"), WAIT_TIMEOUT).is_ok());
-    let probe = rig.vhost_socket("g1", "probe");
-    until("the gateway has its sockets", || UnixStream::connect(&probe).is_ok());
+    rig.run("disk create witness 4M");
+    until("the gateway serves", || {
+        Client::open(&Uri::unix(&process.socket, "witness"), WAIT_TIMEOUT).is_ok()
+    });
+    let witness = rig.vhost_socket("g1", "witness");
+    until("the gateway has its sockets", || UnixStream::connect(&witness).is_ok());
     let mut hypervisor = Hypervisor::connect(&socket);
     rig.run("disk migrate vm --to g2");
     let mut moved = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT).unwrap();
