@@ -164,6 +164,9 @@ By a tester who did not write 89268781. The trial beside a paused node is as str
   It now records at the acceptance which versions have their data on no replica in reach, and excuses only those.
 - **A new stamp.** It counted even if a replica still had the data under the older stamp. Now no replica may have that data intact.
 
+A tester then checked 114a56cd, and found the check of a new stamp as strict. That of a verifier still had a gap: when the slot moved, it recorded the next write's tag as of the move.
+So a write that was acknowledged between the acceptance and the move did not end the excuse. It now records the tag as of the acceptance, which can only excuse less.
+
 ## A drive that is put back beside a damaged replica
 
 `a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it` is new, and expected to fail. Its first draft expected that of its own last assertion, but the check of

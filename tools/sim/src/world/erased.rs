@@ -35,8 +35,8 @@ pub(super) struct Erased {
     /// erased only if that move is called off.
     but_for_backfills: BTreeMap<(NodeId, SlotId, Epoch), Versions>,
     /// The copies that were `Out` when a loss of their slot was accepted, until their nodes return. Each has the
-    /// versions whose data no replica in reach had at that moment.
-    out_of_reach: BTreeMap<(NodeId, SlotId), BTreeSet<BlockVersion>>,
+    /// versions whose data no replica in reach had at that moment, with the next tag as of then.
+    out_of_reach: BTreeMap<(NodeId, SlotId), Versions>,
 }
 
 impl BlockVersion {
@@ -49,7 +49,7 @@ impl World {
     /// Records the versions of which this drive had the last data. Call this when a fault has just taken the drive
     /// from its host.
     pub(super) fn note_erased(&mut self, drive: &Media) {
-        self.note_last_data(with_data(drive));
+        self.note_last_data(self.as_of_now(with_data(drive)));
         self.note_overwritten(drive);
     }
 
@@ -61,7 +61,7 @@ impl World {
             versions.extend(had.filter(|version| copies.contains(&(node, version.slot))));
             drives.push(self.host(host).media.clone());
         }
-        self.note_last_data(versions);
+        self.note_last_data(self.as_of_now(versions));
         for drive in drives {
             self.note_overwritten(&drive);
         }
@@ -87,9 +87,12 @@ impl World {
         }
     }
 
+    fn as_of_now(&self, versions: BTreeSet<BlockVersion>) -> Versions {
+        versions.into_iter().map(|it| (it, self.guests.next_tag)).collect()
+    }
+
     /// Records those of the versions whose data no old replica keeps.
-    fn note_last_data(&mut self, versions: BTreeSet<BlockVersion>) {
-        let mut erased = Versions::from_iter(versions.into_iter().map(|it| (it, self.guests.next_tag)));
+    fn note_last_data(&mut self, mut erased: Versions) {
         let mut backfilled = Vec::new();
         for (host, node) in self.nodes().filter(|(host, _)| !self.retired.contains(host)) {
             for kept in with_data(&self.host(host).media) {
@@ -159,16 +162,18 @@ impl World {
                 for host in in_reach.filter(|host| !self.retired.contains(host)) {
                     versions = &versions - &with_data(&self.host(host).media);
                 }
-                self.erased.out_of_reach.insert((node, id), versions);
+                self.erased.out_of_reach.insert((node, id), self.as_of_now(versions));
             }
         }
         self.erased.out_of_reach.retain(|&(node, _), _| is_out(node));
         let is_replaced =
             |&(node, slot): &(NodeId, SlotId)| head.slot(slot).is_some_and(|it| !it.is_old_replica(node));
         let replaced = Vec::from_iter(self.erased.out_of_reach.extract_if(.., |copy, _| is_replaced(copy)));
-        for ((node, _), versions) in replaced {
+        for ((node, _), mut versions) in replaced {
             let drive = self.host(self.host_of(node)).media.clone();
-            self.note_last_data(&versions & &with_data(&drive));
+            let had = with_data(&drive);
+            versions.retain(|version, _| had.contains(version));
+            self.note_last_data(versions);
             self.note_overwritten(&drive);
         }
     }
@@ -185,7 +190,7 @@ impl World {
         let (given_up, others): (Vec<_>, Vec<_>) =
             copies.iter().partition(|(node, _)| recorded(*node).is_some());
         let was_last_data = |node, stamp| {
-            recorded(node).is_some_and(|it| it.contains(&BlockVersion::new(top, range.start, stamp)))
+            recorded(node).is_some_and(|it| it.contains_key(&BlockVersion::new(top, range.start, stamp)))
         };
         self.precedes_accepted_loss(top.slot, tag)
             && given_up.iter().any(|(node, it)| {
