@@ -79,6 +79,101 @@ fn a_superseded_drive_is_emptied_when_it_comes_back_a_second_time() {
     assert_eq!(cluster.read_from(&[replica, emptied], guest, block), "monday");
 }
 
+/// Replaces the node's drive, which has an orphan write, and lets a check rule that write out. Returns the drive.
+fn rule_out_an_orphan_write(
+    cluster: &mut Cluster,
+    dead: Guest,
+    block: Block,
+    node: HostId,
+) -> (Guest, Backup) {
+    orphan_tuesday(cluster, dead, block, &[node]);
+    let drive = replace_drive(cluster, node);
+    cluster.settle();
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    assert_eq!(cluster.read(guest, block), "monday");
+    (guest, drive)
+}
+
+/// The node rejoins with this drive, and is killed before the drive has recorded that.
+fn rejoin_unrecorded(cluster: &mut Cluster, node: HostId, drive: Backup) {
+    let rejoin_epoch = cluster.member(node).rejoin_epoch;
+    cluster.stop(node, Ending::Goodbye);
+    cluster.exchange_drive(node, drive);
+    cluster.launch(node);
+    cluster.wait_until(|cluster| cluster.member(node).rejoin_epoch > rejoin_epoch);
+    cluster.stop(node, Ending::Kill);
+}
+
+/// Starts `late` while `other` is untrusted, so that it keeps the slot until the rebuild of `other` ends.
+fn start_during_a_rebuild(cluster: &mut Cluster, block: Block, late: HostId, other: HostId) {
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let drive = replace_drive(cluster, other);
+    put_back(cluster, other, drive);
+    cluster.start(late);
+    assert_eq!(cluster.copy_on(late, block), Some("tuesday"));
+    cluster.lose(resyncs);
+}
+
+/// The image is from before the drive's first rejoin, so the drive covers its watermark.
+#[test]
+fn a_drive_that_follows_its_own_early_image_brings_no_orphan_write_with_it() {
+    let (mut cluster, dead, block) = monday(seven_nodes());
+    let [late, other, _] = cluster.replicas(block);
+    cluster.wipe(late);
+    let cut = cluster.intercept(Traffic::Everything, &[late], &cluster.everyone());
+    cluster.launch(late);
+    cluster.run_for(cluster.lease());
+    cluster.stop(late, Ending::Kill);
+    let image = cluster.back_up(late);
+    cluster.lose(cut);
+    cluster.start(late);
+    cluster.settle();
+    let (guest, drive) = rule_out_an_orphan_write(&mut cluster, dead, block, late);
+
+    rejoin_unrecorded(&mut cluster, late, image);
+    cluster.exchange_drive(late, drive);
+    start_during_a_rebuild(&mut cluster, block, late, other);
+    cluster.settle();
+
+    assert_eq!(cluster.read_from(&[late, other], guest, block), "monday");
+}
+
+#[test]
+fn a_drive_that_is_put_back_before_an_acceptance_that_loses_no_data_brings_no_orphan_write_with_it() {
+    let (mut cluster, dead, block) = monday(seven_nodes().zones(3).grace(minutes(1)));
+    let zone_of = |node| {
+        let nodes = cluster.nodes_but(&[node]).into_iter();
+        Vec::from_iter(nodes.filter(|&it| cluster.member(it).zone == cluster.member(node).zone))
+    };
+    let mut replicas = cluster.replicas(block);
+    replicas.sort_by_key(|&node| zone_of(node).len());
+    let [late, other, _] = replicas;
+    let neighbours = zone_of(late);
+    let (guest, drive) = rule_out_an_orphan_write(&mut cluster, dead, block, late);
+    // With the whole zone out, no other node can take the replica's place.
+    cluster.stop_all(&neighbours, Ending::Goodbye);
+    cluster.stop(other, Ending::PowerLoss);
+    cluster.wait_until(|cluster| !cluster.member(other).state.is_present());
+    rejoin_unrecorded(&mut cluster, late, drive);
+    cluster.start(other);
+    cluster.wait_until(|cluster| cluster.member(late).state == MemberState::Out);
+    cluster.accept_loss();
+    assert!(cluster.state().loss_accepted_at(cluster.slot_id(block)).is_some());
+    assert_eq!(cluster.read(guest, block), "monday");
+    // A drive that is put back counts only if its last rejoin came after the acceptance.
+    cluster.stop(other, Ending::Goodbye);
+    cluster.start(other);
+    cluster.wait_until(|cluster| cluster.member(other).is_boot_logged());
+    cluster.wait_until(|cluster| !cluster.state().has_incomplete_copies(cluster.id(other)));
+
+    start_during_a_rebuild(&mut cluster, block, late, other);
+    neighbours.into_iter().for_each(|node| cluster.launch(node));
+    cluster.settle();
+
+    assert_eq!(cluster.read_from(&[late, other], guest, block), "monday");
+}
+
 #[test]
 fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_copy() {
     let (mut cluster, guest, block) = monday(seven_nodes());
