@@ -23,4 +23,4 @@ Another slot with a damaged block waits with two copies, until the node returns 
 
 ## Attack
 
-Not yet.
+In five runs on twelve real nodes, with damage on both sides, the covered slots moved and just the damaged other ones waited. Status named the node. `remove --force`, an overwrite and the node's return each ended the wait.

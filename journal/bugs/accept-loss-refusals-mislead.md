@@ -26,4 +26,4 @@ A command's outcome has one more kind of refusal, `loss_not_covered` in the API.
 
 ## Attack
 
-Not yet.
+None. Only messages changed.

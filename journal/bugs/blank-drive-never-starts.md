@@ -24,4 +24,4 @@ A node on a device reads one more MiB at each start.
 
 ## Attack
 
-Not yet.
+A second tester's 24 foreign bytes at the edges of steps were all refused. On 8 TiB the node asked for time 161 times in 6 s, and SIGTERM ended it in 0.04 s. systemd itself was not run.

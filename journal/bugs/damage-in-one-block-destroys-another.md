@@ -30,3 +30,8 @@ While a task runs, it keeps a bitmap of 128 bytes for each witness and each obje
 `a_catch_up_copies_damage_that_two_sources_show_in_one_block_under_different_stamps` shows a stamp that must still be copied. The mutants are `damage_is_counted_by_slot` and `damage_of_two_sources_is_ignored`.
 On real processes, the tester's case now reads Y's acknowledged data in both orders of the sources, also if X has rotted on both.
 The 3,000 seeds from 640,000,000 on had no failure: a third each without an aim, of `second-losses` and of `late-rollbacks`. Of those, 489 were checked only in part.
+
+## Attack
+
+A second tester ran 79 random rounds on real processes, with rot during resyncs, drains and flapping links. None of 86,081 reads was stale, and no node died. 16,803 gave `EIO`, and were not checked for whether they had to.
+That tester found [an older bug](rebuild-across-a-handover-reads-older-data.md) in the same function.

@@ -1714,6 +1714,37 @@ fn damage_in_one_block_does_not_spread_the_corrupt_orphan_of_another() {
 }
 
 #[test]
+fn a_rebuild_that_spans_a_handover_copies_the_damaged_stamp_of_a_write_that_it_has_lost() {
+    let (mut cluster, guest, block) =
+        monday(seven_nodes().tune(|it| it.consensus.balancer.batch_interval = minutes(1)));
+    let moving = begin_move(&mut cluster, block);
+    let (outgoing, incoming, [wiped, rotten]) =
+        (moving.outgoing_replica, moving.incoming_replica, moving.remaining_replicas);
+    cluster.release(moving.handover);
+    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.backfilled));
+    let from_rotten = cluster.intercept(Traffic::Resyncs, &[rotten], &cluster.everyone());
+    let from_wiped = cluster.intercept(Traffic::Resyncs, &[wiped], &[outgoing, incoming]);
+    cluster.write_to(&[wiped, rotten], guest, block, "tuesday");
+    // Corruption in the very last commit may pass for a torn write.
+    cluster.write_to(&[wiped, rotten], guest, block.plus(1), "tuesday");
+    cluster.stop(rotten, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(rotten, block);
+    cluster.start(rotten);
+    cluster.wipe(wiped);
+    cluster.lose(from_wiped);
+    cluster.start(wiped);
+    cluster.wait_for_copy(wiped, block, "monday");
+    cluster.wait_until(|cluster| cluster.replicas(block).contains(&incoming));
+
+    cluster.lose(from_rotten);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), cluster.slot_id(block)));
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[rotten]);
+    let read = cluster.begin_read(guest, block);
+
+    assert!(cluster.stalls(read) || cluster.finish(read) == Err(IoError::Damaged), "the older data is read");
+}
+
+#[test]
 fn a_catch_up_copies_damage_that_two_sources_show_in_one_block_under_different_stamps() {
     for is_swapped in [false, true] {
         let mut it = MissedWrites::new(is_swapped, true);
