@@ -22,6 +22,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
 - [Restarts forget the write of a gateway that was reported gone, and `wait` passes with two copies (open)](restarts-forget-an-unheard-writer.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
+- [When a second replaced drive is put back, the first can lose a write that it has acknowledged (open)](second-put-back-drive-empties-the-first.md)
 - [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
 - [A snapshot stays pending while a drive that was put back fails to read](snapshot-waits-for-a-failing-drive.md)
 - [Two voters with old drives at once undo events (open)](two-old-voters-undo-events.md)

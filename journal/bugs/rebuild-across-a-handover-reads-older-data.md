@@ -20,3 +20,7 @@ Such a rebuild copies the stamp of a corrupt write that was never answered, [as 
 ## Test
 
 `a_rebuild_that_spans_a_handover_copies_the_damaged_stamp_of_a_write_that_it_has_lost` fails without the fix, in the check of promises 1 and 4.
+
+## Attack
+
+The case now waits and then gives `EIO`, in three runs on real processes. A second tester's ten random rounds with moves and rot had no stale read among 10,240.

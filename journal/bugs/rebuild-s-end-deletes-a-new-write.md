@@ -57,4 +57,4 @@ The tester drafted the second fix, and a developer reviewed it. With both fixes 
 An orphan write on a drive that was put back under an acceptance did not show, in 2 real runs and 7 stories.
 
 A node that rejoins with an image of its drive, serves nothing, and rejoins with a later image still passes for having the same drive, if both had recorded the same rejoin. The first then counts as the return, but the second withdraws no acceptance.
-Nobody but its author has attacked the cure.
+Another tester attacked the cure. None of 597 rejoins, 284 of them cut short by a kill, took an intact drive for another. But the second part [widens an older bug](second-put-back-drive-empties-the-first.md), which is open.

@@ -165,7 +165,7 @@ By a tester who did not write 89268781. The trial beside a paused node is as str
 - **A new stamp.** It counted even if a replica still had the data under the older stamp. Now no replica may have that data intact.
 
 A tester then checked 114a56cd, and found the check of a new stamp as strict. That of a verifier still had a gap: when the slot moved, it recorded the next write's tag as of the move.
-So a write that was acknowledged between the acceptance and the move did not end the excuse. It now records the tag as of the acceptance, which can only excuse less.
+So a write that was acknowledged between the acceptance and the move did not end the excuse. It now records the tag as of the acceptance, which can only excuse less. Someone who did not write that change has read it, and agrees.
 
 ## A drive that is put back beside a damaged replica
 

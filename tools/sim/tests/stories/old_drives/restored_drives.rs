@@ -537,3 +537,30 @@ fn drives_that_are_put_back_after_an_accepted_loss_do_not_end_the_next_one() {
     cluster.lose(resyncs);
     assert_stays_lost(&mut cluster, block);
 }
+
+/// The first drive gave the slot up as it rejoined, so it has no orphan write left that emptying it would remove.
+#[test]
+fn a_drive_that_was_put_back_keeps_a_write_that_it_has_acknowledged_when_a_second_one_is_put_back() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [first, second, third] = cluster.replicas(block);
+    let drive = replace_drive(&mut cluster, first);
+    cluster.settle();
+    let everyone = cluster.everyone();
+    cluster.intercept(Traffic::Resyncs, &[first], &everyone);
+    let from_third = cluster.intercept(Traffic::Resyncs, &[third], &everyone);
+    put_back(&mut cluster, first, drive);
+    cluster.write_to(&[first, second], guest, block, "tuesday");
+    let drive = replace_drive(&mut cluster, second);
+    put_back(&mut cluster, second, drive);
+
+    expect_failure("was acknowledged", || {
+        cluster.lose(from_third);
+        cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(second), cluster.slot_id(block)));
+        cluster.run_for(cluster.lease());
+        assert_eq!(
+            cluster.copy_on(first, block),
+            Some("tuesday"),
+            "a write that was acknowledged is deleted"
+        );
+    });
+}
