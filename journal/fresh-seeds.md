@@ -440,4 +440,19 @@ One failed: in 520022836 a voter still did not vote after the faults had stopped
 In 560004926 of `absent-orphans`, at fcaba198, a read waited for a hung replica. Full drives had left the newest version's data on that one alone, and another had its stamp, so it may have been acknowledged.
 The wait is right, and the check does not allow for it. The check is unchanged.
 
+These ran beside the testers' last finds, with a third of them aimed.
+
+| Commit | From seed | Seeds | Checked only in part | Lost a write from both drives | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 548c864d | 530,000,000 | 10,600 | 454 | 0 | 0 |
+| 89268781 | 540,000,000 | 5,100 | 280 | 1 | 1 |
+| f9e6709e | 550,000,000 | 10,600 | 465 | 1 | 0 |
+| fcaba198 | 560,000,000 | 14,600 | 773 | 2 | 1 |
+| 6443d268 | 570,000,000 | 22,600 | 1,106 | 3 | 1 |
+| 5902b7bb, which has the last fix | 580,000,000 | 28,600 | 1,357 | 2 | 1 |
+
+Two of those failures are above. In 570018394 and 580015430 a disk could not be opened during the trial beside a hung replica, as at 548c864d. Of three nodes, one had been made a voter in its absence, and another then lost power. No event was ordered after that.
+We take those for the documented wait for `force-quorum`, which that trial did not give. The check is unchanged, and both still fail.
+
+Six of the eight mutants that came with the last fixes were applied at fa843e02, and all were caught. The other two were applied by hand, and each failed its story.
 The 15 mutants that are new or changed since a1078199 were applied at 1d5052c8, and all were caught. The other 390 were not applied again.

@@ -497,6 +497,21 @@ The script for a voter that is reverted with its memory behaved, which proves no
 
 **Not checked: V54.** No command founds a cluster in the rehearsal's format. An attempt with `hold_format = 0` reported an early rise, but `init` had begun at format 1. The twenty more scenarios and separate machines were not run.
 
+## At `5902b7bb`, "Count only a slot's present replicas as heard by a rebuild"
+
+The unchanged checker ran all 34 scenarios with seed 9900, and the eight with loss of power with seed 9910. 39 of 42 runs held, and three with loss of power needed `accept-loss`.
+**None of 197,344 reads was wrong, no acknowledged write was lost, and no nodes disagreed on an epoch.** Of the audit's 126 scenarios, 104 ran, with data in memory (seed 10700 plus the scenario's index), and 103 passed. No run was repeated.
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V17, V32 | `requests` and `full_stores` | The gateway hung up, as at `548c864d`, and logged that. The first run ended there, as inconclusive. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
+| V3 | `minority_with_two_replicas` | As at `548c864d`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
+| V6, V7, V23 | The audit's `power_cuts_and_a_bad_drive_of_three`, seed 10783 | One wiped drive and losses of power needed `force-quorum` and `accept-loss`. From the second on, guests got 3,332 `EIO`. After the gateway's restart, one was refused until the run ended. Its record has no wrong read, but the final read-back was not reached. | **New against `548c864d`.** It resembles [a known cost](bugs/drive-that-is-put-back-spreads-an-orphan.md#cost), but that names an old drive and no forced quorum. Whether it is a regression was not determined. |
+
+**Not run, for lack of time:** 22 scenarios of the audit (indices 73 to 76, 89 to 98, 100, 101 and 106 to 111), the soak, and the outside scripts.
+
+To look for a regression, a developer then ran that scenario seven times with each of `548c864d` and `5902b7bb`. All passed, so the failure stands unexplained. It followed a forced quorum, after which [guests can be cut off](bugs/given-up-change-loses-writes-in-silence.md). Only comments and tests have changed since `5902b7bb`.
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
@@ -511,6 +526,7 @@ None of these tests was changed.
 | `a_small_month_*`, `no_guest_waits_for_a_zone_that_limps` | Each failed once among 3,500 runs of 448 tests and test programs, under a load average of 150. The first was refused its maintenance since a replica was behind, and the second missed a bound on time. | Taken for a lack of CPU; not proved. |
 | `hostile_clients_neither_exhaust_*` | The healthy disk stalled for 3.5 to 6.4 s in 3 of 13 runs, under a load average of 270. | A lack of CPU. In the two that were sampled, the gateway's worker was runnable throughout the flood, and got about 13% of a core. With a higher priority on the same busy machine, 40 of 40 runs passed. |
 | `a_gateway_that_is_stopped_and_started_*`, `no_guest_waits_for_a_zone_that_limps` | Each failed once, in the same minute, under a load average of 400. In the first, 955 ms passed between the gateway's end and its start. The second had a stall of 8.3 s, counted from when a request was due, but the gateway logged no slow request. | Taken for a lack of CPU; not proved. With a higher priority, each passed 30 of 30 runs. |
+| `a_small_month_*` | It was refused its maintenance once, since a node had fallen silent. The promise check, the audit and seeds ran beside it, and its median latency before any fault was 258 ms. | Taken for a lack of CPU; not proved. It is unchanged. |
 | Any | Two clusters got the same addresses, once. | The subnet's lock ended before the nodes listened. It is now held, and has no test. |
 | `a_paused_gateway_that_wakes_*` | The paused gateway vanished, once. | Not found. `paddock dev` now logs the signal that ended a process. |
 
