@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use paddock_membership::{Attachment, Event, View};
+use paddock_membership::{Event, GatewayProcess, View};
 use paddock_types::{DiskId, Generation, Stamp, Time};
 
 use crate::quorum::rollbacks::Rollbacks;
@@ -14,7 +14,7 @@ const MAX_ABANDONED: usize = 1 << 16;
 /// The time, the cluster's state and the queue of outputs, with the little else that every part needs.
 #[derive(Debug)]
 pub(crate) struct Context {
-    pub me: Attachment,
+    pub me: GatewayProcess,
     pub now: Time,
     pub view: Arc<View>,
     pub tuning: Tuning,
@@ -41,7 +41,7 @@ pub(crate) struct Context {
 pub(crate) struct OperationId(pub u64);
 
 impl Context {
-    pub(crate) fn new(me: Attachment, view: Arc<View>, tuning: Tuning) -> Self {
+    pub(crate) fn new(me: GatewayProcess, view: Arc<View>, tuning: Tuning) -> Self {
         Self {
             me,
             now: Time::ZERO,

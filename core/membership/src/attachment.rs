@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use paddock_types::{GatewayId, NodeId, ObjectIndex};
 
-use crate::{Attachment, Disk, GatewayMember, Hold, State, SwitchOverRequest};
+use crate::{Disk, GatewayMember, GatewayProcess, Hold, State, SwitchOverRequest};
 
 impl Disk {
     /// The request that a migration's destination has made, or would make now.
@@ -40,7 +40,7 @@ impl State {
 
     /// Whether attaching this process would complete a migration. While the source's gateway is running and
     /// still attached, the destination waits for it to detach, so that the disk stays clean.
-    pub(crate) fn may_switch_over(&self, disk: &Disk, to: Attachment) -> bool {
+    pub(crate) fn may_switch_over(&self, disk: &Disk, to: GatewayProcess) -> bool {
         let source_is_attached = disk.attachment.is_some_and(|attachment| {
             disk.ownership.is_owned_by(attachment) && self.live_process(attachment).is_some()
         });
@@ -51,7 +51,7 @@ impl State {
 
     /// Whether the process may attach the disk for a guest. A process may always replace its own attachment,
     /// because that is how it fences a write that it must fail (quorum-write rule).
-    pub fn may_attach(&self, disk: &Disk, to: Attachment) -> bool {
+    pub fn may_attach(&self, disk: &Disk, to: GatewayProcess) -> bool {
         disk.attachment == Some(to)
             || (disk.ownership.is_owned_by(to) && !self.is_switching_over(disk))
             || self.may_switch_over(disk, to)
@@ -63,7 +63,7 @@ impl State {
     /// An owner that was reported gone may be only cut off. A background attachment leaves its claim alone,
     /// so the owner attaches the disk again when it is back.
     pub fn needs_background_attachment(&self, disk: &Disk) -> bool {
-        let abandoned = |attachment: Attachment| self.live_process(attachment).is_none();
+        let abandoned = |attachment: GatewayProcess| self.live_process(attachment).is_none();
         // Replacing an attachment that was not quiesced leaves the disk unclean.
         let will_be_unclean = disk.unclean || disk.attachment.is_some();
         (disk.history.needs_seal() || (will_be_unclean && self.needs_to_be_clean(disk)))
@@ -114,7 +114,10 @@ impl State {
     }
 
     /// The gateway, if this very process of it is thought to be running.
-    pub(crate) fn live_process(&self, Attachment { gateway, session }: Attachment) -> Option<&GatewayMember> {
+    pub(crate) fn live_process(
+        &self,
+        GatewayProcess { gateway, session }: GatewayProcess,
+    ) -> Option<&GatewayMember> {
         self.gateway(gateway).filter(|owner| owner.live && owner.session == session)
     }
 }

@@ -23,7 +23,7 @@ pub struct Disk {
     /// The latest generation, attached or not. Replicas refuse every earlier one.
     pub generation: Generation,
     /// The process that may write: the owner's gateway, or a node that runs the disk's background jobs.
-    pub attachment: Option<Attachment>,
+    pub attachment: Option<GatewayProcess>,
     /// The host that last attached it for a client.
     pub last_host: Option<GatewayId>,
     /// An attachment ended without quiescing, and no consistency check has finished since. The disk may
@@ -153,7 +153,7 @@ impl Layer {
 
 /// One gateway process: its host, and which start of the program on that host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attachment {
+pub struct GatewayProcess {
     pub gateway: GatewayId,
     pub session: Session,
 }

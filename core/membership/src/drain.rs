@@ -10,13 +10,13 @@
 use paddock_types::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Disk};
+use crate::{Disk, GatewayProcess};
 
 /// The destination's latest request that the source drain its writes. The source goes on taking new ones,
 /// which overlap the waiting reads in time and so may come before or after them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteDrain {
-    pub by: Attachment,
+    pub by: GatewayProcess,
     /// The destination's requests up to this number came before it asked.
     pub through: u64,
     /// When it was requested.
@@ -31,20 +31,20 @@ impl Disk {
     }
 
     /// The number of this process's last request that need not wait for the source any more.
-    pub fn drained_through(&self, process: Attachment) -> Option<u64> {
+    pub fn drained_through(&self, process: GatewayProcess) -> Option<u64> {
         let drain = self.drain.as_deref().filter(|drain| drain.by == process)?;
         self.pending_drain().is_none().then_some(drain.through)
     }
 
     /// The attachment, if it is that of any process of the owner's host.
-    fn attachment_of_owner(&self) -> Option<Attachment> {
+    fn attachment_of_owner(&self) -> Option<GatewayProcess> {
         let host = self.ownership.owner()?.host();
         self.attachment.filter(|attachment| attachment.gateway == host)
     }
 
     /// Whether a migration's destination may attach the disk without taking it, in order to settle the orphan
     /// writes that it may read (unclean-disk rule). It may only if the source has no client that could come back.
-    pub(crate) fn may_attach_to_read(&self, to: Attachment) -> bool {
+    pub(crate) fn may_attach_to_read(&self, to: GatewayProcess) -> bool {
         self.ownership.destination().is_some_and(|destination| destination.by == to)
             && self.ownership.owner().is_none()
             && self.unclean

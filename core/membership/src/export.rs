@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use paddock_types::{GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Claim, ClientIdentity, Disk, Obstacle, Presence, SnapshotId, State};
+use crate::{Claim, ClientIdentity, Disk, GatewayProcess, Obstacle, Presence, SnapshotId, State};
 
 /// Bounds the state that one host can add.
 const MAX_SNAPSHOTS_OPEN: usize = 4096;
@@ -54,7 +54,7 @@ impl State {
     ///
     /// It does not while the whole host is barred. The host's name may have gone to another machine, to which a
     /// process of the first looks like one from before a reboot.
-    pub fn perhaps_absent_clients(&self, process: Attachment) -> Vec<AbsentClient> {
+    pub fn perhaps_absent_clients(&self, process: GatewayProcess) -> Vec<AbsentClient> {
         let (host, mut absent) = (process.gateway, Vec::new());
         let is_connected = |claim: &Claim| {
             claim.by == process && claim.presence == Presence::Connected && claim.clients.len() == 1

@@ -40,7 +40,7 @@
 //! # What this is not
 //!
 //! [`Access`](crate::Access) is the operator's setting of which hosts may claim a disk at all. The
-//! [`Attachment`] is the one *process* that assigns stamps. It is kept apart from ownership because nodes
+//! [`GatewayProcess`] is the one *process* that assigns stamps. It is kept apart from ownership because nodes
 //! also attach disks for background jobs, which change nothing that a guest could see.
 //!
 //! The transitions are in `apply/ownership.rs` and `apply/migration.rs`.
@@ -52,7 +52,7 @@ use std::num::NonZeroU16;
 use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, CopyId, Disk, Refusal, Session, SnapshotId, State};
+use crate::{CopyId, Disk, GatewayProcess, Refusal, Session, SnapshotId, State};
 
 /// How a gateway recognises a client that reconnects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -135,7 +135,7 @@ pub enum OwnerChange {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     /// The host, and its gateway process that last listed the clients.
-    pub by: Attachment,
+    pub by: GatewayProcess,
     /// When the claim began. A client that was admitted under an earlier claim of the same host must get no
     /// more I/O, because the disk may have changed in between.
     pub since: Position,
@@ -235,7 +235,7 @@ pub struct ClientList {
     pub disk: DiskId,
     /// The clients read this snapshot, and not the disk itself.
     pub snapshot: Option<SnapshotId>,
-    pub by: Attachment,
+    pub by: GatewayProcess,
     /// The [version](crate::ExportStatus::version) under which the list was made. The list is stale after any
     /// other change.
     pub replaces: Position,
@@ -369,7 +369,7 @@ impl Ownership {
         other_side.as_ref().filter(|claim| claim.clients.iter().any(|other| other.excludes(client)))
     }
 
-    pub fn is_owned_by(&self, process: Attachment) -> bool {
+    pub fn is_owned_by(&self, process: GatewayProcess) -> bool {
         self.owner().is_some_and(|owner| owner.by == process)
     }
 }

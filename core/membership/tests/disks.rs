@@ -48,7 +48,7 @@ fn growing_into_new_slots_makes_an_epoch() {
 
 #[test]
 fn a_disk_in_use_is_refused_by_its_owner_s_name_until_its_hold_has_expired_or_it_is_overruled() {
-    let releases: [fn(&mut Cluster, Attachment); 3] = [
+    let releases: [fn(&mut Cluster, GatewayProcess); 3] = [
         |cluster, first| {
             cluster.report_gone(first);
             cluster.run_for(seconds(122));
@@ -197,7 +197,8 @@ fn no_other_gateway_may_call_a_disk_clean_or_quiesced_while_its_own_has_not_open
 
     let Disk { id: disk, generation, .. } = *cluster.disk("d1");
     for event in [Event::MarkedClean { disk, generation }, Event::Quiesced { disk, generation }] {
-        let is_barred = |by: Attachment| event.speaks_for_another(Peer::Gateway(by.gateway), &cluster.state);
+        let is_barred =
+            |by: GatewayProcess| event.speaks_for_another(Peer::Gateway(by.gateway), &cluster.state);
         assert_eq!([owner, stranger].map(is_barred), [false, true], "{event:?}");
     }
 }
@@ -242,7 +243,7 @@ fn a_node_that_replaces_its_background_attachment_gets_no_disk_that_was_detached
     cluster.open(guest).unwrap();
     cluster.command(Command::TakeOver { disk }).unwrap();
     cluster.command(Command::Snapshot { disk, name: "daily".into() }).unwrap();
-    let background = Attachment { gateway: GatewayId::of("n1"), session: cluster.member("n1").session };
+    let background = GatewayProcess { gateway: GatewayId::of("n1"), session: cluster.member("n1").session };
     cluster
         .order(Event::AttachInBackground { disk, to: background, replaces: cluster.disk("d1").generation })
         .unwrap();

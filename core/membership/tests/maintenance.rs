@@ -123,7 +123,7 @@ fn a_wave_is_advised_against_until_every_host_with_a_disk_has_accounted_for_the_
         cluster.hello("g1", 1);
         let gateway = GatewayId::of(host);
         let session = cluster.state.gateway(gateway).unwrap().session;
-        cluster.open(Attachment { gateway, session }).unwrap();
+        cluster.open(GatewayProcess { gateway, session }).unwrap();
         for (times, is_refused) in
             [([1, 1, 1], false), ([2, 1, 1], true), ([1, 2, 1], true), ([1, 1, 2], true)]
         {

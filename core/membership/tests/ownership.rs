@@ -7,7 +7,7 @@ use paddock_membership::*;
 use paddock_types::*;
 
 /// A disk with a snapshot, which a guest on the first of three hosts has open.
-fn running_guest() -> (Cluster, DiskId, [Attachment; 3]) {
+fn running_guest() -> (Cluster, DiskId, [GatewayProcess; 3]) {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let disk = cluster.disk("d1").id;
     cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
@@ -26,7 +26,7 @@ fn remove(cluster: &mut Cluster, force: bool) -> Outcome {
     cluster.command(Command::RemoveDisk { disk, force })
 }
 
-fn is_barred(cluster: &Cluster, host: Attachment) -> bool {
+fn is_barred(cluster: &Cluster, host: GatewayProcess) -> bool {
     cluster.state.is_barred("d1", host.gateway)
 }
 
@@ -71,7 +71,7 @@ fn no_host_lists_a_name_that_read_a_removed_snapshot_at_another() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, [first, second]) = (cluster.disk("d1").id, ["g1", "g2"].map(|name| cluster.hello(name, 1)));
     cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
-    let read = |cluster: &mut Cluster, by: Attachment, name| {
+    let read = |cluster: &mut Cluster, by: GatewayProcess, name| {
         let status = cluster.state.export_status("d1@monday", by.gateway).unwrap();
         cluster.order(Event::Clients(Box::new(ClientList {
             disk,
@@ -124,7 +124,7 @@ fn a_hold_runs_only_while_the_gateway_is_absent_and_then_begins_anew() {
 
 #[test]
 fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
-    let takings: [fn(&mut Cluster, [Attachment; 3]); 6] = [
+    let takings: [fn(&mut Cluster, [GatewayProcess; 3]); 6] = [
         |cluster, _| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
         |cluster, [first, ..]| cluster.command(Command::Evict { host: first.gateway, force: false }).unwrap(),
         |cluster, [_, second, _]| {
@@ -329,7 +329,7 @@ fn claims_holds_and_bars_survive_the_state_s_encoding() {
 fn a_gateway_that_never_said_hello_is_fenced_when_the_disk_is_attached_to_another() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, rightful) = (cluster.disk("d1").id, cluster.hello("g1", 1));
-    let stranger = Attachment { gateway: GatewayId::of("stranger"), session: Session(1) };
+    let stranger = GatewayProcess { gateway: GatewayId::of("stranger"), session: Session(1) };
     cluster.open(stranger).unwrap();
     cluster.list_clients(stranger, &[]).unwrap();
 

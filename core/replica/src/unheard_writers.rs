@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{Attachment, State};
+use paddock_membership::{GatewayProcess, State};
 use paddock_types::{DiskId, GatewayId};
 
 #[derive(Debug, Default)]
-pub(crate) struct UnheardWriters(BTreeMap<DiskId, Attachment>);
+pub(crate) struct UnheardWriters(BTreeMap<DiskId, GatewayProcess>);
 
 impl UnheardWriters {
     pub(crate) fn note_write(&mut self, state: &State, disk: DiskId) {
@@ -33,7 +33,7 @@ impl UnheardWriters {
     }
 }
 
-fn unheard_writer(state: &State, disk: DiskId) -> Option<Attachment> {
+fn unheard_writer(state: &State, disk: DiskId) -> Option<GatewayProcess> {
     let writer = state.disk(disk)?.attachment?;
     state.gateway(writer.gateway).filter(|it| !it.live && it.session == writer.session).map(|_| writer)
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread;
 
 use paddock_event_loop::{Clock, Stopwatch, Views};
-use paddock_membership::{Attachment, Event, GatewayReport};
+use paddock_membership::{Event, GatewayProcess, GatewayReport};
 use paddock_net::Endpoint;
 use paddock_process::ControlRequest;
 
@@ -21,7 +21,7 @@ pub type Ordered = Pin<Box<dyn Future<Output = bool> + Send>>;
 /// busy worker never looks like a failed process. No method may block, since the workers call them.
 pub trait Environment: Send + Sync {
     /// The gateway's name and session, under which all workers attach disks.
-    fn attachment(&self) -> Attachment;
+    fn attachment(&self) -> GatewayProcess;
 
     fn clock(&self) -> Clock;
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{AbsentClient, Attachment};
+use paddock_membership::{AbsentClient, GatewayProcess};
 use paddock_types::Position;
 
 use crate::WorkerPool;
@@ -17,7 +17,7 @@ use crate::identity::has_exited;
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Never returns.
-pub(crate) async fn watch(pool: &WorkerPool, me: Attachment) {
+pub(crate) async fn watch(pool: &WorkerPool, me: GatewayProcess) {
     let (mut watched, mut watched_as_of) = (Vec::new(), Position(0));
     loop {
         let view = pool.view();

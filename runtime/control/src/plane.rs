@@ -9,7 +9,7 @@ use paddock_client::{Environment, Ordered};
 use paddock_credentials::{Credential, RevokedNodes};
 use paddock_event_loop::{Clock, EventLoop, LoopHandle, Views};
 use paddock_learner::{Config, HeardNote, HeartbeatNote, QuorumStatus};
-use paddock_membership::{Attachment, Event, Format, GatewayReport, Outcome, ProposalId, Session};
+use paddock_membership::{Event, Format, GatewayProcess, GatewayReport, Outcome, ProposalId, Session};
 use paddock_net::{Accepted, Endpoint};
 use paddock_process::{ControlMachine, ControlRequest, ControlTask, LivenessTask, Reports, ToControl};
 use paddock_types::{Epoch, GatewayId, Position, SlotId, Time};
@@ -198,8 +198,8 @@ impl<M: ControlMachine> Drop for Withdrawal<'_, M> {
 }
 
 impl<M: ControlMachine> Environment for ControlPlane<M> {
-    fn attachment(&self) -> Attachment {
-        Attachment { gateway: GatewayId::of(&self.name), session: self.session }
+    fn attachment(&self) -> GatewayProcess {
+        GatewayProcess { gateway: GatewayId::of(&self.name), session: self.session }
     }
 
     fn clock(&self) -> Clock {

@@ -10,7 +10,7 @@ use paddock_consensus::{QuorumStatus, RunningVoter};
 use paddock_control::Unavailable;
 use paddock_credentials::{Authority, Identity, WebTokenVerifier};
 use paddock_event_loop::caller_of;
-use paddock_membership::{Attachment, Caller, EpochRecord, Event, Outcome, ProposalId, View};
+use paddock_membership::{Caller, EpochRecord, Event, GatewayProcess, Outcome, ProposalId, View};
 use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToNodeControl};
 use paddock_replica::ScrubProgress;
@@ -32,7 +32,7 @@ impl Handle {
     }
 
     /// The identity under which this process's gateway attaches disks. It differs at each start.
-    pub fn attachment(&self) -> Attachment {
+    pub fn attachment(&self) -> GatewayProcess {
         self.0.plane.attachment()
     }
 

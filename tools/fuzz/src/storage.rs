@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use paddock_gateway::{self as gateway, ClientId, ClientKind, Gateway, Io, IoError, Outcome};
 use paddock_membership::{
-    self as membership, Access, Arrival, Attachment, ClientIdentity, Command, Entry, Event, MachineBoot,
+    self as membership, Access, Arrival, ClientIdentity, Command, Entry, Event, GatewayProcess, MachineBoot,
     Proposal, ProposalId, Session, State, View,
 };
 use paddock_replica::{self as replica, Caller, Replica};
@@ -260,7 +260,7 @@ impl Cluster {
     }
 
     fn start_gateway(&mut self, index: usize, session: Session) {
-        let attachment = Attachment { gateway: GatewayId::of(GATEWAYS[index]), session };
+        let attachment = GatewayProcess { gateway: GatewayId::of(GATEWAYS[index]), session };
         self.gateways[index] = Some(Gateway::new(attachment, self.view.clone(), gateway::Tuning::default()));
     }
 

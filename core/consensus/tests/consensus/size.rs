@@ -1,7 +1,7 @@
 //! What grows with the years and with the number of nodes, and what must not.
 
 use paddock_consensus::Tuning;
-use paddock_membership::{Attachment, ClientIdentity, ClientList, Event, MachineBoot};
+use paddock_membership::{ClientIdentity, ClientList, Event, GatewayProcess, MachineBoot};
 use paddock_types::GatewayId;
 
 use crate::cluster::Cluster;
@@ -42,7 +42,8 @@ fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_throu
 
 fn attach_every_disk(cluster: &mut Cluster, host: usize) {
     let gateway = GatewayId::of(&cluster.hosts[host].name);
-    let to = Attachment { gateway, session: cluster.newest.gateway(gateway).expect("a node is one").session };
+    let to =
+        GatewayProcess { gateway, session: cluster.newest.gateway(gateway).expect("a node is one").session };
     let view = cluster.newest.clone();
     for disk in view.disks() {
         let clients = Box::new([ClientIdentity::Process { boot: MachineBoot(u32::MAX), pid: 1 << 20 }]);

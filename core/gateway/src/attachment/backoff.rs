@@ -5,7 +5,7 @@
 //! once the owner has taken its disk back, the node probes it through the log, and leaves the disk's background
 //! jobs to it for as long as it answers.
 
-use paddock_membership::{Attachment, Disk, Event};
+use paddock_membership::{Disk, Event, GatewayProcess};
 use paddock_types::Time;
 
 use crate::context::Context;
@@ -15,7 +15,7 @@ const PROBE_LEASES: u32 = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Backoff {
-    owner: Attachment,
+    owner: GatewayProcess,
     /// The disk's count of probes when the owner was last heard of.
     probes: u64,
     probe_at: Time,
@@ -24,7 +24,7 @@ pub(super) struct Backoff {
 
 impl Backoff {
     /// `owner` has just shown that it serves the disk.
-    pub(super) fn new(cx: &Context, disk: &Disk, owner: Attachment) -> Self {
+    pub(super) fn new(cx: &Context, disk: &Disk, owner: GatewayProcess) -> Self {
         let interval = cx.view.settings().lease * PROBE_LEASES;
         Self { owner, probes: disk.probes, probe_at: cx.now + interval, until: cx.now + interval * 2 }
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Attachment, Disk, Event};
+use paddock_membership::{Disk, Event, GatewayProcess};
 use paddock_types::{Position, Time};
 
 /// The least time between two drains of a disk. Each is an event from either gateway, and the voters accept
@@ -29,7 +29,7 @@ impl Drain {
     /// `has_writes_through` says whether any write to the disk up to a given number is unanswered.
     pub(crate) fn observe(
         &mut self,
-        me: Attachment,
+        me: GatewayProcess,
         disk: &Disk,
         submitted: u64,
         has_writes_through: impl FnOnce(u64) -> bool,
@@ -49,7 +49,13 @@ impl Drain {
 
     /// The destination's event, if its request `latest` has to wait. One drain ends before the next is asked
     /// for, or a stream of reads would keep any from ending.
-    pub(crate) fn request(&mut self, now: Time, me: Attachment, disk: &Disk, latest: u64) -> Option<Event> {
+    pub(crate) fn request(
+        &mut self,
+        now: Time,
+        me: GatewayProcess,
+        disk: &Disk,
+        latest: u64,
+    ) -> Option<Event> {
         if self.allows(disk, latest) {
             return None;
         }

@@ -12,7 +12,7 @@ mod stage;
 
 use std::mem;
 
-use paddock_membership::{Attachment, Disk, Event};
+use paddock_membership::{Disk, Event, GatewayProcess};
 use paddock_types::{DiskId, Time};
 use paddock_wire::FencingToken;
 
@@ -140,7 +140,7 @@ impl DiskAttachment {
     /// the host has lost the disk.
     pub(crate) fn take_fenced(
         &mut self,
-        me: Attachment,
+        me: GatewayProcess,
         disk: Option<&Disk>,
         is_abandoned: impl Fn(u64) -> bool,
     ) -> Vec<Requester> {
@@ -209,14 +209,14 @@ impl DiskAttachment {
 
     /// Whether this is or was a migration's source, and has lost its attachment or has only just got it back. The
     /// destination does not wait for its writes meanwhile. Ask before [`observe`](Self::observe).
-    pub(crate) fn is_bypassed(&self, me: Attachment, disk: &Disk) -> bool {
+    pub(crate) fn is_bypassed(&self, me: GatewayProcess, disk: &Disk) -> bool {
         let was_source = disk.ownership.owner().is_some_and(|owner| owner.by == me && owner.was_shared);
         was_source && (disk.attachment != Some(me) || self.stage.role().is_some())
     }
 
     /// Whether this is a migration's destination, or has only just ceased to be. The source does not wait for its
     /// writes. Ask before [`observe`](Self::observe).
-    pub(crate) fn is_destination(&self, me: Attachment, disk: &Disk) -> bool {
+    pub(crate) fn is_destination(&self, me: GatewayProcess, disk: &Disk) -> bool {
         disk.ownership.destination().is_some_and(|claim| claim.by == me)
             || matches!(self.stage.role(), Some(Role::Destination(_)))
     }

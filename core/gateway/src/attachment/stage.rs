@@ -8,7 +8,7 @@
 //! The gateway takes those steps itself. From any stage but the first, the end of the generation that the
 //! stage names leads to `Serving` if the next generation is this gateway's, and otherwise to `Detached`.
 
-use paddock_membership::{Attachment, Disk};
+use paddock_membership::{Disk, GatewayProcess};
 use paddock_types::Generation;
 use paddock_wire::FencingToken;
 
@@ -71,7 +71,7 @@ impl Stage {
     }
 
     /// The stage that follows from what the view says of the disk.
-    pub(super) fn observe(self, me: Attachment, disk: &Disk) -> Self {
+    pub(super) fn observe(self, me: GatewayProcess, disk: &Disk) -> Self {
         let token = FencingToken { disk: disk.id, generation: disk.generation };
         let is_mine = disk.attachment == Some(me);
         let role = if disk.ownership.is_owned_by(me) {

@@ -3,10 +3,10 @@
 use paddock_types::{DiskId, GatewayId, Generation, Position};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Attachment, Disk, Exclusion, GatewayMember, Refusal, Session};
+use crate::{Disk, Exclusion, GatewayMember, GatewayProcess, Refusal, Session};
 
 impl Change<'_> {
-    pub(super) fn attach(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
+    pub(super) fn attach(&mut self, id: DiskId, to: GatewayProcess, replaces: Generation) -> Outcome {
         let disk = self.disk(id)?;
         require(self.state.may_attach(disk, to))?;
         let completes_migration = self.state.may_switch_over(disk, to);
@@ -21,7 +21,7 @@ impl Change<'_> {
     pub(super) fn attach_in_background(
         &mut self,
         id: DiskId,
-        to: Attachment,
+        to: GatewayProcess,
         replaces: Generation,
     ) -> Outcome {
         require(self.state.needs_background_attachment(self.disk(id)?))?;
@@ -30,7 +30,7 @@ impl Change<'_> {
 
     /// An entry begins at most one generation of a disk, because the generation is the entry's position. Two
     /// attachments with one generation would assign the same stamps.
-    fn begin_generation(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
+    fn begin_generation(&mut self, id: DiskId, to: GatewayProcess, replaces: Generation) -> Outcome {
         let generation = self.generation();
         require(self.disk(id)?.generation == replaces && replaces != generation)?;
         if self.disk(id)?.attachment != Some(to) {

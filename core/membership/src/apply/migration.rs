@@ -5,7 +5,7 @@ use paddock_types::{DiskId, GatewayId, Generation, Position};
 
 use super::ownership::BarScope;
 use super::{Change, Outcome, require};
-use crate::{Attachment, Migration, OwnerChange, Ownership, Refusal, SwitchOverRequest, WriteDrain};
+use crate::{GatewayProcess, Migration, OwnerChange, Ownership, Refusal, SwitchOverRequest, WriteDrain};
 
 impl Change<'_> {
     /// Lets `to` open the disk beside its owner. This replaces any migration to another host, unless the guest may
@@ -108,7 +108,7 @@ impl Change<'_> {
     }
 
     /// A request that is logged late or twice replaces no later one.
-    pub(super) fn request_drain(&mut self, id: DiskId, by: Attachment, through: u64) -> Outcome {
+    pub(super) fn request_drain(&mut self, id: DiskId, by: GatewayProcess, through: u64) -> Outcome {
         let disk = self.disk(id)?;
         require(disk.ownership.destination().is_some_and(|claim| claim.by == by))?;
         require(disk.drain.as_ref().is_none_or(|drain| drain.by != by || drain.through < through))?;

@@ -13,7 +13,7 @@ use paddock_types::{DiskId, GatewayId, Position};
 use super::{Change, Outcome, require};
 use crate::export::SnapshotClaim;
 use crate::{
-    Access, Attachment, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldElapsed, OwnerChange,
+    Access, Bar, Claim, ClientIdentity, ClientList, Disk, GatewayProcess, Hold, HoldElapsed, OwnerChange,
     Ownership, Refusal, SnapshotId,
 };
 
@@ -244,7 +244,7 @@ impl Change<'_> {
             let disk = self.disk(id)?;
             if disk.attached_to() == Some(host) {
                 let (name, access) = (disk.name.clone(), disk.access.detached());
-                self.add_to_bar(&name, Attachment { gateway: host, session }, &[], true);
+                self.add_to_bar(&name, GatewayProcess { gateway: host, session }, &[], true);
                 self.end_owner_claim(id, BarScope::Host);
                 self.change_access(id, access);
             }
@@ -373,7 +373,7 @@ impl Change<'_> {
     fn add_to_bar(
         &mut self,
         name: &str,
-        listed_by: Attachment,
+        listed_by: GatewayProcess,
         clients: &[ClientIdentity],
         covers_host: bool,
     ) {

@@ -191,18 +191,18 @@ impl Cluster {
         unfilled.into_iter().map(notice).collect()
     }
 
-    pub fn hello(&mut self, name: &str, session: u64) -> Attachment {
+    pub fn hello(&mut self, name: &str, session: u64) -> GatewayProcess {
         self.order(Event::GatewayHello { name: name.into(), session: Session(session) }).unwrap();
-        Attachment { gateway: GatewayId::of(name), session: Session(session) }
+        GatewayProcess { gateway: GatewayId::of(name), session: Session(session) }
     }
 
-    pub fn report_gone(&mut self, process: Attachment) {
+    pub fn report_gone(&mut self, process: GatewayProcess) {
         let since = self.state.gateway(process.gateway).unwrap().since;
         self.order(Event::GatewayGone { gateway: process.gateway, since }).unwrap();
     }
 
     /// The event by which a gateway says that these processes are connected to d1.
-    pub fn client_list(&self, by: Attachment, pids: &[u32]) -> Event {
+    pub fn client_list(&self, by: GatewayProcess, pids: &[u32]) -> Event {
         let disk = self.disk("d1");
         Event::Clients(Box::new(ClientList {
             disk: disk.id,
@@ -218,23 +218,23 @@ impl Cluster {
         }))
     }
 
-    pub fn list_clients(&mut self, by: Attachment, pids: &[u32]) -> Outcome {
+    pub fn list_clients(&mut self, by: GatewayProcess, pids: &[u32]) -> Outcome {
         self.order(self.client_list(by, pids))
     }
 
-    pub fn attach(&mut self, to: Attachment) -> Outcome {
+    pub fn attach(&mut self, to: GatewayProcess) -> Outcome {
         let disk = self.disk("d1");
         self.order(Event::Attach { disk: disk.id, to, replaces: disk.generation })
     }
 
     /// Claims and attaches d1, as a gateway does for a client that opens it.
-    pub fn open(&mut self, by: Attachment) -> Outcome {
+    pub fn open(&mut self, by: GatewayProcess) -> Outcome {
         self.list_clients(by, &[1])?;
         self.attach(by)
     }
 
     /// The event by which d1's destination says that it has a write waiting.
-    pub fn switch_over(&self, by: Attachment) -> Event {
+    pub fn switch_over(&self, by: GatewayProcess) -> Event {
         Event::SwitchOver(SwitchOverRequest { by, ..self.disk("d1").switch_over_request().unwrap() })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use paddock_client::{Environment, Ordered, Time};
 use paddock_event_loop::{Clock, Stopwatch, Views};
-use paddock_membership::{Attachment, Event, GatewayReport};
+use paddock_membership::{Event, GatewayProcess, GatewayReport};
 use paddock_net::Endpoint;
 use paddock_process::ControlRequest;
 
@@ -14,7 +14,7 @@ use crate::Handle;
 pub(super) struct DaemonEnvironment(pub(super) Handle);
 
 impl Environment for DaemonEnvironment {
-    fn attachment(&self) -> Attachment {
+    fn attachment(&self) -> GatewayProcess {
         self.0.attachment()
     }
 
