@@ -36,6 +36,11 @@ pub fn write(object: ObjectId, blocks: std::ops::Range<u16>, version: Version) -
     Op::Write { object, blocks, reserve_access: ReserveAccess::Ordinary }
 }
 
+pub fn replace(object: ObjectId, blocks: std::ops::Range<u16>, version: Version) -> Op {
+    let blocks = build(BlockRange::new(blocks.start, blocks.end), true, |_| version);
+    Op::Replace { object, blocks, reserve_access: ReserveAccess::Ordinary }
+}
+
 pub fn read(ObjectId { slot, layer, index }: ObjectId, range: BlockRange) -> Op {
     Op::Read { slot, layers: [layer].into_iter().collect(), index, range, with_data: true }
 }

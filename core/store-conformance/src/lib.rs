@@ -69,6 +69,7 @@ suite! {
     operations::a_read_through_many_layers_follows_every_change_below_the_top,
     operations::metadata_stays_small_and_complete_however_long_the_store_runs,
     operations::a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it,
+    operations::a_replacement_lowers_blocks_and_can_remove_their_object,
     operations::a_foreign_device_is_refused_untouched,
     operations::formatting_can_be_cut_short_anywhere,
     operations::a_gateway_s_flood_of_reads_delays_neither_a_commit_nor_another_gateway_s_read,

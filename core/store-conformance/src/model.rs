@@ -31,6 +31,16 @@ impl SlotModel {
                     }
                 }
             }
+            Op::Replace { object, ref blocks, .. } => {
+                for (block, version, _) in blocks.iter() {
+                    replaced |= version != self.version(object, block);
+                    if version == Version::UNWRITTEN {
+                        self.blocks.remove(&(object, block));
+                    } else {
+                        self.blocks.insert((object, block), version);
+                    }
+                }
+            }
             Op::BeginAssignment { assignment, .. } => {
                 *self = Self { assignment: Some(assignment), ..Self::default() }
             }

@@ -6,12 +6,12 @@ use paddock_store_api::{BlockStore, Device, Done, Identity, MemoryDevice, Op, Op
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Blocks, DriveProof, Epoch, GatewayId, HistoryMark, LayerId, Losses, NodeId,
-    ObjectIndex, Peer, Position, ReserveAccess, SlotId, StoreId, Time,
+    ObjectIndex, Peer, Position, ReserveAccess, SlotId, StoreId, Time, Version,
 };
 
 use crate::Engine;
 use crate::bench::Dying;
-use crate::bench::{Bench, FIRST, IDENTITY, MIB, read, settings, version, write};
+use crate::bench::{Bench, FIRST, IDENTITY, MIB, read, replace, settings, version, write};
 use crate::model::{build, object};
 
 pub(crate) fn what_is_submitted_together_shares_one_commit<E: Engine>() {
@@ -36,6 +36,22 @@ pub(crate) fn nobody_hears_of_a_write_before_it_is_durable<E: Engine>() {
     assert!(!bench.store.has_done() && bench.digests(SlotId(0)).is_empty(), "it is written, but not synced");
     bench.run_until_idle();
     assert!(bench.store.has_done() && bench.digests(SlotId(0)).contains_key(&object));
+}
+
+pub(crate) fn a_replacement_lowers_blocks_and_can_remove_their_object<E: Engine>() {
+    let (mut bench, object) = (Bench::<E>::new(settings::<E>(64 * MIB)), object(0, 0, 0));
+    bench.apply(write(object, 0..4, version(5, Data)));
+    bench.apply(replace(object, 1..2, version(3, Data)));
+    bench.apply(replace(object, 2..3, Version::UNWRITTEN));
+    bench.lose_power();
+    let expected = [version(5, Data), version(3, Data), Version::UNWRITTEN, version(5, Data)];
+    let range = BlockRange::new(0, 4);
+    assert!(bench.read(object, range) == Ok(build(range, true, |block| expected[usize::from(block)])));
+
+    bench.apply(replace(object, 0..4, Version::UNWRITTEN));
+    bench.lose_power();
+    assert!(bench.digests(SlotId(0)).is_empty());
+    assert_eq!(bench.store.used_bytes(), 0);
 }
 
 pub(crate) fn restarts_and_checkpoints_leave_the_watermark_alone<E: Engine>() {

@@ -6,6 +6,8 @@ pub(crate) const SEEDS_WITH_VARIED_CACHE: u64 = 1_000_000_000;
 pub(crate) const SEEDS_WITH_STREAMS: u64 = 2_000_000_000;
 /// From this seed up, layers are also pruned, and only one run in four has streams.
 pub(crate) const SEEDS_WITH_PRUNES: u64 = 3_000_000_000;
+/// From this seed up, blocks are also replaced by lower versions.
+pub(crate) const SEEDS_WITH_REPLACEMENTS: u64 = 4_000_000_000;
 
 /// The seeds to try. `SEEDS=17` replays one, and `SEEDS=0..100000` tries many.
 pub(crate) fn for_each_seed(usual: u64, test: impl Fn(u64)) {
@@ -14,6 +16,7 @@ pub(crate) fn for_each_seed(usual: u64, test: impl Fn(u64)) {
         .chain(SEEDS_WITH_VARIED_CACHE..SEEDS_WITH_VARIED_CACHE + usual)
         .chain(SEEDS_WITH_STREAMS..SEEDS_WITH_STREAMS + usual / 10)
         .chain(SEEDS_WITH_PRUNES..SEEDS_WITH_PRUNES + usual / 5)
+        .chain(SEEDS_WITH_REPLACEMENTS..SEEDS_WITH_REPLACEMENTS + usual / 3)
         .collect();
     let seeds = std::env::var("SEEDS").map_or(usual, |seeds| match seeds.split_once("..") {
         Some((start, end)) => (number(start)..number(end)).collect(),

@@ -9,7 +9,7 @@ use paddock_types::{
 use crate::Engine;
 use crate::bench::{Bench, MIB, read, settings, version, write};
 use crate::model::{build, object};
-use crate::seeds::{SEEDS_WITH_PRUNES, SEEDS_WITH_STREAMS, SEEDS_WITH_VARIED_CACHE};
+use crate::seeds::{SEEDS_WITH_PRUNES, SEEDS_WITH_REPLACEMENTS, SEEDS_WITH_STREAMS, SEEDS_WITH_VARIED_CACHE};
 
 pub(crate) const SLOTS: [SlotId; 3] = [SlotId(0), SlotId(1), SlotId(2)];
 
@@ -21,6 +21,7 @@ pub(crate) struct Workload<E: Engine> {
     /// For each slot that has a stream, the block that it has come to.
     streams: Vec<u16>,
     prunes: bool,
+    replaces: bool,
 }
 
 impl<E: Engine> Workload<E> {
@@ -41,6 +42,7 @@ impl<E: Engine> Workload<E> {
         Self {
             streams,
             prunes,
+            replaces: seed >= SEEDS_WITH_REPLACEMENTS,
             random,
             bench: Bench::<E>::on(device, settings),
             history: Vec::new(),
@@ -144,8 +146,22 @@ impl<E: Engine> Workload<E> {
                 let range = if self.random.bool() { range } else { BlockRange::OBJECT };
                 Op::Prune { object, range, into: LayerId(layer.0 ^ 1) }
             }
+            52..70 if self.replaces => self.replace(object, range),
             _ => self.write(object, range),
         }
+    }
+
+    /// As from a fill: a patchwork of any versions, or the removal of the whole object.
+    fn replace(&mut self, object: ObjectId, range: BlockRange) -> Op {
+        let (random, newest, mut current) = (&mut self.random, self.counter, Version::UNWRITTEN);
+        let is_removal = random.u8(..8) == 0;
+        let blocks = build(if is_removal { BlockRange::OBJECT } else { range }, true, |_| {
+            if !is_removal && random.bool() {
+                current = any_version(random, newest);
+            }
+            current
+        });
+        Op::Replace { object, blocks, reserve_access: ReserveAccess::Ordinary }
     }
 
     /// Mostly one new stamp, as from a gateway; sometimes a patchwork of older ones, as from a resync.
@@ -155,16 +171,7 @@ impl<E: Engine> Workload<E> {
         let is_patchwork = random.u8(..4) == 0;
         let blocks = build(range, true, |_| {
             if is_patchwork && random.bool() {
-                let content = random.choice([
-                    Content::Unwritten,
-                    Content::Damaged,
-                    Content::Zero,
-                    Content::Data,
-                    Content::Data,
-                ]);
-                let written = content.filter(|&content| content != Content::Unwritten);
-                current =
-                    written.map_or(Version::UNWRITTEN, |content| version(random.u64(1..=newest), content));
+                current = any_version(random, newest);
             }
             current
         });
@@ -181,4 +188,11 @@ impl<E: Engine> Workload<E> {
         let longest = self.random.choice([1, 1, 1, 3, 8, 8, 24]).unwrap();
         BlockRange::new(start, OBJECT_BLOCKS.min(start + self.random.u16(1..=longest)))
     }
+}
+
+fn any_version(random: &mut Rng, newest: u64) -> Version {
+    let content =
+        random.choice([Content::Unwritten, Content::Damaged, Content::Zero, Content::Data, Content::Data]);
+    let written = content.filter(|&content| content != Content::Unwritten);
+    written.map_or(Version::UNWRITTEN, |content| version(random.u64(1..=newest), content))
 }

@@ -29,6 +29,13 @@ pub(super) struct Terms {
     pub(super) until: Time,
 }
 
+/// Which version a block has after a write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Winner {
+    Higher,
+    Given,
+}
+
 /// What a write will do to one object.
 pub(super) struct Plan {
     key: DigestKey,
@@ -95,18 +102,25 @@ impl Store {
         requester: Requester,
         (object, blocks): (ObjectId, &Blocks),
         reserve_access: ReserveAccess,
+        winner: Winner,
     ) -> Attempt {
         let range = blocks.range();
-        let plan = match self.fetch(object, range) {
+        let mut found = self.fetch(object, range);
+        let starts_anew =
+            (winner, range, found.1) == (Winner::Given, BlockRange::OBJECT, PageState::Unreadable);
+        if starts_anew {
+            found = (None, PageState::Cached);
+        }
+        let plan = match found {
             (old, PageState::Cached) if self.can_log_more() => {
-                self.plan(object, old.unwrap_or_default(), blocks)
+                self.plan(object, old.unwrap_or_default(), blocks, winner)
             }
             (_, PageState::Corrupt) => return self.record_loss(object, Some(token)),
             (_, PageState::Unreadable) => return self.fail_unreadable(object, Some(token)),
             // The wait may have no end, and reads of the slot would queue behind this write.
             (old, PageState::Cached) if self.ios.waits_for_space() => {
-                let plan = self.plan(object, old.unwrap_or_default(), blocks);
-                if !plan.is_empty() {
+                let plan = self.plan(object, old.unwrap_or_default(), blocks, winner);
+                if starts_anew || !plan.is_empty() {
                     self.done.push_back((token, Err(self.refusal(requester, blocks))));
                     return Attempt::Over;
                 }
@@ -117,7 +131,10 @@ impl Store {
         let copied_from = self.reservations.copied_from(requester, object, range);
         self.reservations.end(requester, object, blocks);
         let admission = self.admission(requester, self.added(&plan), reserve_access, copied_from);
-        if plan.is_empty() {
+        if plan.leaves_nothing() && (starts_anew || !plan.is_empty()) {
+            self.remove(object..=object);
+            self.reply_after(self.wal.next_sequence(), token, Ok(Done::Ok));
+        } else if plan.is_empty() {
             // The write changes nothing, but the higher versions that are stored may not be durable yet.
             self.reply_after(self.uncommitted.last_change(object, range), token, Ok(Done::Ok));
         } else if admission == Admission::Refused {
@@ -127,6 +144,9 @@ impl Store {
                 Admission::Reserve { bytes } => *self.reserve_used.entry(requester).or_default() += bytes,
                 Admission::Loan { source } => self.loans.lend(ObjectId { layer: source, ..object }, range),
                 Admission::Ordinary | Admission::Refused => {}
+            }
+            if starts_anew {
+                self.remove(object..=object);
             }
             self.apply_plan(plan, range, &blocks.data);
             self.reply_after(self.wal.next_sequence(), token, Ok(Done::Ok));
@@ -148,7 +168,7 @@ impl Store {
         Terms { mut reserve_access, pruned, is_copy, until }: Terms,
     ) -> Attempt {
         let plan = match self.fetch(object, versions.range()) {
-            (old, PageState::Cached) => self.plan(object, old.unwrap_or_default(), versions),
+            (old, PageState::Cached) => self.plan(object, old.unwrap_or_default(), versions, Winner::Higher),
             (_, PageState::Corrupt) => return self.record_loss(object, Some(token)),
             (_, PageState::Unreadable) => return self.fail_unreadable(object, Some(token)),
             (_, PageState::NotLoaded) => return Attempt::Later,
@@ -224,14 +244,20 @@ impl Store {
         Attempt::Over
     }
 
-    fn plan(&self, object: ObjectId, old: Record, blocks: &Blocks) -> Plan {
+    fn plan(&self, object: ObjectId, old: Record, blocks: &Blocks, winner: Winner) -> Plan {
         let (range, mut plan, mut data_at) =
             (blocks.range(), Plan::new(self.contents.digest_key, object, old), 0);
         for ((block, version), entry) in
             range.iter().zip(blocks.versions()).zip(self.contents.entries(old, range))
         {
             let data = blocks.data.get(data_at..data_at + BLOCK_BYTES).filter(|_| version.has_data());
-            if version > entry.version && !self.is_other_data((object, block), entry, version, data) {
+            let wins = match winner {
+                Winner::Higher => {
+                    version > entry.version && !self.is_other_data((object, block), entry, version, data)
+                }
+                Winner::Given => version != entry.version,
+            };
+            if wins {
                 // Safe where a torn write harms nothing, and no checkpoint or replay will write over it.
                 let in_place = self.is_large(blocks.data.len())
                     && version.has_data()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_store_api::{BlockStore, Done, Op, OpError};
-use paddock_store_conformance::bench::{FIRST, MIB, read, version, write};
+use paddock_store_conformance::bench::{FIRST, MIB, read, replace, version, write};
 use paddock_store_conformance::model::{build, object};
 use paddock_types::Content::Data;
 use paddock_types::{BlockRange, Epoch, Losses, SlotId, Time, Version};
@@ -111,6 +111,23 @@ fn a_table_page_that_stays_unreadable_costs_only_its_own_blocks() {
     bench.lose_power();
     assert_eq!(bench.store.lost(), Losses::None);
     assert_only_the_first_page_is_blank(&mut bench);
+}
+
+#[test]
+fn only_a_replacement_of_the_whole_object_gives_up_an_unreadable_table_page() {
+    for replacement in [version(1, Data), Version::UNWRITTEN] {
+        let ((mut bench, _), object) = (with_an_unreadable_page(), object(0, 0, 0));
+        assert_eq!(bench.attempt(replace(object, 0..PAGE_BLOCKS, replacement)), Err(OpError::Unreadable));
+        bench.apply(replace(object, 0..BlockRange::OBJECT.end, replacement));
+        for _ in 0..2 {
+            assert_eq!((bench.store.lost(), bench.store.unreadable(SlotId(0)).count()), (Losses::None, 0));
+            assert!(
+                bench.read(object, BlockRange::OBJECT)
+                    == Ok(build(BlockRange::OBJECT, true, |_| replacement))
+            );
+            bench.lose_power();
+        }
+    }
 }
 
 #[test]
