@@ -7,7 +7,7 @@ use paddock_admin_client::{Client, LOST_BLOCKS_PATIENCE};
 use paddock_admin_types::{
     Exception, Intent, Kind, Node, NodeState, Preview, Problem, Settings, SettingsChange, Status,
 };
-use paddock_membership::Code;
+use paddock_health::Code;
 
 use crate::context::{Context, Outcome, progress_bar, spinner};
 use crate::format::{parse_size, size};

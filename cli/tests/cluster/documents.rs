@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use paddock_membership::Code;
+use paddock_health::Code;
 
 use crate::rig::{PADDOCK, Rig, keeps_writing, steady, succeed};
 

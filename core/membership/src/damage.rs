@@ -105,7 +105,7 @@ impl State {
     }
 
     /// The slots with a damaged block that a running replica may yet repair. A full list may leave out any block.
-    pub(crate) fn slots_to_repair(&self) -> BTreeSet<SlotId> {
+    pub fn slots_to_repair(&self) -> BTreeSet<SlotId> {
         let may_be_repaired = |block: &&BlockId| {
             self.slots.nodes(block.object.slot).into_iter().flatten().any(|node| {
                 let listed = self.damage_on(node);
@@ -116,7 +116,7 @@ impl State {
     }
 
     /// The slots with a listed block and a replica that is out, which may have the block's last good copy.
-    pub(crate) fn slots_that_may_wait_for_a_last_copy(&self) -> BTreeSet<SlotId> {
+    pub fn slots_that_may_wait_for_a_last_copy(&self) -> BTreeSet<SlotId> {
         let is_awaited = |node| self.is_out(node) && self.member(node).is_some_and(|it| !it.is_given_up);
         let slots = self.listed_blocks().map(|block| block.object.slot);
         slots.filter(|&slot| self.slots.nodes(slot).into_iter().flatten().any(is_awaited)).collect()

@@ -143,7 +143,7 @@ impl State {
     }
 
     /// Whether the disk has an exclusion whose nodes are all back or replaced, so that a check can end it.
-    pub(crate) fn may_end_exclusion(&self, disk: &Disk) -> bool {
+    pub fn may_end_exclusion(&self, disk: &Disk) -> bool {
         let is_awaited = |&node: &NodeId| match self.member(node).map(|member| member.state) {
             Some(MemberState::Away) => true,
             Some(MemberState::Out) => self.slot_count(node) > 0,
@@ -153,7 +153,7 @@ impl State {
     }
 
     /// The disks of which an excluded copy may have an orphan write in place of an acknowledged one.
-    pub(crate) fn disks_with_exclusions(&self) -> impl Iterator<Item = &Disk> {
+    pub fn disks_with_exclusions(&self) -> impl Iterator<Item = &Disk> {
         let disks = self.background_jobs.iter().filter_map(|&disk| self.disk(disk));
         disks.filter(|disk| disk.history.exclusion.is_some())
     }

@@ -70,7 +70,7 @@ impl State {
     }
 
     /// Each slot in which a replica is left out, with that replica, once for each layer.
-    pub(crate) fn left_out_copies(&self) -> impl Iterator<Item = (SlotId, NodeId)> {
+    pub fn left_out_copies(&self) -> impl Iterator<Item = (SlotId, NodeId)> {
         let disks = self.background_jobs.iter().filter_map(|&disk| self.disk(disk));
         disks.flat_map(|disk| &disk.history.left_out).flat_map(move |(&layer, left_out)| {
             left_out.replicas.keys().filter_map(move |&slot| Some((slot, self.left_out(layer, slot)?)))

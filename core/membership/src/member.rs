@@ -92,7 +92,7 @@ impl Member {
 
     /// Whether the watermark is worth logging. One from before the latest rejoin is not, because the drive
     /// may have been rolled back since it was heard.
-    pub(crate) fn is_newer_watermark(&self, watermark: Watermark) -> bool {
+    pub fn is_newer_watermark(&self, watermark: Watermark) -> bool {
         watermark.boot == self.rejoin_epoch && watermark != self.watermark && watermark.covers(self.watermark)
     }
 }

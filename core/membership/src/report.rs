@@ -40,7 +40,7 @@ pub struct HeartbeatId {
     pub commits: u64,
 }
 
-pub(crate) fn store_of(reports: &Reports, node: NodeId) -> Option<StoreReport> {
+pub fn store_of(reports: &Reports, node: NodeId) -> Option<StoreReport> {
     reports.get(&Peer::Node(node))?.report.store
 }
 
@@ -105,7 +105,7 @@ pub struct Rates {
 }
 
 impl Rates {
-    pub(crate) fn add(&mut self, other: Self) {
+    pub fn add(&mut self, other: Self) {
         self.operations_per_second = self.operations_per_second.saturating_add(other.operations_per_second);
         self.resynced_bytes_per_second =
             self.resynced_bytes_per_second.saturating_add(other.resynced_bytes_per_second);

@@ -9,18 +9,18 @@ use paddock_types::{NodeId, ReserveAccess, SlotId};
 use crate::report::store_of;
 use crate::{Reports, State, StoreReport};
 
-pub(crate) struct SpaceEstimate<'a> {
+pub struct SpaceEstimate<'a> {
     state: &'a State,
     reports: &'a Reports,
     /// The mean size of one copy of a slot.
-    pub(crate) slot_bytes: u64,
+    pub slot_bytes: u64,
     /// The nodes in service could not hold three copies of everything. Filling them up would only
     /// add an outage to the loss of a copy, so the slots of nodes out of service stay where they are.
-    pub(crate) overcommitted: bool,
+    pub overcommitted: bool,
 }
 
 impl<'a> SpaceEstimate<'a> {
-    pub(crate) fn of(state: &'a State, reports: &'a Reports) -> Self {
+    pub fn of(state: &'a State, reports: &'a Reports) -> Self {
         let (mut used, mut copies, mut usable, mut all_heard) = (0, 0, 0, true);
         for (node, member) in state.members() {
             let Some(store) = store_of(reports, node) else {
@@ -40,7 +40,7 @@ impl<'a> SpaceEstimate<'a> {
     }
 
     /// How many more slots fit on the node. `None` until it has been heard.
-    pub(crate) fn free_slots_on(&self, node: NodeId) -> Option<usize> {
+    pub fn free_slots_on(&self, node: NodeId) -> Option<usize> {
         let store = store_of(self.reports, node)?;
         if store.oversized_slot.is_some()
             || store
@@ -56,12 +56,12 @@ impl<'a> SpaceEstimate<'a> {
     }
 
     /// Whether the node reports that this slot did not fit.
-    pub(crate) fn is_oversized(&self, slot: SlotId, node: NodeId) -> bool {
+    pub fn is_oversized(&self, slot: SlotId, node: NodeId) -> bool {
         store_of(self.reports, node).is_some_and(|store| store.oversized_slot == Some(slot))
     }
 
     /// Whether the outgoing replica's copies must stay where they are.
-    pub(crate) fn must_keep_slots(&self, outgoing_replica: NodeId) -> bool {
+    pub fn must_keep_slots(&self, outgoing_replica: NodeId) -> bool {
         self.overcommitted && !self.state.expect_member(outgoing_replica).is_target()
     }
 }

@@ -3,6 +3,7 @@
 mod cluster;
 
 use cluster::*;
+use paddock_health::{Code, Exception};
 use paddock_membership::*;
 use paddock_types::*;
 

@@ -5,6 +5,7 @@ mod cluster;
 use std::time::Duration;
 
 use cluster::*;
+use paddock_health::{Code, Level, reason_not_to_stop};
 use paddock_membership::*;
 use paddock_types::{GatewayId, Peer};
 

@@ -5,6 +5,7 @@ mod cluster;
 use std::time::Duration;
 
 use cluster::*;
+use paddock_health::{Code, Health, Level};
 use paddock_membership::*;
 use paddock_placement::{Salts, slot_of};
 use paddock_types::Losses;

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cluster::*;
+use paddock_health::{Code, Preview, SlotCounts};
 use paddock_membership::*;
 use paddock_types::*;
 

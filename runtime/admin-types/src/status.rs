@@ -130,7 +130,7 @@ super::json! {
     }
 }
 
-/// The codes that concern the voters. `paddock_membership::Code` has all the others.
+/// The codes that concern the voters. `paddock_health::Code` has all the others.
 impl Exception {
     pub const NO_QUORUM: &str = "NO_QUORUM";
     pub const AWAITING_FORCE_QUORUM: &str = "AWAITING_FORCE_QUORUM";

@@ -10,7 +10,7 @@ use crate::{AssignedReplica, Move, PlannedMove, Rebalance, Refusal};
 
 /// The most moves that may be open into one node, whatever a balancer proposes. The balancer stays far below
 /// this when slots are large.
-pub(crate) const MAX_MOVES_INTO_NODE: usize = 256;
+pub const MAX_MOVES_INTO_NODE: usize = 256;
 
 impl Change<'_> {
     pub(super) fn rebalance(&mut self, steps: &Rebalance) -> Outcome {

@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use paddock_balancer::{Balancer, Tuning};
+use paddock_health::{Code, Health};
 use paddock_membership::*;
 use paddock_types::Losses;
 use paddock_types::*;

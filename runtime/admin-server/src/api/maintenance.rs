@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use paddock_admin_types::{Kind, MaintenancePlan, MaintenanceReservation, Problem, VoterState, Wave};
-use paddock_membership::{Command, View, reason_not_to_stop, relied_on_without};
+use paddock_health::{reason_not_to_stop, relied_on_without};
+use paddock_membership::{Command, View};
 use paddock_types::{NodeId, Peer};
 use tokio::time::sleep;
 

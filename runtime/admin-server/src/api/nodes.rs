@@ -87,7 +87,7 @@ pub(super) async fn preview(
     let report = cluster.report(Freshness::default()).await?;
     let command = command(find_node(&report.view, &name)?, change, false);
     let preview =
-        run_blocking(move || membership::Preview::of(&report.view, &report.reports, &command)).await?;
+        run_blocking(move || paddock_health::Preview::of(&report.view, &report.reports, &command)).await?;
     Ok(Json(describe_preview(preview)))
 }
 
@@ -113,12 +113,12 @@ pub(super) async fn preview_join(
     }
     let zone = zone.unwrap_or_default();
     let preview =
-        run_blocking(move || membership::Preview::of_join(&view, &reports, &name, &zone, weight)).await?;
+        run_blocking(move || paddock_health::Preview::of_join(&view, &reports, &name, &zone, weight)).await?;
     Ok(Json(describe_preview(preview)))
 }
 
-pub(super) fn describe_preview(preview: membership::Preview) -> Preview {
-    let membership::Preview { copies, bytes, fits } = preview;
+pub(super) fn describe_preview(preview: paddock_health::Preview) -> Preview {
+    let paddock_health::Preview { copies, bytes, fits } = preview;
     Preview { copies, bytes, fits }
 }
 

@@ -1,6 +1,6 @@
 //! The cluster's status and settings.
 //!
-//! Most of the status comes from `paddock_membership::Health`. This module adds the state of the voters, which is
+//! Most of the status comes from `paddock_health::Health`. This module adds the state of the voters, which is
 //! not part of the replicated state.
 
 use std::time::{Duration, Instant};
@@ -12,8 +12,9 @@ use paddock_admin_types::{
     VoterStatus,
 };
 use paddock_credentials::Identity;
+use paddock_health::{Code, Level, unaccounted_gateways};
 use paddock_membership::words::{list, natural};
-use paddock_membership::{self as membership, Code, Command, Level, View, unaccounted_gateways};
+use paddock_membership::{self as membership, Command, View};
 use paddock_types::Peer;
 use serde::Deserialize;
 use tokio::time::sleep;
@@ -58,7 +59,11 @@ pub(super) async fn show(
     }
     let (report, asked) = await_gateways(&cluster, report, began).await?;
     let describe = move || {
-        describe(&report, membership::Health::covering(&report.view, &report.reports, asked), Some(&admin))
+        describe(
+            &report,
+            paddock_health::Health::covering(&report.view, &report.reports, asked),
+            Some(&admin),
+        )
     };
     Ok(Json(run_blocking(describe).await))
 }
@@ -116,7 +121,8 @@ pub(super) async fn preview_settings(
     Json(change): Json<SettingsChange>,
 ) -> JsonResult<Preview> {
     let ClusterReport { view, reports, .. } = cluster.report(Freshness::default()).await?;
-    let preview = run_blocking(move || membership::Preview::of(&view, &reports, &command(&change))).await?;
+    let preview =
+        run_blocking(move || paddock_health::Preview::of(&view, &reports, &command(&change))).await?;
     Ok(Json(describe_preview(preview)))
 }
 
@@ -142,10 +148,10 @@ fn settings_in(view: &View) -> Settings {
 
 /// `admin` is the one who asks.
 pub(crate) fn status_in(report: &ClusterReport, waited: Duration, admin: Option<&Identity>) -> Status {
-    describe(report, membership::Health::after_waiting(&report.view, &report.reports, waited), admin)
+    describe(report, paddock_health::Health::after_waiting(&report.view, &report.reports, waited), admin)
 }
 
-fn describe(report: &ClusterReport, health: membership::Health, admin: Option<&Identity>) -> Status {
+fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Option<&Identity>) -> Status {
     let status = |node| {
         Some(VoterStatus {
             node: report.view.name_of(node),
@@ -173,8 +179,8 @@ fn describe(report: &ClusterReport, health: membership::Health, admin: Option<&I
     let expiring = expiry_exception(report, admin);
     let level = if level == Level::Ok && expiring.is_some() { Level::Warning } else { level };
     exceptions.extend(expiring);
-    let membership::NodeCounts { up, away, catching_up, out } = health.nodes;
-    let membership::SlotCounts { in_use, degraded, moving, stalled, lost } = health.slots;
+    let paddock_health::NodeCounts { up, away, catching_up, out } = health.nodes;
+    let paddock_health::SlotCounts { in_use, degraded, moving, stalled, lost } = health.slots;
     Status {
         epoch: health.epoch.0,
         format: report.view.format().0,
@@ -212,7 +218,7 @@ pub fn exception_codes() -> impl Iterator<Item = &'static str> {
         .chain(Code::ALL.iter().map(|code| code.name()))
 }
 
-fn exception(exception: &membership::Exception, health: &membership::Health) -> Exception {
+fn exception(exception: &paddock_health::Exception, health: &paddock_health::Health) -> Exception {
     Exception {
         code: exception.code.name().to_owned(),
         message: exception.message.clone(),

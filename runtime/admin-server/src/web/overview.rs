@@ -69,7 +69,7 @@ impl Overview {
     pub(super) fn of(handle: &Handle, report: &ClusterReport, epochs: &[EpochRecord]) -> Self {
         let mut status = api::status_in(report, Duration::ZERO, None);
         let stalled =
-            status.exceptions.iter().find(|it| it.code == paddock_membership::Code::DisksStalled.name());
+            status.exceptions.iter().find(|it| it.code == paddock_health::Code::DisksStalled.name());
         let stalled_disks = stalled.map_or(0, |exception| exception.names.len());
         for exception in &mut status.exceptions {
             exception.names.truncate(MAX_NAMES);

@@ -8,9 +8,11 @@ use std::mem;
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use paddock_balancer::{Balancer, Tuning};
+use paddock_health::{Health, Preview};
 use paddock_membership::{
-    Balancer, Bar, Command, Disk, Entry, Event, Health, Preview, Proposal, ProposalId, ReceivedReport,
-    Report, Reports, Session, State, StoreReport, Traffic, Tuning,
+    Bar, Command, Disk, Entry, Event, Proposal, ProposalId, ReceivedReport, Report, Reports, Session, State,
+    StoreReport, Traffic,
 };
 use paddock_types::{DriveProof, GatewayId, Losses, Peer, StoreId, Time, Watermark};
 

@@ -2,8 +2,9 @@
 //! without an error (no-silent-loss rule).
 
 use paddock_gateway::IoError;
+use paddock_health::Code;
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Code, Command, Event, MemberState};
+use paddock_membership::{Command, Event, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};

@@ -1,8 +1,9 @@
 //! While a replica is absent, the reads of an unclean disk copy nothing, and still never change their mind about an
 //! orphan write on that replica (unclean-disk rule).
 
+use paddock_health::{Code, reason_not_to_stop};
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Code, Command, Event, History, Intent, MemberState, reason_not_to_stop};
+use paddock_membership::{Command, Event, History, Intent, MemberState};
 use paddock_sim::story::{
     Block, Cluster, Ending, Guest, HostId, Interception, Pending, Sim, Thread, Traffic,
 };

@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
+use paddock_health::{Code, reason_not_to_stop};
 use paddock_known_issue::expect_failure;
-use paddock_membership::{BlockId, Code, Command, Event, Intent, MemberState, Reports, reason_not_to_stop};
+use paddock_membership::{BlockId, Command, Event, Intent, MemberState, Reports};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, HostId, Sim, Traffic};
 use paddock_types::{Content, LayerId, Version};
 use paddock_wire::{FencingToken, WriteKind};

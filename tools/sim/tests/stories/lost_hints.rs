@@ -3,8 +3,9 @@
 
 use std::time::Duration;
 
+use paddock_health::{Health, reason_not_to_stop};
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Health, reason_not_to_stop};
+use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
 use crate::{begin_move, minutes, monday, seven_nodes};

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{Code, Intent};
+use paddock_health::Code;
+use paddock_membership::Intent;
 use paddock_sim::story::{Block, Cluster, Guest, HostId, Sim};
 
 use crate::full_cluster::SMALL_BYTES;

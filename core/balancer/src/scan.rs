@@ -3,12 +3,11 @@
 //! One scan serves until the targets change or a new slot starts away from its own, because moves lead only to
 //! the target.
 
+use paddock_membership::State;
 use paddock_types::{NodeId, SlotId};
 
-use crate::State;
-
 #[derive(Clone, Debug, Default)]
-pub(super) struct Scan {
+pub(crate) struct Scan {
     next: SlotId,
     urgent: Vec<NeededMove>,
     routine: Vec<NeededMove>,
@@ -16,18 +15,18 @@ pub(super) struct Scan {
 
 /// A node of a slot's target that does not hold the slot.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct NeededMove {
-    pub(super) slot: SlotId,
-    pub(super) incoming_replica: NodeId,
-    pub(super) target: [NodeId; 3],
+pub(crate) struct NeededMove {
+    pub(crate) slot: SlotId,
+    pub(crate) incoming_replica: NodeId,
+    pub(crate) target: [NodeId; 3],
     /// The slot is short of a copy.
-    pub(super) urgent: bool,
+    pub(crate) urgent: bool,
 }
 
 impl Scan {
     /// Scans the next slice. After the last one it returns all the needed moves, the urgent ones first.
-    pub(super) fn advance(&mut self, state: &State, slice: usize) -> Option<Vec<NeededMove>> {
-        let mut slots = state.slots.starting_at(self.next);
+    pub(crate) fn advance(&mut self, state: &State, slice: usize) -> Option<Vec<NeededMove>> {
+        let mut slots = state.slots_from(self.next);
         for (slot, replicas) in slots.by_ref().take(slice) {
             let Some(target) = state.placement().target(slot) else { return Some(Vec::new()) };
             for incoming_replica in target.into_iter().filter(|node| !replicas.contains(node)) {

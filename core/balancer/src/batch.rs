@@ -3,13 +3,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use paddock_membership::{MAX_MOVES_INTO_NODE, Move, PlannedMove, Rebalance, SpaceEstimate, State};
 use paddock_types::{NodeId, SlotId};
 
-use super::Tuning;
-use super::scan::NeededMove;
-use crate::apply::MAX_MOVES_INTO_NODE;
-use crate::space::SpaceEstimate;
-use crate::{Move, PlannedMove, Rebalance, State};
+use crate::Tuning;
+use crate::scan::NeededMove;
 
 /// Roughly what may be in flight to one node. Large slots move a few at a time, so that each is
 /// finished, and a copy gained, soon after it is begun.
@@ -25,8 +23,8 @@ const MIN_MOVES_IN_BATCH: usize = 256;
 const MAX_FIRST_MOVES: usize = 3;
 
 #[derive(Clone, Debug)]
-pub(super) struct Batch {
-    pub(super) steps: Rebalance,
+pub(crate) struct Batch {
+    pub(crate) steps: Rebalance,
     /// The index of the next needed move to look at.
     next: usize,
     /// How many moves will be open after this batch, for each incoming replica and in all.
@@ -44,7 +42,7 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    pub(super) fn begin(state: &State, space: &SpaceEstimate) -> Self {
+    pub(crate) fn begin(state: &State, space: &SpaceEstimate) -> Self {
         let mut oversized = BTreeSet::new();
         let (may_wait, mut waiting) = (state.slots_that_may_wait_for_a_last_copy(), BTreeMap::new());
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
@@ -84,7 +82,7 @@ impl Batch {
 
     /// Puts the slots that did not fit behind the others of their urgency, which they would otherwise keep from ever
     /// being tried. Call this before [`Self::advance`].
-    pub(super) fn postpone_oversized(&self, needed_moves: &mut [NeededMove]) {
+    pub(crate) fn postpone_oversized(&self, needed_moves: &mut [NeededMove]) {
         if !self.oversized.is_empty() {
             needed_moves.sort_by_key(|needed| (!needed.urgent, self.oversized.contains(&needed.slot)));
         }
@@ -92,7 +90,7 @@ impl Batch {
 
     /// Looks at a slice of the needed moves, opens those that it can, and drops those that are done from the
     /// list. Returns whether the batch is complete.
-    pub(super) fn advance(
+    pub(crate) fn advance(
         &mut self,
         state: &State,
         space: &SpaceEstimate,
@@ -122,8 +120,7 @@ impl Batch {
             {
                 budget -= 1;
                 let unmet = state
-                    .slots
-                    .nodes(needed.slot)
+                    .replicas_of(needed.slot)
                     .filter(|replicas| !replicas.contains(&needed.incoming_replica));
                 let Some(replicas) = unmet else { continue };
                 if space
@@ -141,7 +138,7 @@ impl Batch {
         self.next == needed_moves.len()
     }
 
-    pub(super) fn check_invariants(&self, needed_moves: &[NeededMove]) {
+    pub(crate) fn check_invariants(&self, needed_moves: &[NeededMove]) {
         assert!(self.next <= needed_moves.len(), "the batch has run past the needed moves");
         assert_eq!(self.open, self.incoming.values().sum::<usize>(), "the counts of open moves disagree");
         assert_eq!(self.opened.len(), self.steps.open.len(), "the batch opens two moves in one slot");
@@ -161,7 +158,7 @@ impl Batch {
         let NeededMove { slot, incoming_replica, target, .. } = needed;
         let is_first_move =
             state.slot_count(incoming_replica) == 0 && !self.incoming.contains_key(&incoming_replica);
-        if state.slots.moving(slot).is_some()
+        if state.move_in(slot).is_some()
             || self.opened.contains(&slot)
             || (is_first_move && self.first_moves == MAX_FIRST_MOVES)
         {

@@ -10,15 +10,12 @@ use std::time::Duration;
 
 pub use exception::{Code, Exception};
 pub use hints::unaccounted_gateways;
+use paddock_membership::words::count;
+use paddock_membership::{MemberState, Rates, ReceivedReport, Reports, SpaceEstimate, State, store_of};
 use paddock_types::{Epoch, GatewayId, NodeId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
 pub use stopping::{reason_not_to_stop, relied_on_without};
-
-use crate::report::store_of;
-use crate::space::SpaceEstimate;
-use crate::words::count;
-use crate::{MemberState, Rates, ReceivedReport, Reports, State};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
@@ -121,7 +118,7 @@ impl Health {
     }
 
     fn find(state: &State, reports: &Reports, waited: Duration, unaccounted: BTreeSet<GatewayId>) -> Self {
-        let mut health = Self { epoch: state.epoch(), disks: state.disks.len(), ..Self::default() };
+        let mut health = Self { epoch: state.epoch(), disks: state.disks().count(), ..Self::default() };
         let mut findings = Findings { unaccounted, ..Findings::default() };
         let space = SpaceEstimate::of(state, reports);
         health.count_nodes(state, &mut findings);
@@ -204,7 +201,7 @@ impl Health {
             let target = state.placement().target(slot).unwrap_or(replicas);
             let incoming_replicas = target.iter().filter(|node| !replicas.contains(node));
             let copies = incoming_replicas.clone().count();
-            if copies > 0 || state.slots.moving(slot).is_some() {
+            if copies > 0 || state.move_in(slot).is_some() {
                 self.slots.moving += 1;
                 findings.copies_left += copies as u64;
                 findings.incoming.extend(incoming_replicas);
@@ -213,7 +210,7 @@ impl Health {
         }
         self.slots.stalled = stalled.len();
         for &slot in &stalled {
-            let replicas = state.slots.nodes(slot).expect("the slot is in use");
+            let replicas = state.replicas_of(slot).expect("the slot is in use");
             findings.stalls_for_absent_node |= replicas.iter().any(|&node| !state.is_present(node));
             if state.has_lost_data(slot) {
                 self.slots.lost += 1;

@@ -8,13 +8,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use paddock_membership::{Claim, GatewayMember, ReceivedReport, Reports, State, store_of};
 use paddock_types::{GatewayId, Peer};
 
-use crate::report::store_of;
-use crate::{Claim, GatewayMember, ReceivedReport, Reports, State};
-
 /// The gateways that say that they owe a hint, or have just sent one to a present node that is behind or may be.
-pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
+pub(crate) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let owes = |peer| reports.get(&peer).is_some_and(|it| it.report.gateway.hints_owed > 0);
     let present = state.members().filter(|(_, member)| member.state.is_present());
     let behind = present.filter_map(|(node, _)| store_of(reports, node)).filter(|it| it.slots_behind > 0);
@@ -32,7 +30,7 @@ pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
 
 /// The gateways whose hints, delivered or lost, are newer than the report of a present node. That node may be behind
 /// without having said so yet.
-pub(super) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
+pub(crate) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let present = state.members().filter(|(_, member)| member.state.is_present());
     let of_nodes = Vec::from_iter(present.filter_map(|(node, _)| reports.get(&Peer::Node(node))));
     let installed = of_nodes.iter().filter_map(|it| Some(it.report.store?.installed)).min();
@@ -49,7 +47,7 @@ pub(super) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId
 
 /// The gateways that have disks and are running, but that the leader does not hear, or only long afterwards. Such
 /// a gateway cannot reach at least the leader's node, so that node may be missing writes, and no report says so.
-pub(super) fn unheard(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
+pub(crate) fn unheard(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let longest = longest_silence(state);
     let is_unheard = |&id: &GatewayId| {
         reports.get(&Peer::Gateway(id)).is_none_or(|it| it.age >= longest || it.transit > longest)
@@ -77,14 +75,14 @@ fn process_of(state: &State, id: GatewayId, gateway: &GatewayMember) -> Peer {
 /// The longest silence of a gateway that counts. An honest gateway that no voter hears for this long is
 /// reported gone. One that keeps saying hello without heartbeats could otherwise hold up `paddock wait` for
 /// ever.
-pub(super) fn longest_silence(state: &State) -> Duration {
+pub(crate) fn longest_silence(state: &State) -> Duration {
     2 * state.settings().lease
 }
 
 /// A heartbeat that cannot be dated counts as having been on its way for the longest silence, but may be older still.
 /// So once a wait nears that length, such a report counts as older than any wait. Status makes do with it until then,
 /// since each process's first one is of that kind.
-pub(super) fn dated_for_a_wait(state: &State, reports: &Reports, waited: Duration) -> Reports {
+pub(crate) fn dated_for_a_wait(state: &State, reports: &Reports, waited: Duration) -> Reports {
     let (longest, mut reports) = (longest_silence(state), reports.clone());
     if waited > longest / 2 {
         reports.values_mut().filter(|it| it.transit >= longest).for_each(|it| it.transit = Duration::MAX);
@@ -100,7 +98,7 @@ fn hosts_with_disks(state: &State) -> impl Iterator<Item = GatewayId> {
 ///
 /// A gateway that has disks may really be cut off from a node, and its guests would then stall when another
 /// zone stops. So its operator gets the grace period to repair that, as for a node that is away.
-pub(super) fn are_overruled(
+pub(crate) fn are_overruled(
     state: &State,
     reports: &Reports,
     unaccounted: &BTreeSet<GatewayId>,

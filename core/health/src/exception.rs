@@ -4,14 +4,14 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use paddock_membership::words::{count, list, natural, span};
+use paddock_membership::{
+    BlockId, Disk, Intent, Member, MemberState, Reports, SpaceEstimate, State, store_of,
+};
 use paddock_types::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
-use super::{Findings, Health, Level, hints, running};
-use crate::report::store_of;
-use crate::space::SpaceEstimate;
-use crate::words::{count, list, natural, span};
-use crate::{BlockId, Disk, Intent, Member, MemberState, Reports, State};
+use crate::{Findings, Health, Level, hints, running};
 
 const NEAR_FULL_PERCENT: u8 = 80;
 
@@ -84,7 +84,7 @@ impl fmt::Display for Code {
     }
 }
 
-pub(super) fn find(
+pub(crate) fn find(
     state: &State,
     reports: &Reports,
     space: &SpaceEstimate,
@@ -136,7 +136,7 @@ impl ExceptionList<'_> {
             }
             message
         });
-        self.add(Code::TooFewZones, zones < crate::ReplicaSet::COPIES, || {
+        self.add(Code::TooFewZones, zones < paddock_membership::ReplicaSet::COPIES, || {
             format!("3 copies need 3 zones, and nodes serve in {zones}")
         });
         self.add(Code::RecoveryPaused, self.state.settings().recovery.paused, || "recovery is paused".into());

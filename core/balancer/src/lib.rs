@@ -12,12 +12,11 @@ mod stopwatches;
 
 use std::time::Duration;
 
+use paddock_membership::{Elapsed, Event, HoldElapsed, Member, MemberState, Reports, State, store_of};
 use paddock_types::{Epoch, NodeId, Position, Time};
 
 use self::move_planner::MovePlanner;
 use self::stopwatches::{Stopwatches, Wait};
-use crate::report::store_of;
-use crate::{Elapsed, Event, HoldElapsed, Member, MemberState, Reports, State};
 
 /// Make one on becoming the leader of a quorum, and drop it on ceasing to be. Grace periods and holds run
 /// only while a balancer exists, so a loss of quorum does not use them up.
@@ -108,7 +107,7 @@ impl Balancer {
                 run: member.state.is_present().then_some(member.rejoin_epoch),
             })
         });
-        let holds = state.claims.holds().map(|(since, logged)| Wait {
+        let holds = state.holds().map(|(since, logged)| Wait {
             key: since,
             since: (),
             logged,

@@ -4,20 +4,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use paddock_membership::{Event, Reports, SpaceEstimate, State};
 use paddock_placement::Placement;
 use paddock_types::{Position, Time};
 
-use super::Tuning;
-use super::batch::Batch;
-use super::scan::{NeededMove, Scan};
-use crate::space::SpaceEstimate;
-use crate::{Event, Reports, State};
+use crate::Tuning;
+use crate::batch::Batch;
+use crate::scan::{NeededMove, Scan};
 
 /// The pause between two slices of work, in which the control thread does its other duties.
 const SLICE_GAP: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug)]
-pub(super) struct MovePlanner {
+pub(crate) struct MovePlanner {
     tuning: Tuning,
     /// The targets for which `phase` holds.
     placement: Arc<Placement>,
@@ -39,7 +38,7 @@ enum Phase {
 }
 
 impl MovePlanner {
-    pub(super) fn new(tuning: Tuning) -> Self {
+    pub(crate) fn new(tuning: Tuning) -> Self {
         Self {
             tuning,
             placement: Arc::default(),
@@ -52,7 +51,7 @@ impl MovePlanner {
         }
     }
 
-    pub(super) fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
+    pub(crate) fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
         self.follow_targets(now, state);
         if self.batch.is_none() {
             self.next_batch = self.schedule(state);
@@ -83,7 +82,7 @@ impl MovePlanner {
         retiring.map(|(node, _)| Event::Retire { node }).chain(steps.map(Event::Rebalance)).collect()
     }
 
-    pub(super) fn deadline(&self) -> Time {
+    pub(crate) fn deadline(&self) -> Time {
         match self.phase {
             Phase::Settling { until: due, .. } | Phase::Scanning { resume: due, .. } => {
                 due.min(self.next_batch)
@@ -92,7 +91,7 @@ impl MovePlanner {
         }
     }
 
-    pub(super) fn check_invariants(&self) {
+    pub(crate) fn check_invariants(&self) {
         match &self.phase {
             Phase::Settling { since, until } => {
                 assert!(
@@ -118,8 +117,8 @@ impl MovePlanner {
     fn follow_targets(&mut self, now: Time, state: &State) {
         // Compare by identity and not by value. If the targets changed and changed back, disks that were
         // created in between are misplaced now.
-        if !Arc::ptr_eq(&self.placement, state.placement()) || self.last_detour != state.last_detour {
-            (self.placement, self.last_detour) = (Arc::clone(state.placement()), state.last_detour);
+        if !Arc::ptr_eq(&self.placement, state.placement()) || self.last_detour != state.last_detour() {
+            (self.placement, self.last_detour) = (Arc::clone(state.placement()), state.last_detour());
             let since = if let Phase::Settling { since, .. } = self.phase { since } else { now };
             let until = (now + self.tuning.settle).min(since + self.tuning.max_settle);
             (self.phase, self.batch) = (Phase::Settling { since, until }, None);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use paddock_types::{Epoch, Time};
 
 #[derive(Clone, Debug)]
-pub(super) struct Stopwatches<Key, Since> {
+pub(crate) struct Stopwatches<Key, Since> {
     tick: Duration,
     last_read: Time,
     watches: BTreeMap<Key, Watch<Key, Since>>,
@@ -18,14 +18,14 @@ pub(super) struct Stopwatches<Key, Since> {
 
 /// Something to time, as the state has it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Wait<Key, Since> {
-    pub(super) key: Key,
-    pub(super) since: Since,
-    pub(super) logged: Duration,
-    pub(super) limit: Duration,
+pub(crate) struct Wait<Key, Since> {
+    pub(crate) key: Key,
+    pub(crate) since: Since,
+    pub(crate) logged: Duration,
+    pub(crate) limit: Duration,
     /// Identifies the present unbroken run of the wait. It is `None` while the wait stands still, as a
     /// maintenance reservation does while its node is away.
-    pub(super) run: Option<Epoch>,
+    pub(crate) run: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -37,12 +37,12 @@ struct Watch<Key, Since> {
 }
 
 impl<Key: Copy + Ord, Since: Copy + Eq> Stopwatches<Key, Since> {
-    pub(super) fn new(tick: Duration) -> Self {
+    pub(crate) fn new(tick: Duration) -> Self {
         Self { tick, last_read: Time::ZERO, watches: BTreeMap::new() }
     }
 
     /// The readings to propose, if it is time for any.
-    pub(super) fn read<T>(
+    pub(crate) fn read<T>(
         &mut self,
         now: Time,
         waits: impl Iterator<Item = Wait<Key, Since>>,
@@ -76,14 +76,14 @@ impl<Key: Copy + Ord, Since: Copy + Eq> Stopwatches<Key, Since> {
         Some(readings)
     }
 
-    pub(super) fn check_invariants(&self) {
+    pub(crate) fn check_invariants(&self) {
         for watch in self.watches.values() {
             assert!(watch.elapsed >= watch.wait.logged, "a stopwatch has fallen behind the log");
             assert!(watch.proposed <= Some(watch.elapsed), "more time was proposed than has passed");
         }
     }
 
-    pub(super) fn deadline(&self) -> Time {
+    pub(crate) fn deadline(&self) -> Time {
         let running = self.watches.values().filter(|watch| watch.runs());
         let soonest = running.map(|watch| watch.until_due(self.tick)).min();
         soonest.map_or(Time::NEVER, |span| self.last_read + span.clamp(Duration::from_micros(1), self.tick))

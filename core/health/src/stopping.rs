@@ -7,11 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use paddock_membership::{MemberState, Reports, State, store_of};
 use paddock_types::NodeId;
 
-use super::hints;
-use crate::report::store_of;
-use crate::{MemberState, Reports, State};
+use crate::hints;
 
 /// From here on a store has little but its reserve left, which guests' new writes may not use.
 const FULL_PERCENT: u8 = 95;
@@ -25,7 +24,7 @@ pub fn relied_on_without(state: &State, wave: &[NodeId]) -> BTreeMap<NodeId, &'s
     let zones = BTreeSet::from_iter(stopping.map(|member| &member.zone));
     let elsewhere = state.members().filter(|(_, member)| !zones.contains(&member.zone));
     // After a change of a node's zone, a slot has two replicas in one zone until it has moved.
-    let conflicts = state.zone_conflicts.iter().filter_map(|&slot| state.slots.nodes(slot));
+    let conflicts = state.zone_conflicts().filter_map(|slot| state.replicas_of(slot));
     let sharing = conflicts.filter(|replicas| replicas.iter().any(|node| wave.contains(node))).flatten();
     sharing
         .map(|node| (node, "with copies of the same slots"))
@@ -36,7 +35,7 @@ pub fn relied_on_without(state: &State, wave: &[NodeId]) -> BTreeMap<NodeId, &'s
 
 /// Why guests would wait or get an error if the wave stopped now, if they would. The reports must cover every write from
 /// before the request, which was `asked` this long ago. A caller that has `waited` long enough, over all its requests, no
-/// longer believes a gateway, as in [`Health::after_waiting`](super::Health::after_waiting).
+/// longer believes a gateway, as in [`Health::after_waiting`](crate::Health::after_waiting).
 pub fn reason_not_to_stop(
     state: &State,
     reports: &Reports,

@@ -1,10 +1,8 @@
 //! Tells an operator how much data a command would move, before the command is given.
 
+use paddock_membership::{Arrival, Command, Refusal, Reports, Session, SpaceEstimate, State};
 use paddock_types::{Losses, StoreId, Watermark};
 use serde::{Deserialize, Serialize};
-
-use crate::space::SpaceEstimate;
-use crate::{Arrival, Command, Refusal, Reports, Session, State};
 
 /// What a command would set moving, beyond what is to move anyway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
