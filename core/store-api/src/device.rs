@@ -1,9 +1,11 @@
 //! The operations that a store asks of its device, and everything that it may assume about them.
 //!
 //! Operations in flight may finish in any order. A sync makes durable the writes that had finished when the
-//! sync was handed out. When the power fails, each sector of any other write may or may not have been stored.
+//! sync was handed out, and a durable write needs no sync. When the power fails, each sector of any other write
+//! may or may not have been stored.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -35,13 +37,42 @@ pub enum Action {
     Write {
         offset: u64,
         parts: SmallVec<[Bytes; 1]>,
+        /// The write finishes only once it is durable. That says nothing of other writes. If the process dies
+        /// first, the write may be readable and yet not durable.
+        is_durable: bool,
     },
-    /// The range is not needed any more, and may read as anything afterwards.
+    /// Has a file's file system allocate the range, so that no write there finds it full. What the range holds
+    /// stays. The next sync makes the allocation durable.
+    Grow {
+        offset: u64,
+        length: u64,
+    },
+    /// The range is not needed any more, and may read as anything afterwards. In a file, this undoes a
+    /// [`Grow`](Self::Grow).
     Discard {
         offset: u64,
         length: u64,
     },
     Sync,
+}
+
+impl Action {
+    /// A read of this range of bytes.
+    pub fn read(range: &Range<u64>) -> Self {
+        Self::Read {
+            offset: range.start,
+            length: (range.end - range.start).try_into().expect("it fits memory"),
+        }
+    }
+
+    /// A write that only a later sync makes durable.
+    pub fn write(offset: u64, bytes: Bytes) -> Self {
+        Self::Write { offset, parts: [bytes].into(), is_durable: false }
+    }
+
+    pub fn durable_write(offset: u64, bytes: Bytes) -> Self {
+        Self::Write { offset, parts: [bytes].into(), is_durable: true }
+    }
 }
 
 /// How an operation ended. A failed sync has no outcome, and neither has a write that failed for any reason
@@ -52,15 +83,20 @@ pub enum Outcome {
     Read(Bytes),
     /// The read failed. That may pass, and may concern only one of its pages.
     Unreadable,
-    /// The file system had no space for this write, and may have stored a part of it. The store hands the
+    /// The file system had no space for this write or growth, and may have done a part of it. The store hands a
     /// write out again after the next [`set_file_system_space`](crate::BlockStore::set_file_system_space).
     NoSpace(Action),
 }
 
 /// A device with blocking operations, as used while a store is opened or inspected.
 pub trait Device {
-    /// A write that finds no space is an error here, and not an outcome.
+    /// A write or growth that finds no space is an error here, and not an outcome.
     fn perform(&mut self, action: &Action) -> io::Result<Outcome>;
+
+    /// Reads these ranges of bytes, side by side if the device can. The outcomes are in the same order.
+    fn read_all(&mut self, ranges: &[Range<u64>]) -> io::Result<Vec<Outcome>> {
+        ranges.iter().map(|range| self.perform(&Action::read(range))).collect()
+    }
 
     /// The size of a block device. A sparse file has none: it grows, and its holes cost nothing.
     fn fixed_bytes(&self) -> Option<u64>;

@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use fastrand::Rng;
 use paddock_types::Time;
 
-use crate::{Action, BlockStore, Device, FileSystemSpace, Io, Outcome, PAGE_BYTES, SECTOR_BYTES};
+use crate::{Action, BlockStore, Device, FileSystemSpace, Io, IoId, Outcome, PAGE_BYTES, SECTOR_BYTES};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 
@@ -33,6 +33,12 @@ pub struct MemoryDevice {
     unsynced: VecDeque<Action>,
     /// How many writes and discards have left `unsynced`.
     synced: usize,
+    /// The pages that durable writes have replaced, and how many writes and discards had finished by then.
+    /// Those can no longer change the page.
+    superseded: BTreeMap<u64, usize>,
+    /// How many pages at the start of a file have been allocated, and how many of them durably.
+    allocated: u64,
+    durably_allocated: u64,
     in_flight: Vec<InFlight>,
     /// `None` as long as the file system has never been short of space.
     file_system: Option<FileSystem>,
@@ -54,8 +60,14 @@ struct FileSystem {
 struct InFlight {
     io: Io,
     due: Time,
-    /// How many writes and discards had finished when it was handed out: all that a sync covers.
-    covers: usize,
+    /// What had finished when it was handed out: all that a sync covers.
+    covers: Covered,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Covered {
+    changes: usize,
+    allocated: u64,
 }
 
 impl MemoryDevice {
@@ -72,6 +84,9 @@ impl MemoryDevice {
             durable: Pages::default(),
             unsynced: VecDeque::new(),
             synced: 0,
+            superseded: BTreeMap::new(),
+            allocated: 0,
+            durably_allocated: 0,
             in_flight: Vec::new(),
             file_system: None,
         }
@@ -82,6 +97,16 @@ impl MemoryDevice {
         Self { fixed_bytes: Some(bytes), ..Self::new(seed) }
     }
 
+    /// Gives a block device another size.
+    pub fn resize(&mut self, bytes: u64) {
+        *self.fixed_bytes.as_mut().expect("only a block device has a size") = bytes;
+    }
+
+    /// How much of a file [`Action::Grow`] has allocated.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.allocated * PAGE
+    }
+
     /// From now on, each operation given to [`Self::run`] takes a random time up to this.
     pub fn set_delay(&mut self, max: Duration) {
         self.max_delay = max;
@@ -89,7 +114,7 @@ impl MemoryDevice {
 
     /// Another program takes all of the file system but this much. The store hears of it within the period.
     pub fn fill_file_system(&mut self, now: Time, left: FileSystemSpace, period: Duration) {
-        let pages = self.current.0.len() as u64 + (left.free_bytes + left.overflow_bytes) / PAGE;
+        let pages = self.taken_pages() + (left.free_bytes + left.overflow_bytes) / PAGE;
         let next_report = now + period.mul_f64(self.random.f64());
         self.file_system =
             Some(FileSystem { pages, is_exhausted: left.overflow_bytes == 0, period, next_report });
@@ -124,14 +149,25 @@ impl MemoryDevice {
     pub fn step(&mut self, now: Time, store: &mut impl BlockStore) -> io::Result<bool> {
         self.report_space(now, store);
         while let Some(io) = store.poll_io().or_else(|| store.poll_background_io()) {
-            let due = now + self.max_delay.mul_f64(self.random.f64());
-            self.in_flight.push(InFlight { io, due, covers: self.finished() });
+            self.start(now, io);
         }
-        let due: Vec<_> = (0..self.in_flight.len()).filter(|&at| self.in_flight[at].due <= now).collect();
-        let Some(at) = self.random.choice(due) else { return Ok(false) };
-        let InFlight { io, covers, .. } = self.in_flight.swap_remove(at);
-        store.complete(io.id, self.finish(&io.action, covers)?);
+        let Some((id, outcome)) = self.finish_one(now)? else { return Ok(false) };
+        store.complete(id, outcome);
         Ok(true)
+    }
+
+    /// Takes one operation, for a caller that is not a whole store.
+    pub fn start(&mut self, now: Time, io: Io) {
+        let due = now + self.max_delay.mul_f64(self.random.f64());
+        self.in_flight.push(InFlight { io, due, covers: self.covered() });
+    }
+
+    /// Finishes any one of the operations that are due.
+    pub fn finish_one(&mut self, now: Time) -> io::Result<Option<(IoId, Outcome)>> {
+        let due: Vec<_> = (0..self.in_flight.len()).filter(|&at| self.in_flight[at].due <= now).collect();
+        let Some(at) = self.random.choice(due) else { return Ok(None) };
+        let InFlight { io, covers, .. } = self.in_flight.swap_remove(at);
+        Ok(Some((io.id, self.finish(&io.action, covers)?)))
     }
 
     pub fn deadline(&self) -> Time {
@@ -155,13 +191,15 @@ impl MemoryDevice {
     /// Each unsynced write is kept, dropped or torn.
     pub fn lose_power(&mut self) {
         self.kill();
-        for action in std::mem::take(&mut self.unsynced) {
+        while let Some(effects) = self.pop_unsynced() {
             match self.random.u8(..3) {
-                0 => self.durable.apply(&action),
-                1 => self.durable.tear(&action, &mut self.random),
+                0 => self.durable.apply(effects),
+                1 => self.durable.tear(effects, &mut self.random),
                 _ => {}
             }
         }
+        self.superseded.clear();
+        self.allocated = self.durably_allocated;
         self.current = self.durable.clone();
     }
 
@@ -172,7 +210,7 @@ impl MemoryDevice {
         self.lose_power();
     }
 
-    /// The next sync fails, and the writes that it should have saved fare as in a loss of power.
+    /// The next sync or durable write fails, and the writes that it should have saved fare as in a loss of power.
     pub fn fail_next_sync(&mut self) {
         self.fail_next_sync = true;
     }
@@ -223,8 +261,11 @@ impl MemoryDevice {
 
     /// Refills the overflow area, and reports the remaining free space to the store.
     fn report_space(&mut self, now: Time, store: &mut impl BlockStore) {
-        let Some(file_system) = self.file_system.as_mut().filter(|it| it.next_report <= now) else { return };
-        let unused = file_system.pages.saturating_sub(self.current.0.len() as u64);
+        if self.file_system.is_none_or(|it| it.next_report > now) {
+            return;
+        }
+        let unused = self.unused_pages();
+        let file_system = self.file_system.as_mut().expect("a report is due");
         file_system.next_report = now + file_system.period;
         let overflow_bytes = store.wanted_overflow_bytes().min(unused * PAGE);
         store.set_file_system_space(FileSystemSpace {
@@ -236,15 +277,13 @@ impl MemoryDevice {
     /// The part of a write that fits, if the whole does not fit even into the overflow area. Otherwise
     /// `None`.
     fn cut_short(&self, action: &Action) -> Option<Action> {
-        let (Action::Write { offset, .. }, Some(file_system)) = (action, self.file_system) else {
-            return None;
-        };
-        let mut unused = file_system.pages.saturating_sub(self.current.0.len() as u64);
+        let (Action::Write { offset, .. }, Some(_)) = (action, self.file_system) else { return None };
+        let mut unused = self.unused_pages();
         let mut parts = smallvec::SmallVec::new();
         for (number, page) in self.current.effects(action) {
-            if !self.current.0.contains_key(&number) {
+            if number >= self.allocated && !self.current.0.contains_key(&number) {
                 let Some(rest) = unused.checked_sub(1) else {
-                    return Some(Action::Write { offset: *offset, parts });
+                    return Some(Action::Write { offset: *offset, parts, is_durable: false });
                 };
                 unused = rest;
             }
@@ -253,11 +292,28 @@ impl MemoryDevice {
         None
     }
 
-    fn finished(&self) -> usize {
-        self.synced + self.unsynced.len()
+    /// What the file takes of its file system.
+    fn taken_pages(&self) -> u64 {
+        if self.allocated > 0 { self.allocated } else { self.current.0.len() as u64 }
     }
 
-    fn finish(&mut self, action: &Action, covers: usize) -> io::Result<Outcome> {
+    fn unused_pages(&self) -> u64 {
+        self.file_system.map_or(u64::MAX, |it| it.pages.saturating_sub(self.taken_pages()))
+    }
+
+    fn covered(&self) -> Covered {
+        Covered { changes: self.synced + self.unsynced.len(), allocated: self.allocated }
+    }
+
+    /// What the oldest unsynced write or discard would do to the durable pages.
+    fn pop_unsynced(&mut self) -> Option<Effects> {
+        let mut effects = self.durable.effects(&self.unsynced.pop_front()?);
+        effects.retain(|(page, _)| self.superseded.get(page).is_none_or(|&changes| changes <= self.synced));
+        self.synced += 1;
+        Some(effects)
+    }
+
+    fn finish(&mut self, action: &Action, covers: Covered) -> io::Result<Outcome> {
         match *action {
             Action::Read { offset, length } => {
                 let mut unreadable = self.unreadable.range(offset / PAGE..(offset + length as u64) / PAGE);
@@ -266,15 +322,29 @@ impl MemoryDevice {
                 }
                 return Ok(Outcome::Read(self.current.read(offset, length)));
             }
-            Action::Sync if std::mem::take(&mut self.fail_next_sync) => {
+            Action::Sync | Action::Write { is_durable: true, .. }
+                if std::mem::take(&mut self.fail_next_sync) =>
+            {
                 self.lose_power();
                 return Err(io::Error::other("the device failed to sync"));
             }
             Action::Sync => {
-                for action in self.unsynced.drain(..covers.saturating_sub(self.synced)) {
-                    self.durable.apply(&action);
-                    self.synced += 1;
+                while self.synced < covers.changes
+                    && let Some(effects) = self.pop_unsynced()
+                {
+                    self.durable.apply(effects);
                 }
+                self.superseded.retain(|_, changes| *changes > self.synced);
+                self.durably_allocated = self.durably_allocated.max(covers.allocated);
+            }
+            Action::Grow { offset, length } => {
+                assert!(self.fixed_bytes.is_none(), "a block device cannot be grown");
+                assert!(offset <= self.allocated_bytes(), "a growth leaves a hole in the file");
+                let pages = (offset + length) / PAGE;
+                if pages.saturating_sub(self.taken_pages()) > self.unused_pages() {
+                    return Ok(Outcome::NoSpace(action.clone()));
+                }
+                self.allocated = self.allocated.max(pages);
             }
             Action::Write { .. } | Action::Discard { .. } => {
                 if let Some(front) = self.cut_short(action) {
@@ -282,26 +352,40 @@ impl MemoryDevice {
                     return Ok(Outcome::NoSpace(action.clone()));
                 }
                 self.change(action);
+                if matches!(action, Action::Write { is_durable: true, .. }) {
+                    self.unsynced.pop_back();
+                    let (effects, changes) = (self.durable.effects(action), self.covered().changes);
+                    if !self.unsynced.is_empty() {
+                        self.superseded.extend(effects.iter().map(|&(page, _)| (page, changes)));
+                    }
+                    self.durable.apply(effects);
+                }
             }
         }
         Ok(Outcome::Done)
     }
 
     fn change(&mut self, action: &Action) {
-        if let Action::Write { offset, parts } = action {
+        if let Action::Write { offset, parts, .. } = action {
             let end = offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
             assert!(offset % PAGE == 0 && end % PAGE == 0, "a write is not aligned");
             assert!(self.fixed_bytes.is_none_or(|size| end <= size), "a write passes the device's end");
+            assert!(
+                self.allocated == 0 || end <= self.allocated_bytes(),
+                "a write passes the allocated part"
+            );
             self.unreadable.retain(|page| !(offset / PAGE..end / PAGE).contains(page));
+        } else {
+            assert_eq!(self.allocated, 0, "a discard leaves a hole in an allocated file");
         }
-        self.current.apply(action);
+        self.current.apply(self.current.effects(action));
         self.unsynced.push_back(action.clone());
     }
 }
 
 impl Device for MemoryDevice {
     fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
-        match self.finish(action, self.finished())? {
+        match self.finish(action, self.covered())? {
             Outcome::NoSpace(_) => Err(io::ErrorKind::StorageFull.into()),
             outcome => Ok(outcome),
         }
@@ -311,6 +395,9 @@ impl Device for MemoryDevice {
         self.fixed_bytes
     }
 }
+
+/// The pages that an action replaces or removes.
+type Effects = Vec<(u64, Option<Bytes>)>;
 
 #[derive(Clone, Debug, Default)]
 struct Pages(BTreeMap<u64, Bytes>);
@@ -330,8 +417,8 @@ impl Pages {
         bytes.freeze()
     }
 
-    fn apply(&mut self, action: &Action) {
-        for (number, page) in self.effects(action) {
+    fn apply(&mut self, effects: Effects) {
+        for (number, page) in effects {
             match page {
                 Some(page) => self.0.insert(number, page),
                 None => self.0.remove(&number),
@@ -339,10 +426,10 @@ impl Pages {
         }
     }
 
-    fn tear(&mut self, action: &Action, random: &mut Rng) {
+    fn tear(&mut self, effects: Effects, random: &mut Rng) {
         // Nearly whole writes are the hardest to notice, and mostly missing ones do the most harm.
         let lose_one_in = 2 << random.u8(..5);
-        for (number, new) in self.effects(action) {
+        for (number, new) in effects {
             let new = new.as_deref().unwrap_or(&ZEROES[..PAGE_BYTES]);
             self.edit(number, |page| {
                 for (old, new) in page.chunks_mut(SECTOR_BYTES).zip(new.chunks(SECTOR_BYTES)) {
@@ -354,10 +441,9 @@ impl Pages {
         }
     }
 
-    /// The pages that an action replaces or removes.
-    fn effects(&self, action: &Action) -> Vec<(u64, Option<Bytes>)> {
+    fn effects(&self, action: &Action) -> Effects {
         match action {
-            Action::Write { offset, parts } => {
+            Action::Write { offset, parts, .. } => {
                 let pages =
                     parts.iter().flat_map(|part| part.chunks(PAGE_BYTES).map(|page| part.slice_ref(page)));
                 (offset / PAGE..).zip(pages.map(Some)).collect()
@@ -367,7 +453,7 @@ impl Pages {
                 .range(offset / PAGE..(offset + length) / PAGE)
                 .map(|(&number, _)| (number, None))
                 .collect(),
-            Action::Read { .. } | Action::Sync => Vec::new(),
+            Action::Read { .. } | Action::Grow { .. } | Action::Sync => Vec::new(),
         }
     }
 

@@ -247,5 +247,5 @@ fn adjacent<'a, T: 'a>(
 fn write(start: u64, pages: impl Iterator<Item = Bytes>) -> (Action, u64) {
     let parts: smallvec::SmallVec<_> = pages.take(MAX_WRITE_PAGES).collect();
     let count = parts.len() as u64;
-    (Action::Write { offset: start * PAGE, parts }, count)
+    (Action::Write { offset: start * PAGE, parts, is_durable: false }, count)
 }

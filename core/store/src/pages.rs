@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use paddock_store_api::{Action, Device, Outcome};
-use smallvec::smallvec;
 
 use crate::layout::{PAGE, PAGE_BYTES};
 
@@ -14,7 +13,7 @@ pub(crate) fn read(page: u64, count: usize) -> Action {
 }
 
 pub(crate) fn write(page: u64, bytes: Bytes) -> Action {
-    Action::Write { offset: page * PAGE, parts: smallvec![bytes] }
+    Action::write(page * PAGE, bytes)
 }
 
 pub(crate) fn discard(pages: Range<u64>) -> Action {

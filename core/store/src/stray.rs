@@ -78,7 +78,7 @@ impl Remap {
     /// The writes that put these parts end to end from the first page on.
     pub(crate) fn writes(self, first: u64, parts: &[Bytes]) -> SmallVec<[Action; 1]> {
         let Some(nth) = self.position(first, parts.iter().map(|part| pages_in(part)).sum()) else {
-            return smallvec![Action::Write { offset: first * PAGE, parts: parts.into() }];
+            return smallvec![Action::Write { offset: first * PAGE, parts: parts.into(), is_durable: false }];
         };
         let mut after = Bytes::from(parts.concat());
         let (before, remapped) = (after.split_to(nth * PAGE_BYTES), after.split_to(PAGE_BYTES));

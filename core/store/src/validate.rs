@@ -187,7 +187,7 @@ mod tests {
             }
             let frame = key.wrap(&body).slice(..PAGE_BYTES);
             for offset in copies {
-                device.perform(&Action::Write { offset, parts: [frame.clone()].into() }).unwrap();
+                device.perform(&Action::write(offset, frame.clone())).unwrap();
             }
             refusals +=
                 usize::from(matches!(Store::open(&mut device, settings), Err(OpenError::Inconsistent)));

@@ -62,7 +62,7 @@ fn cost_bytes(io: &Io) -> u64 {
     match &io.action {
         Action::Read { length, .. } => *length as u64,
         Action::Write { parts, .. } => parts.iter().map(|part| part.len() as u64).sum(),
-        Action::Discard { length, .. } => length / 4,
+        Action::Grow { length, .. } | Action::Discard { length, .. } => length / 4,
         Action::Sync => 0,
     }
 }

@@ -13,7 +13,7 @@ use paddock_durable::sync_name;
 use paddock_store_api::{Action, Device, OpenError, Outcome};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{FallocateFlags, FsWord};
-use rustix::io::Errno;
+use rustix::io::{Errno, ReadWriteFlags};
 use smallvec::{SmallVec, smallvec};
 
 use crate::ballast::Ballast;
@@ -201,7 +201,10 @@ impl StoreFile {
         }
         let (offset, length) = match action {
             Action::Read { offset, length } => (*offset, *length as u64),
-            Action::Write { offset, parts } => (*offset, parts.iter().map(|part| part.len() as u64).sum()),
+            Action::Write { is_durable: true, .. } | Action::Grow { .. } => return false,
+            Action::Write { offset, parts, .. } => {
+                (*offset, parts.iter().map(|part| part.len() as u64).sum())
+            }
             Action::Discard { offset, length } => (*offset, *length),
             Action::Sync => return true,
         };
@@ -214,7 +217,11 @@ impl StoreFile {
         let outcome = self.with_overflow(|overflow| {
             match action {
                 Action::Read { offset, length } => return overflow.read(&self.file, *offset, *length),
-                Action::Write { offset, parts } => {
+                // A store that allocates its file has no use for the area.
+                Action::Write { is_durable: true, .. } | Action::Grow { .. } => {
+                    return Err(Errno::NOSPC.into());
+                }
+                Action::Write { offset, parts, .. } => {
                     overflow.write(&self.file, *offset, &parts.concat())?;
                     self.has_overflowed.store(true, Ordering::Relaxed);
                 }
@@ -250,8 +257,12 @@ impl StoreFile {
         }
         match action {
             Action::Read { offset, length } => return self.read(*offset, *length),
-            Action::Write { offset, parts } => match self.write(*offset, parts) {
+            Action::Write { offset, parts, is_durable } => match self.write(*offset, parts, *is_durable) {
                 Err(error) if is_no_space(&error) => return self.execute_with_overflow(action),
+                outcome => outcome?,
+            },
+            Action::Grow { offset, length } => match self.grow(*offset, *length) {
+                Err(error) if is_no_space(&error) => return Ok(Outcome::NoSpace(action.clone())),
                 outcome => outcome?,
             },
             Action::Discard { offset, length } => self.discard(*offset, *length),
@@ -279,7 +290,7 @@ impl StoreFile {
         Ok(Outcome::Read(bytes.into()))
     }
 
-    fn write(&self, mut offset: u64, parts: &[Bytes]) -> io::Result<()> {
+    fn write(&self, mut offset: u64, parts: &[Bytes], is_durable: bool) -> io::Result<()> {
         let aligned = (!self.in_memory).then(|| AlignedBuffer::concat(parts));
         let mut slices: SmallVec<[_; 4]> = match &aligned {
             Some(aligned) => smallvec![IoSlice::new(aligned)],
@@ -287,7 +298,9 @@ impl StoreFile {
         };
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
-            let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, rest, offset))?;
+            let written = rustix::io::retry_on_intr(|| {
+                rustix::io::pwritev2(&self.file, rest, offset, write_flags(is_durable))
+            })?;
             if written == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
@@ -297,11 +310,21 @@ impl StoreFile {
         Ok(())
     }
 
+    fn grow(&self, offset: u64, length: u64) -> io::Result<()> {
+        Ok(rustix::io::retry_on_intr(|| {
+            rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length)
+        })?)
+    }
+
     fn discard(&self, offset: u64, length: u64) {
         // Where holes cannot be punched the space stays taken, and the store reuses it all the same.
 
         let _ = rustix::fs::fallocate(&self.file, PUNCH_HOLE, offset, length);
     }
+}
+
+pub(crate) fn write_flags(is_durable: bool) -> ReadWriteFlags {
+    if is_durable { ReadWriteFlags::DSYNC } else { ReadWriteFlags::empty() }
 }
 
 fn is_block_device(path: &Path) -> bool {

@@ -9,7 +9,7 @@ use paddock_store_api::Action;
 /// The first bucket ends here, and each of the others at four times the one before. The last has no end.
 const FIRST_END: Duration = Duration::from_micros(250);
 const BUCKETS: usize = 9;
-const KINDS: [&str; 4] = ["read", "write", "discard", "sync"];
+const KINDS: [&str; 5] = ["read", "write", "discard", "sync", "grow"];
 
 /// The time from handing an operation to the kernel until its completion is seen. Operations on a file in
 /// memory are not timed.
@@ -33,6 +33,7 @@ impl Kind {
             Action::Write { .. } => 1,
             Action::Discard { .. } => 2,
             Action::Sync => 3,
+            Action::Grow { .. } => 4,
         })
     }
 }

@@ -34,7 +34,7 @@ fn scatter(bench: &mut Bench, objects: u32, writes: u64) -> usize {
             .store
             .submit(0, write(object(0, 0, random.u32(..objects)), block..block + 1, version(sequence, Data)));
         while let Some(io) = bench.store.poll_io().or_else(|| bench.store.poll_background_io()) {
-            if let Action::Write { offset, parts } = &io.action {
+            if let Action::Write { offset, parts, .. } = &io.action {
                 pages += if tables.contains(offset) { parts.len() } else { 0 };
             }
             bench

@@ -48,7 +48,7 @@ fn a_table_page_that_the_device_failed_to_write_is_a_loss_until_the_next_boot() 
     bench.reopen();
     bench.reopen();
     let paddock_store_api::Outcome::Read(stale) = stale else { panic!("not read") };
-    bench.device.perform(&Action::Write { offset, parts: [stale].into() }).unwrap();
+    bench.device.perform(&Action::write(offset, stale)).unwrap();
 
     assert_eq!(bench.read(object, BlockRange::OBJECT), Err(OpError::LostStamps));
     bench.lose_power();

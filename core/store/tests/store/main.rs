@@ -37,7 +37,7 @@ fn commit(bench: &mut Bench, op: Op) -> (u64, Bytes) {
     let mut last_write = None;
     while let Some(io) = bench.store.poll_io() {
         bench.store.complete(io.id, bench.device.perform(&io.action).unwrap());
-        if let Action::Write { offset, parts } = io.action {
+        if let Action::Write { offset, parts, .. } = io.action {
             last_write = Some((offset, parts.concat().into()));
         }
     }
@@ -47,6 +47,6 @@ fn commit(bench: &mut Bench, op: Op) -> (u64, Bytes) {
 
 /// Puts other bytes on the device behind the store's back, as a drive does that loses or misplaces a write.
 fn overwrite(bench: &mut Bench, offset: u64, bytes: Bytes) {
-    bench.device.perform(&Action::Write { offset, parts: [bytes].into() }).unwrap();
+    bench.device.perform(&Action::write(offset, bytes)).unwrap();
     bench.device.perform(&Action::Sync).unwrap();
 }
