@@ -20,7 +20,7 @@ What is open, or remains of a fix, is also [a known issue](../../README.md#known
 - [The revocation that `credential replace` prints is refused for an issued credential that was never used (open)](printed-revocation-is-refused.md)
 - [A read beneath an excluded replica's orphan write waits for a hung third replica (open)](read-beneath-an-orphan-needs-both-others.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
-- [Restarts forget the write of a gateway that was reported gone, and `wait` passes with two copies (open)](restarts-forget-an-unheard-writer.md)
+- [Restarts forget the write of a gateway that was reported gone, and `wait` passes with two copies](restarts-forget-an-unheard-writer.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
 - [When a second replaced drive is put back, the first can lose a write that it has acknowledged (open)](second-put-back-drive-empties-the-first.md)
 - [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)

@@ -42,7 +42,17 @@ pub(crate) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId
         report.gateway.last_hint_age.is_some_and(|it| it.saturating_add(*age) < oldest)
     };
     let delivered = state.gateways().filter(|&(id, gateway)| has_just_hinted(process_of(state, id, gateway)));
-    lost.map(|(_, gateway)| gateway).chain(delivered.map(|(id, _)| id)).collect()
+
+    // A node makes up for what a rejoined one knew of gone gateways, but only once it has heard of the rejoin.
+    let last_rejoin = state.last_rejoin();
+    let is_rejoin_unheard = state.members().any(|(node, member)| {
+        let heard = store_of(reports, node).map(|store| store.recorded.max(member.rejoin_epoch));
+        member.state.is_present() && heard.is_some_and(|epoch| epoch < last_rejoin)
+    });
+    let attached = is_rejoin_unheard.then(|| state.disks().filter_map(|disk| disk.attachment));
+    let writers = attached.into_iter().flatten().map(|it| it.gateway);
+    let gone = writers.filter(|&id| state.gateway(id).is_some_and(|it| !it.live));
+    lost.map(|(_, gateway)| gateway).chain(delivered.map(|(id, _)| id)).chain(gone).collect()
 }
 
 /// The gateways that have disks and are running, but that the leader does not hear, or only long afterwards. Such

@@ -5,7 +5,7 @@
 //! it has installed the log together with the slots in which it is behind, so no event is needed to end the matter.
 
 use imbl::OrdMap;
-use paddock_types::{DiskId, GatewayId, Position};
+use paddock_types::{DiskId, Epoch, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
@@ -33,6 +33,11 @@ impl LostHints {
 }
 
 impl State {
+    /// The last epoch in which a node rejoined. That node has forgotten which gateways wrote to it unheard.
+    pub fn last_rejoin(&self) -> Epoch {
+        self.members().map(|(_, member)| member.rejoin_epoch).max().unwrap_or_default()
+    }
+
     /// The disks whose hints may have been lost after this position, each with the gateway that had them, the
     /// latest first. Some are left out if [`Self::has_forgotten_lost_hints_after`] that position.
     pub fn lost_hints_after(&self, position: Position) -> impl Iterator<Item = (DiskId, GatewayId)> {

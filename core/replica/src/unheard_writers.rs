@@ -33,7 +33,7 @@ impl UnheardWriters {
     }
 }
 
-fn unheard_writer(state: &State, disk: DiskId) -> Option<GatewayProcess> {
+pub(crate) fn unheard_writer(state: &State, disk: DiskId) -> Option<GatewayProcess> {
     let writer = state.disk(disk)?.attachment?;
     state.gateway(writer.gateway).filter(|it| !it.live && it.session == writer.session).map(|_| writer)
 }

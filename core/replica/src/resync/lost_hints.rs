@@ -2,27 +2,34 @@
 //!
 //! A gateway can have a large disk listed again and again. So these slots count against its rate limit for hints,
 //! and wait here while that is used up.
+//!
+//! A node that restarts forgets its [unheard writers](crate::unheard_writers), and its catch-up only fetches. So its
+//! peers repair the slots that they share with it, of every disk whose gateway is reported gone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 
 use paddock_membership::Disk;
 use paddock_store_api::BlockStore;
-use paddock_types::{DiskId, GatewayId, Peer, Position, SlotId, Time};
+use paddock_types::{DiskId, Epoch, GatewayId, Peer, Position, SlotId, Time};
 
 use crate::context::Context;
+use crate::unheard_writers::unheard_writer;
 
 #[derive(Debug)]
 pub(super) struct LostHints {
     /// The position up to which the state's list has been read.
     reviewed: Position,
+    /// The epoch up to which the rejoins of other nodes have been made up for.
+    reviewed_epoch: Epoch,
     backlogs: BTreeMap<GatewayId, Backlog>,
     resume_at: Time,
 }
 
 #[derive(Debug, Default)]
 struct Backlog {
-    disks: BTreeSet<DiskId>,
+    /// With an epoch, only the slots of which a replica has rejoined after it need a repair.
+    disks: BTreeMap<DiskId, Option<Epoch>>,
     /// The gateway has pushed disks out of the state's list, so every slot of this node needs a repair.
     has_all_slots: bool,
     /// What is left of the disk that was taken last.
@@ -34,20 +41,29 @@ struct Backlog {
 impl LostHints {
     /// The catch-up of a rejoin stands for the hints that were lost before.
     pub(super) fn new(cx: &Context<impl BlockStore>) -> Self {
-        Self { reviewed: cx.view.position(), backlogs: BTreeMap::new(), resume_at: Time::ZERO }
+        let (reviewed, reviewed_epoch) = (cx.view.position(), cx.view.epoch());
+        Self { reviewed, reviewed_epoch, backlogs: BTreeMap::new(), resume_at: Time::ZERO }
     }
 
     /// Call this for each view.
     pub(super) fn install(&mut self, cx: &Context<impl BlockStore>) {
         let reviewed = mem::replace(&mut self.reviewed, cx.view.position());
         for (disk, gateway) in cx.view.lost_hints_after(reviewed) {
-            self.backlogs.entry(gateway).or_default().disks.insert(disk);
+            self.backlogs.entry(gateway).or_default().disks.insert(disk, None);
             self.resume_at = cx.now;
         }
         if cx.view.has_forgotten_lost_hints_after(reviewed)
             && let Some((_, latest)) = cx.view.lost_hints_after(reviewed).next()
         {
             self.backlogs.entry(latest).or_default().has_all_slots = true;
+        }
+        let since = mem::replace(&mut self.reviewed_epoch, cx.view.epoch());
+        if since < self.reviewed_epoch && since < cx.view.last_rejoin() {
+            for disk in cx.view.disks().filter(|disk| disk.attachment.is_some()) {
+                let Some(writer) = unheard_writer(&cx.view, disk.id) else { continue };
+                self.backlogs.entry(writer.gateway).or_default().disks.entry(disk.id).or_insert(Some(since));
+                self.resume_at = cx.now;
+            }
         }
     }
 
@@ -91,12 +107,16 @@ impl Backlog {
                 self.disks.clear();
                 continue;
             }
-            let next = self.disks.iter().find(|&&disk| Some(disk) > self.last).or(self.disks.first());
+            let next = self.disks.keys().find(|&&disk| Some(disk) > self.last).or(self.disks.keys().next());
             let Some(&disk) = next else { return true };
-            self.disks.remove(&disk);
+            let since = self.disks.remove(&disk).flatten();
             self.last = Some(disk);
             self.slots = cx.view.disk(disk).map(Disk::slots).unwrap_or_default();
-            self.slots.retain(|&slot| cx.assignment(slot).is_some());
+            let is_concerned = |node| cx.view.member(node).is_some_and(|it| Some(it.rejoin_epoch) > since);
+            self.slots.retain(|&slot| {
+                cx.assignment(slot).is_some()
+                    && cx.view.slot(slot).is_some_and(|slot| slot.all_replicas().any(is_concerned))
+            });
         }
     }
 }

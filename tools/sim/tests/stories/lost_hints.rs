@@ -296,8 +296,8 @@ fn a_node_that_is_slow_to_finish_its_rejoin_makes_up_for_the_lost_hints_of_a_new
     assert_eq!(cluster.copy_on(missing, block), Some("monday"));
 }
 
-#[test]
-fn a_cluster_is_not_settled_after_a_gone_gateway_s_write_although_both_replicas_that_have_it_restart() {
+/// Only the memory of the two replicas that have "tuesday" shows that the third lacks it.
+fn write_of_a_gone_gateway() -> CutOff {
     let mut story = CutOff::new(seven_nodes());
     let (gateway, everyone) = (story.guest.gateway, story.cluster.everyone());
     let id = story.cluster.gateway_id(gateway);
@@ -308,6 +308,12 @@ fn a_cluster_is_not_settled_after_a_gone_gateway_s_write_although_both_replicas_
     story.cluster.run_for(story.cluster.lease() * 2);
     story.write();
     story.cluster.stop(gateway, Ending::Kill);
+    story
+}
+
+#[test]
+fn a_cluster_is_not_settled_after_a_gone_gateway_s_write_although_both_replicas_that_have_it_restart() {
+    let mut story = write_of_a_gone_gateway();
 
     for node in story.reached {
         story.cluster.stop(node, Ending::Kill);
@@ -315,8 +321,20 @@ fn a_cluster_is_not_settled_after_a_gone_gateway_s_write_although_both_replicas_
         story.cluster.run_for(story.cluster.lease() * 2);
     }
 
-    let has_three_copies = story.cluster.copy_on(story.missing, story.block) == Some("tuesday");
-    expect_failure("two copies", || {
-        assert!(has_three_copies || !story.is_settled(), "settled with two copies")
-    });
+    assert_eq!(story.cluster.copy_on(story.missing, story.block), Some("tuesday"));
+}
+
+#[test]
+fn a_cluster_is_not_settled_while_the_replica_that_lacks_such_a_write_has_not_heard_of_those_restarts() {
+    let mut story = write_of_a_gone_gateway();
+    let everyone = story.cluster.everyone();
+    story.cluster.intercept(Traffic::Events, &everyone, &[story.missing]);
+
+    for node in story.reached {
+        story.cluster.stop(node, Ending::Kill);
+        story.cluster.start(node);
+    }
+
+    story.cluster.run_for(story.cluster.lease() / 2);
+    assert!(story.cluster.copy_on(story.missing, story.block) == Some("tuesday") || !story.is_settled());
 }
