@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_membership::{MAX_MOVES_INTO_NODE, Move, PlannedMove, Rebalance, SpaceEstimate, State};
+use paddock_membership::{MAX_MOVES_INTO_NODE, PlannedMove, Rebalance, SpaceEstimate, State};
 use paddock_types::{NodeId, SlotId};
 
 use crate::Tuning;
@@ -47,15 +47,19 @@ impl Batch {
         let (may_wait, mut waiting) = (state.slots_that_may_wait_for_a_last_copy(), BTreeMap::new());
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
         let max_steps = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(MIN_MOVES_IN_BATCH);
-        for (slot, Move { epoch, outgoing_replica, incoming_replica, backfilled }) in state.moves() {
+        for (slot, moving) in state.moves() {
+            let (epoch, backfilled, step) = (moving.epoch, moving.is_reported(), state.planned_move(slot));
             if backfilled && steps.hand_over.len() < max_steps {
                 steps.hand_over.push((slot, epoch));
                 // This node has no slot until the batch is applied, but it already has its connections. The
                 // entry keeps it from counting against `MAX_FIRST_MOVES` again.
-                incoming.entry(incoming_replica).or_default();
-            } else if state.is_lost(slot)
-                || !state.is_wanted(PlannedMove { slot, outgoing_replica, incoming_replica })
-            {
+                if let Some(step) = step {
+                    incoming.entry(step.incoming_replica).or_default();
+                }
+                continue;
+            }
+            let Some(step @ PlannedMove { incoming_replica, .. }) = step else { continue };
+            if state.is_lost(slot) || !state.is_wanted(step) {
                 steps.call_off.push((slot, epoch));
             } else if !backfilled && space.is_oversized(slot, incoming_replica) {
                 steps.call_off.push((slot, epoch));
@@ -158,7 +162,7 @@ impl Batch {
         let NeededMove { slot, incoming_replica, target, .. } = needed;
         let is_first_move =
             state.slot_count(incoming_replica) == 0 && !self.incoming.contains_key(&incoming_replica);
-        if state.move_in(slot).is_some()
+        if !state.is_free_to_move(slot)
             || self.opened.contains(&slot)
             || (is_first_move && self.first_moves == MAX_FIRST_MOVES)
         {

@@ -107,10 +107,7 @@ impl State {
     /// The node that makes the disk's background attachment. Any choice would do on which all nodes agree and
     /// that spreads the work.
     fn background_node(&self, disk: &Disk) -> Option<NodeId> {
-        self.slot(disk.slot_of(ObjectIndex(0)))?
-            .old_replicas()
-            .into_iter()
-            .find(|&node| self.is_present(node))
+        self.slot(disk.slot_of(ObjectIndex(0)))?.homes().into_iter().find(|&node| self.is_present(node))
     }
 
     /// The gateway, if this very process of it is thought to be running.

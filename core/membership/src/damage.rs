@@ -154,7 +154,7 @@ impl State {
         }
         listed_by.into_iter().filter_map(|(block, nodes)| {
             let slot = self.slot(block.object.slot)?;
-            let replicas = slot.old_replicas();
+            let replicas = Vec::from_iter(slot.holders());
             let copies = replicas.iter().filter(|node| nodes.contains(node)).count();
             let is_lost = !slot.replica_set().was_never_acknowledged(copies)
                 && replicas.iter().all(|&node| nodes.contains(&node) || !self.is_present(node));

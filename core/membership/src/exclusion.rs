@@ -69,8 +69,8 @@ impl State {
         if self.data_given_up_at(slot) > Some(*since) {
             return None;
         }
-        let mut replicas = self.slot(slot)?.replicas.into_iter();
-        let node = replicas.find(|it| it.assignment <= *since && nodes.contains(&it.node))?.node;
+        let mut replicas = self.slot(slot)?.seats.into_iter().filter(|seat| seat.since <= *since);
+        let node = replicas.find_map(|seat| seat.holder().filter(|node| nodes.contains(node)))?;
         Some(ExcludedCopy { node, generations: self.oldest_writable_generation(disk)..*generation })
     }
 
@@ -118,7 +118,7 @@ impl State {
                 || report_of(node).is_some_and(|store| store.recorded >= left_at)
         };
         let slots = self.disk(disk).into_iter().flat_map(Disk::slots).filter_map(|slot| self.slot(slot));
-        slots.filter(|slot| slot.old_replicas().iter().any(|node| nodes.contains(node))).any(|slot| {
+        slots.filter(|slot| slot.holders().any(|node| nodes.contains(&node))).any(|slot| {
             let was_heard =
                 |node: &NodeId| !nodes.contains(node) && slot.assignment(*node).is_some_and(|it| it <= since);
             !slot.all_replicas().filter(was_heard).all(has_recorded)

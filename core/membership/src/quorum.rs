@@ -1,50 +1,47 @@
-//! Quorum arithmetic: the only place that knows that a slot has three replicas, and that two of them decide.
+//! Quorum arithmetic: the only place that knows that a slot has three seats, and that two of them decide.
 //!
-//! Every acknowledged write is on two of the three replicas, and any two sets of two share a replica. So
-//! whoever hears two replicas sees every acknowledged write (Gifford, "Weighted voting for replicated data",
+//! Every acknowledged write is on two of the three seats, and any two sets of two share a seat. So
+//! whoever hears two seats sees every acknowledged write (Gifford, "Weighted voting for replicated data",
 //! 1979).
 //!
 //! Several questions below have the same answer today. They have separate names because callers ask them for
 //! different reasons, and a replica that is not a full copy would count for some and not for others. Ask the
-//! question that states your reason. Whether a node is present, trusted or verified is the caller's to
-//! decide, in the predicate.
+//! question that states your reason.
 
-use paddock_types::NodeId;
+use paddock_types::{Epoch, NodeId};
 
-/// How many of a slot's replicas make a majority.
+use crate::{Move, Seat, Standing};
+
+/// How many of a slot's seats make a majority.
 const MAJORITY: usize = ReplicaSet::COPIES / 2 + 1;
 
 /// The nodes that store one slot in one epoch, and which subsets of them are enough for what.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaSet {
-    /// The replicas that have the slot's data. In a move they include the outgoing replica.
-    current: [NodeId; Self::COPIES],
-    replacement: Option<Replacement>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Replacement {
-    outgoing: NodeId,
-    incoming: NodeId,
+    seats: [(NodeId, Standing); Self::COPIES],
+    /// The seat that a move changes, and its holder after the handover.
+    next: Option<(usize, Option<NodeId>)>,
 }
 
 impl ReplicaSet {
     /// How many copies of each slot the cluster keeps, each in another zone.
     pub const COPIES: usize = 3;
 
-    /// The replicas of a slot that is not moving, or whose move does not matter to the question.
-    pub fn new(current: [NodeId; Self::COPIES]) -> Self {
-        Self { current, replacement: None }
+    /// Three verified holders, and no move.
+    pub fn new(holders: [NodeId; Self::COPIES]) -> Self {
+        Self::of(holders.map(|node| Seat::new(node.drive(), Epoch::default())), None)
     }
 
-    /// The same slot while `incoming` is being backfilled to replace `outgoing`.
-    pub fn with_move(self, outgoing: NodeId, incoming: NodeId) -> Self {
-        Self { replacement: Some(Replacement { outgoing, incoming }), ..self }
+    pub(crate) fn of(seats: [Seat; Self::COPIES], moving: Option<Move>) -> Self {
+        Self {
+            seats: seats.map(|seat| (seat.drive.host(), seat.standing)),
+            next: moving.map(|moving| (moving.seat, moving.incoming())),
+        }
     }
 
     /// Whether a write may be acknowledged once these nodes have stored it (quorum-write rule).
     ///
-    /// In a move that takes a majority of the replicas both before and after the handover (joint-quorum
+    /// In a move that takes a majority of the seats both before and after the handover (joint-quorum
     /// rule). If D replaces A, a write on only A and B would be left on B alone when A deletes its copy.
     pub fn is_write_quorum(self, has_stored: impl Fn(NodeId) -> bool) -> bool {
         self.is_joint_majority(has_stored)
@@ -66,7 +63,7 @@ impl ReplicaSet {
     /// Whether the copies on these nodes hold every acknowledged write between them, so that the slot is
     /// neither stalled nor lost (no-silent-loss rule). An incoming replica is not a copy until the handover.
     pub fn has_enough_copies(self, has_copy: impl Fn(NodeId) -> bool) -> bool {
-        is_majority(self.current, has_copy)
+        is_majority(self.holders(), has_copy)
     }
 
     /// Whether a replica that missed writes but kept its data may serve after resyncing from these sources
@@ -79,26 +76,39 @@ impl ReplicaSet {
     /// Whether `replica`, which has lost data, is whole again after resyncing from these sources (rejoin
     /// rule). A write that it acknowledged and lost may be on either other replica alone, so it needs both.
     pub fn can_rebuild_from(self, replica: NodeId, is_source: impl Fn(NodeId) -> bool) -> bool {
-        self.can_backfill_from(|node| node != replica && is_source(node))
+        self.has_enough_copies(|node| node != replica && is_source(node))
     }
 
-    /// Whether a node that starts empty has every acknowledged write after resyncing from these sources
-    /// (joint-quorum rule). Only the current replicas count.
-    pub fn can_backfill_from(self, is_source: impl Fn(NodeId) -> bool) -> bool {
-        is_majority(self.current, is_source)
+    /// Whether a drive has every acknowledged write once it has been made equal to these nodes. It takes two seats
+    /// that are verified and heard, or vacant.
+    pub fn can_fill_from(self, is_heard: impl Fn(NodeId) -> bool) -> bool {
+        let is_known = |&(node, standing): &(NodeId, Standing)| match standing {
+            Standing::Verified => is_heard(node),
+            Standing::Vacant => true,
+            Standing::Unverified | Standing::Lost => false,
+        };
+        self.seats.into_iter().filter(is_known).count() >= MAJORITY
+    }
+
+    /// Whether an unverified holder has every write that it has acknowledged, once it has resynced from these nodes.
+    /// Such a write may be on any one other seat, unless that is vacant.
+    pub fn can_verify_from(self, holder: NodeId, is_heard: impl Fn(NodeId) -> bool) -> bool {
+        let mut others = self.seats.into_iter().filter(|&(node, _)| node != holder);
+        others.all(|(node, it)| !it.may_have_had_writes() || (it.is_held() && is_heard(node)))
     }
 
     /// Every node that a write is sent to, and so every node that may have a write that was never
     /// acknowledged.
     pub fn every_replica(self) -> impl Iterator<Item = NodeId> {
-        self.current.into_iter().chain(self.replacement.map(|replacement| replacement.incoming))
+        self.holders().into_iter().flatten().chain(self.next.and_then(|(_, incoming)| incoming))
     }
 
     /// Whether these nodes include [every replica](Self::every_replica). Only their answers can show that no
     /// write of a dead gateway is hidden anywhere (unclean-disk rule), or that no good copy of a block is
-    /// left.
+    /// left. No answers can show that while a seat is lost, since its drive may be put back.
     pub fn is_every_replica(self, is_included: impl Fn(NodeId) -> bool) -> bool {
-        self.every_replica().all(is_included)
+        self.seats.iter().all(|&(_, standing)| standing != Standing::Lost)
+            && self.every_replica().all(is_included)
     }
 
     /// Whether a write cannot have been acknowledged, given how many replicas may ever have stored it. The
@@ -108,28 +118,35 @@ impl ReplicaSet {
         possible_copies < MAJORITY
     }
 
+    fn holders(self) -> [Option<NodeId>; Self::COPIES] {
+        self.seats.map(|(node, standing)| standing.is_held().then_some(node))
+    }
+
     fn is_joint_majority(self, counts: impl Fn(NodeId) -> bool) -> bool {
-        let after_handover = |Replacement { outgoing, incoming }| {
-            self.current.map(|node| if node == outgoing { incoming } else { node })
+        let after_handover = |(seat, holder): (usize, Option<NodeId>)| {
+            let mut holders = self.holders();
+            holders[seat] = holder;
+            holders
         };
-        is_majority(self.current, &counts)
-            && self.replacement.map(after_handover).is_none_or(|next| is_majority(next, &counts))
+        is_majority(self.holders(), &counts)
+            && self.next.map(after_handover).is_none_or(|next| is_majority(next, &counts))
     }
 }
 
-fn is_majority(replicas: [NodeId; ReplicaSet::COPIES], counts: impl Fn(NodeId) -> bool) -> bool {
-    replicas.into_iter().filter(|&node| counts(node)).count() >= MAJORITY
+fn is_majority(holders: [Option<NodeId>; ReplicaSet::COPIES], counts: impl Fn(NodeId) -> bool) -> bool {
+    holders.into_iter().flatten().filter(|&node| counts(node)).count() >= MAJORITY
 }
 
 #[cfg(test)]
 mod tests {
+    use Standing::{Lost, Unverified, Vacant, Verified};
+
     use super::*;
 
-    /// Every subset of the nodes. The replicas are A, B and C, and in a move D replaces A.
+    /// Every subset of the nodes. The seats are those of A, B and C, and D is the only other drive.
     const SUBSETS: [&str; 16] =
         ["", "A", "B", "C", "D", "AB", "AC", "AD", "BC", "BD", "CD", "ABC", "ABD", "ACD", "BCD", "ABCD"];
-    const TWO_OF_ABC: &str = "AB AC BC ABC ABD ACD BCD ABCD";
-    const JOINT: &str = "BC ABC ABD ACD BCD ABCD";
+    const TWO_OF_ABC: &str = "AB AC BC";
 
     type Question = fn(ReplicaSet, &dyn Fn(NodeId) -> bool) -> bool;
 
@@ -137,52 +154,88 @@ mod tests {
         NodeId(name.into())
     }
 
-    fn at_rest() -> ReplicaSet {
-        ReplicaSet::new(['A', 'B', 'C'].map(node))
+    /// `next` is who has the seat of A after the move, if there is one.
+    fn set(standings: [Standing; 3], next: Option<Option<char>>) -> ReplicaSet {
+        let seats = [0, 1, 2].map(|seat| (node(['A', 'B', 'C'][seat]), standings[seat]));
+        ReplicaSet { seats, next: next.map(|incoming| (0, incoming.map(node))) }
     }
 
-    fn moving() -> ReplicaSet {
-        at_rest().with_move(node('A'), node('D'))
-    }
-
-    fn accepted(replicas: ReplicaSet, question: Question) -> Vec<&'static str> {
-        let is_accepted = |subset: &&str| question(replicas, &|id| subset.chars().any(|it| node(it) == id));
-        SUBSETS.into_iter().filter(is_accepted).collect()
+    /// The sets that the question accepts, and of which it accepts no part.
+    fn least(replicas: ReplicaSet, question: Question) -> Vec<&'static str> {
+        let accepts = |subset: &str| question(replicas, &|id| subset.chars().any(|it| node(it) == id));
+        let is_least = |subset: &&str| subset.chars().all(|it| !accepts(&subset.replace(it, "")));
+        SUBSETS.into_iter().filter(|subset| accepts(subset)).filter(is_least).collect()
     }
 
     #[test]
-    fn each_question_accepts_exactly_these_sets_of_nodes() {
-        let table: [(&str, Question, &str, &str); 7] = [
-            ("write", |set, nodes| set.is_write_quorum(nodes), TWO_OF_ABC, JOINT),
-            ("read", |set, nodes| set.is_read_quorum(nodes), TWO_OF_ABC, JOINT),
-            ("no read repair", |set, nodes| !set.needs_read_repair(nodes), TWO_OF_ABC, JOINT),
-            ("copies", |set, nodes| set.has_enough_copies(nodes), TWO_OF_ABC, TWO_OF_ABC),
-            ("backfill", |set, nodes| set.can_backfill_from(nodes), TWO_OF_ABC, TWO_OF_ABC),
-            (
-                "rebuild B",
-                |set, nodes| set.can_rebuild_from(node('B'), nodes),
-                "AC ABC ACD ABCD",
-                "AC ABC ACD ABCD",
-            ),
-            ("every replica", |set, nodes| set.is_every_replica(nodes), "ABC ABCD", "ABCD"),
+    fn each_question_needs_exactly_these_nodes() {
+        let quorums: [Question; 3] = [
+            |set, nodes| set.is_write_quorum(nodes),
+            |set, nodes| set.is_read_quorum(nodes),
+            |set, nodes| !set.needs_read_repair(nodes),
         ];
-        for (name, question, when_at_rest, when_moving) in table {
-            assert_eq!(accepted(at_rest(), question).join(" "), when_at_rest, "{name}, at rest");
-            assert_eq!(accepted(moving(), question).join(" "), when_moving, "{name}, in a move");
+        let others: [Question; 3] = [
+            |set, nodes| set.can_fill_from(nodes),
+            |set, nodes| set.can_verify_from(node('B'), nodes),
+            |set, nodes| set.is_every_replica(nodes),
+        ];
+        // The seat of A and its move; a quorum; a fill's sources, what verifies B, and every replica.
+        let table = [
+            (Verified, None, TWO_OF_ABC, [TWO_OF_ABC, "AC", "ABC"]),
+            (Verified, Some(Some('D')), "BC ABD ACD", [TWO_OF_ABC, "AC", "ABCD"]),
+            (Verified, Some(None), "BC", [TWO_OF_ABC, "AC", "ABC"]),
+            (Unverified, None, TWO_OF_ABC, ["BC", "AC", "ABC"]),
+            (Vacant, None, "BC", ["B C", "C", "BC"]),
+            (Vacant, Some(Some('A')), "BC", ["B C", "C", "ABC"]),
+            (Lost, None, "BC", ["BC", "", ""]),
+            (Lost, Some(Some('A')), "BC", ["BC", "", ""]),
+        ];
+        for (standing, next, quorum, answers) in table {
+            let replicas = set([standing, Verified, Verified], next);
+            for (question, answer) in
+                quorums.map(|it| (it, quorum)).into_iter().chain(others.into_iter().zip(answers))
+            {
+                assert_eq!(least(replicas, question).join(" "), answer, "{standing:?}, {next:?}");
+            }
         }
     }
 
     #[test]
     fn every_read_quorum_meets_every_write_quorum_across_the_start_and_end_of_a_move() {
-        let handed_over = ReplicaSet::new(['D', 'B', 'C'].map(node));
-        let (before, during) = (at_rest(), moving());
-        for (written, read) in [(before, before), (before, during), (during, before), (during, handed_over)] {
-            for writers in accepted(written, |set, nodes| set.is_write_quorum(nodes)) {
-                for readers in accepted(read, |set, nodes| set.is_read_quorum(nodes)) {
-                    let is_replica = |it| read.every_replica().any(|replica| replica == node(it));
+        for (standing, next) in Standing::ALL.into_iter().flat_map(|it| [(it, None), (it, Some('D'))]) {
+            let (before, during) =
+                [None, Some(next)].map(|next| set([standing, Verified, Verified], next)).into();
+            let mut after = before;
+            after.seats[0] = next.map_or((node('A'), Vacant), |incoming| (node(incoming), Verified));
+            for (written, read) in [(before, before), (before, during), (during, before), (during, after)] {
+                for writers in least(written, |set, nodes| set.is_write_quorum(nodes)) {
+                    for readers in least(read, |set, nodes| set.is_read_quorum(nodes)) {
+                        assert!(writers.chars().any(|it| readers.contains(it)), "{writers} {readers}");
+                    }
+                }
+            }
+        }
+    }
+
+    /// A write is on two seats. Of those, a lost one shows it to nobody and an unverified one may not. If one is vacant,
+    /// the write is on both others.
+    #[test]
+    fn a_fill_and_a_verification_hear_every_write_whatever_the_seats_count_for() {
+        let all = Standing::ALL.into_iter();
+        let triples = all.flat_map(|a| Standing::ALL.map(|b| Standing::ALL.map(|c| [a, b, c]))).flatten();
+        for standings in triples.filter(|it| it.iter().filter(|&&it| it == Vacant).count() < 2) {
+            let standing = |name: char| standings["ABC".find(name).expect("a seat")];
+            let replicas = set(standings, None);
+            for pair in TWO_OF_ABC.split(' ').filter(|pair| pair.chars().all(|it| standing(it) != Vacant)) {
+                for heard in least(replicas, |set, nodes| set.can_fill_from(nodes)) {
+                    let shows = |it| heard.contains(it) && standing(it) == Verified;
+                    assert!(pair.chars().any(shows), "{standings:?}: a fill from {heard} misses {pair}");
+                }
+                for heard in least(replicas, |set, nodes| set.can_verify_from(node('B'), nodes)) {
+                    let shows = |it| heard.contains(it) && standing(it).is_held();
                     assert!(
-                        writers.chars().any(|it| readers.contains(it) && is_replica(it)),
-                        "{writers} {readers}"
+                        pair.chars().any(shows),
+                        "{standings:?}: B resyncs from {heard}, and misses {pair}"
                     );
                 }
             }
@@ -191,12 +244,8 @@ mod tests {
 
     #[test]
     fn one_source_is_enough_for_a_catch_up_and_one_copy_is_not_enough_for_an_acknowledgement() {
-        for set in [at_rest(), moving()] {
-            assert!(!set.can_catch_up_from(&[]) && set.can_catch_up_from(&[node('B')]));
-            assert_eq!(
-                [0, 1, 2, 3].map(|copies| set.was_never_acknowledged(copies)),
-                [true, true, false, false]
-            );
-        }
+        let set = set([Verified; 3], None);
+        assert!(!set.can_catch_up_from(&[]) && set.can_catch_up_from(&[node('B')]));
+        assert_eq!([0, 1, 2, 3].map(|copies| set.was_never_acknowledged(copies)), [true, true, false, false]);
     }
 }

@@ -1,16 +1,16 @@
-//! One slot's replicas, and the move that replaces one of them.
+//! One slot's seats, and the move that changes one of them.
 
-use paddock_types::{Epoch, NodeId};
+use paddock_types::{DriveId, Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::ReplicaSet;
+use crate::{ReplicaSet, Seat, Standing};
 
-/// The nodes that store a slot in one epoch.
+/// The drives that store a slot in one epoch. Its *replicas* are the holders of its seats, and a move's incoming drive.
+///
+/// Requests go to nodes, so most questions about a slot are answered with the nodes that have those drives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot {
-    /// The *old replicas*: the three that have the slot's data, a move's outgoing replica among them. Only
-    /// they decide a read or serve as the source of a resync.
-    pub replicas: [AssignedReplica; 3],
+    pub seats: [Seat; ReplicaSet::COPIES],
     pub moving: Option<Move>,
     /// An operator accepted the loss (no-silent-loss rule): a replica that is not trusted rebuilds from
     /// whatever the other present replicas have, trusted or not.
@@ -21,46 +21,104 @@ pub struct Slot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignedReplica {
     pub node: NodeId,
-    /// The epoch since which the node has stored the slot without a break. A node that is given the same slot
-    /// again has another assignment, and starts empty, because what it had may be out of date.
+    /// See [`Seat::since`].
     pub assignment: Epoch,
 }
 
-/// One replica being replaced by another (joint-quorum rule).
+/// A change of one seat that is under way (joint-quorum rule).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
-    /// Names the move, and is the incoming replica's assignment.
+    /// Names the move, and is the incoming drive's assignment.
     pub epoch: Epoch,
-    pub outgoing_replica: NodeId,
-    pub incoming_replica: NodeId,
-    /// The incoming replica has said that it has copied the slot, so the slot may be handed over.
-    pub backfilled: bool,
+    /// An index into [`Slot::seats`].
+    pub seat: usize,
+    pub kind: MoveKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MoveKind {
+    /// The incoming drive makes itself equal to two seats, reports that, and then gets the seat.
+    Fill { incoming: DriveId, is_reported: bool },
+    /// The holders of the other two seats each resync from the other, and report that. The seat then becomes vacant.
+    Levelling { reported: [bool; ReplicaSet::COPIES] },
+}
+
+impl Move {
+    pub fn fill(epoch: Epoch, seat: usize, incoming: DriveId) -> Self {
+        Self { epoch, seat, kind: MoveKind::Fill { incoming, is_reported: false } }
+    }
+
+    /// The node whose drive is being filled.
+    pub fn incoming(self) -> Option<NodeId> {
+        match self.kind {
+            MoveKind::Fill { incoming, .. } => Some(incoming.host()),
+            MoveKind::Levelling { .. } => None,
+        }
+    }
+
+    /// Whether every report that the handover needs has come.
+    pub fn is_reported(self) -> bool {
+        match self.kind {
+            MoveKind::Fill { is_reported, .. } => is_reported,
+            MoveKind::Levelling { reported } => {
+                (0..ReplicaSet::COPIES).all(|seat| seat == self.seat || reported[seat])
+            }
+        }
+    }
 }
 
 impl Slot {
-    pub fn old_replicas(&self) -> [NodeId; 3] {
-        self.replicas.map(|replica| replica.node)
+    /// The node of each seat's drive, whether or not that still holds the seat.
+    pub fn homes(&self) -> [NodeId; ReplicaSet::COPIES] {
+        self.seats.map(|seat| seat.drive.host())
     }
 
-    /// The old replicas and the incoming replica: everyone that a write goes to.
+    /// Only these decide a read, or are the source of a resync.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> + Clone + use<> {
+        self.seats.into_iter().filter_map(Seat::holder)
+    }
+
+    /// The holders and the incoming drive: everyone that a write goes to.
     pub fn all_replicas(&self) -> impl Iterator<Item = NodeId> + use<> {
-        self.replica_set().every_replica()
+        self.holders().chain(self.incoming())
     }
 
-    pub fn is_old_replica(&self, node: NodeId) -> bool {
-        self.old_replicas().contains(&node)
+    pub fn is_holder(&self, node: NodeId) -> bool {
+        self.holders().any(|holder| holder == node)
     }
 
-    /// `None` unless the node is an old replica or the incoming one.
+    /// The seat that the node's drive holds, or is the home drive of.
+    pub fn seat_of(&self, node: NodeId) -> Option<usize> {
+        self.seats.iter().position(|seat| seat.drive == node.drive())
+    }
+
+    /// What that seat counts for.
+    pub fn standing_of(&self, node: NodeId) -> Option<Standing> {
+        self.seat_of(node).map(|seat| self.seats[seat].standing)
+    }
+
+    pub fn incoming(&self) -> Option<NodeId> {
+        self.moving?.incoming()
+    }
+
+    /// The holder of the seat that the move changes.
+    pub fn outgoing(&self) -> Option<NodeId> {
+        self.seats[self.moving?.seat].holder()
+    }
+
+    /// Whether the move returns a vacant or lost seat to its home drive. No limit of moves applies to that.
+    pub fn is_home_fill(&self) -> bool {
+        self.moving.is_some_and(|moving| moving.incoming() == Some(self.seats[moving.seat].drive.host()))
+    }
+
+    /// `None` unless the node is a replica.
     pub fn assignment(&self, node: NodeId) -> Option<Epoch> {
-        let old = self.replicas.iter().find(|replica| replica.node == node).map(|replica| replica.assignment);
-        old.or(self.moving.filter(|moving| moving.incoming_replica == node).map(|moving| moving.epoch))
+        let held = self.seats.iter().find(|seat| seat.holder() == Some(node)).map(|seat| seat.since);
+        held.or(self.moving.filter(|moving| moving.incoming() == Some(node)).map(|moving| moving.epoch))
     }
 
-    /// The slot's replicas, to ask whether some of them are a quorum.
+    /// The slot's replicas, to ask whether some of them are enough.
     pub fn replica_set(&self) -> ReplicaSet {
-        let current = ReplicaSet::new(self.old_replicas());
-        self.moving
-            .map_or(current, |moving| current.with_move(moving.outgoing_replica, moving.incoming_replica))
+        ReplicaSet::of(self.seats, self.moving)
     }
 }

@@ -165,17 +165,17 @@ fn check_state(state: &State, in_three_zones: bool) {
         assert!(!in_three_zones || zones.len() == 3);
     }
     for (slot, moving) in state.moves() {
-        let incoming_replica = state.member(moving.incoming_replica).unwrap();
+        let incoming_replica = state.member(moving.incoming().unwrap()).unwrap();
         assert!(
             incoming_replica.state.is_present()
                 && incoming_replica.rejoin_epoch <= moving.epoch
                 && incoming_replica.maintenance.is_none()
         );
-        assert!(state.slot(slot).unwrap().is_old_replica(moving.outgoing_replica));
+        assert!(state.slot(slot).unwrap().outgoing().is_some());
     }
     for (node, member) in state.members() {
         assert_eq!(state.slot_count(node) as usize, state.slots_of(node).count());
-        assert!(state.distrusted_slots(node).all(|slot| state.slot(slot).unwrap().is_old_replica(node)));
+        assert!(state.distrusted_slots(node).all(|slot| state.slot(slot).unwrap().is_holder(node)));
         assert!(member.state != MemberState::Away || member.absence.is_some());
     }
 }
@@ -189,7 +189,8 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     };
     assert!(made_epoch || states(before) == states(after));
     let either: BTreeSet<_> = before.slots().chain(after.slots()).map(|(slot, _)| slot).collect();
-    let replicas = |state: &State, slot| state.slot(slot).map(|slot| slot.replicas);
+    let replicas =
+        |state: &State, slot| state.slot(slot).map(|slot| slot.seats.map(|seat| (seat.drive, seat.since)));
     let changed = either.into_iter().filter(|&slot| replicas(before, slot) != replicas(after, slot));
     assert!(changed.eq(after.slots_changed_since(before)));
     if events().any(|event| matches!(event, Event::Command(Command::RemoveDisk { .. }, _))) {
@@ -201,28 +202,27 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     {
         assert!(made_epoch || old.all_replicas().eq(new.all_replicas()));
         // A read must start again once a copy's answer counts by itself (pruning rule).
-        let standing = |state: &State| {
-            old.old_replicas().map(|node| (state.trusts(node, id), state.is_verified(node, id)))
-        };
+        let standing =
+            |state: &State| old.homes().map(|node| (state.trusts(node, id), state.is_verified(node, id)));
         assert!(made_epoch || standing(before) == standing(after));
-        for AssignedReplica { node, assignment } in new.replicas {
+        for (node, assignment) in new.seats.map(|seat| (seat.drive.host(), seat.since)) {
             let said = |event: &Event| matches!(event, Event::Backfilled { node: n, moves, .. } if *n == node && moves.contains(&(id, assignment)));
             let backfilled = old.moving.is_some_and(|moving| {
-                (moving.incoming_replica, moving.epoch) == (node, assignment)
-                    && (moving.backfilled || events().any(said))
+                (moving.incoming(), moving.epoch) == (Some(node), assignment)
+                    && (moving.is_reported() || events().any(said))
             });
-            let kept = old.replicas.contains(&AssignedReplica { node, assignment });
+            let kept = old.is_holder(node) && old.assignment(node) == Some(assignment);
             // A superseded drive is given its slot anew, so that it empties it, once both others are trusted.
             let is_whole = |other| {
                 let rebuilds = |event: &Event| matches!(event, Event::Rebuilt { node, slots, .. } if *node == other && slots.contains(&id));
                 before.trusts(other, id) || events().any(rebuilds)
             };
             let arrives = |event: &Event| matches!(event, Event::Arrive(it) if NodeId::of(&it.name) == node);
-            let is_emptied = old.is_old_replica(node)
+            let is_emptied = old.is_holder(node)
                 && (!before.trusts(node, id) || events().any(arrives))
                 && !after.trusts(node, id)
                 && after.member(node).is_some_and(|it| it.continuity.superseded_drive.is_some())
-                && new.old_replicas().into_iter().all(|other| other == node || is_whole(other));
+                && new.holders().all(|other| other == node || is_whole(other));
             assert!(
                 kept || backfilled || is_emptied || (accepts_loss && !after.trusts(node, id)),
                 "{node} has no data of slot {id}"

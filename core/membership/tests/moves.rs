@@ -47,7 +47,7 @@ fn status_says_that_a_move_may_wait_for_a_node_that_is_out_while_another_copy_is
     let mut cluster = Cluster::new(9, 3).with_disks(1);
     let (disk, index) = (cluster.disk("d1"), ObjectIndex(0));
     let block = BlockId { object: ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, block: 0 };
-    let [out, damaged, _] = cluster.state.slot(block.object.slot).unwrap().old_replicas();
+    let [out, damaged, _] = cluster.state.slot(block.object.slot).unwrap().homes();
     let name = cluster.state.member(out).unwrap().name.clone();
     let advice = |cluster: &Cluster| {
         cluster.health().exceptions.into_iter().find(|it| it.code == Code::NodesOut).unwrap().next
@@ -89,7 +89,7 @@ fn the_nodes_of_a_join_storm_get_their_first_moves_a_few_at_a_time() {
     let mut receiving = BTreeSet::new();
     for _ in 0..100 {
         cluster.run_for(Duration::from_millis(50));
-        receiving.insert(BTreeSet::from_iter(cluster.state.moves().map(|(_, it)| it.incoming_replica)).len());
+        receiving.insert(BTreeSet::from_iter(cluster.state.moves().map(|(_, it)| it.incoming())).len());
     }
     assert_eq!(Vec::from_iter(receiving), [0, 3, 6, 9, 12]);
 }
@@ -103,7 +103,10 @@ fn a_slot_is_handed_over_only_once_backfilled_and_keeps_the_incoming_replica_s_a
     cluster.order(hand_over(slot, moving)).unwrap();
     let after = cluster.state.slot(slot).unwrap();
     assert_eq!(
-        (after.assignment(moving.incoming_replica), after.assignment(moving.outgoing_replica)),
+        (
+            after.assignment(moving.incoming().unwrap()),
+            after.assignment(before.slot(slot).unwrap().outgoing().unwrap())
+        ),
         (Some(moving.epoch), None)
     );
     assert_eq!(cluster.state.slots_changed_since(&before), [slot]);
@@ -120,7 +123,7 @@ fn an_incoming_replica_that_leaves_or_rejoins_loses_its_moves_and_their_backfill
         cluster.start("n10");
         cluster.run_for(seconds(2));
         cluster.order_all(notices);
-        assert!(!cluster.state.slot(slot).unwrap().moving.unwrap().backfilled);
+        assert!(!cluster.state.slot(slot).unwrap().moving.unwrap().is_reported());
     }
 }
 
@@ -164,8 +167,10 @@ fn slots_that_lack_a_copy_move_first() {
     cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Remove }).unwrap();
     cluster.join("n7", "z1");
     cluster.run_for(seconds(5));
-    assert!(cluster.state.moves().filter(|(_, moving)| moving.incoming_replica == id("n7")).count() > 100);
-    assert!(cluster.state.moves().all(|(_, moving)| moving.outgoing_replica == id("n1")));
+    assert!(cluster.state.moves().filter(|(_, moving)| moving.incoming() == Some(id("n7"))).count() > 100);
+    assert!(
+        cluster.state.moves().all(|(slot, _)| cluster.state.slot(slot).unwrap().outgoing() == Some(id("n1")))
+    );
 }
 
 #[test]

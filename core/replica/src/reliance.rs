@@ -44,7 +44,7 @@ impl Reliance {
         let is_absent = |node| !state.is_present(node);
         if sender > state.position()
             && !is_excluded_already
-            && state.slot(slot).is_some_and(|slot| slot.old_replicas().into_iter().any(is_absent))
+            && state.slot(slot).is_some_and(|slot| slot.holders().any(is_absent))
         {
             return Err(Blocked::Behind);
         }
@@ -77,7 +77,7 @@ impl Reliance {
     ///
     /// The voters log the exclusion only once they have heard of the record. Returns whether to tell them now.
     pub(crate) fn check_digests(&mut self, state: &State, slot: SlotId) -> Result<bool, Blocked> {
-        let mut replicas = state.slot(slot).into_iter().flat_map(|slot| slot.old_replicas());
+        let mut replicas = state.slot(slot).into_iter().flat_map(|slot| slot.holders());
         if replicas.all(|node| state.is_present(node)) {
             return Ok(false);
         }
@@ -126,7 +126,8 @@ impl Reliance {
     /// the replicas that a forced quorum goes back to. One of those is a source of the second backfill.
     pub(crate) fn check_backfill(&mut self, state: &State, slot: SlotId, asker: Peer) -> Result<(), Blocked> {
         let moving = state.slot(slot).and_then(|slot| slot.moving);
-        if moving.is_some_and(|it| asker == Peer::Node(it.incoming_replica) && self.recorded_epoch < it.epoch)
+        if moving
+            .is_some_and(|it| Some(asker) == it.incoming().map(Peer::Node) && self.recorded_epoch < it.epoch)
         {
             self.wanted = self.wanted.max(state.position());
             return Err(Blocked::AwaitsRecord);

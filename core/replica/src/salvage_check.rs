@@ -34,7 +34,7 @@ impl SalvageCheck {
         if cx.view.disk_of_layer(layer).is_none_or(|disk| disk.top == layer) {
             return;
         }
-        for to in cx.view.slot(slot).into_iter().flat_map(|slot| slot.old_replicas()) {
+        for to in cx.view.slot(slot).into_iter().flat_map(|slot| slot.holders()) {
             let question = Question { id: cx.new_request_id(), to, block, copy: copy.clone() };
             if question.may_be_answered(cx) {
                 question.send(cx);
@@ -82,7 +82,7 @@ impl Question {
         let ObjectId { slot, layer, .. } = self.block.object;
         self.to != cx.me
             && cx.view.layer(layer).is_some()
-            && cx.view.slot(slot).is_some_and(|slot| slot.is_old_replica(self.to))
+            && cx.view.slot(slot).is_some_and(|slot| slot.is_holder(self.to))
             && cx.view.member(self.to).is_some_and(|member| member.state != MemberState::Out)
             && cx.view.trusts(self.to, slot)
             && cx.view.left_out(layer, slot) != Some(self.to)

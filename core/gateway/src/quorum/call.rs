@@ -217,7 +217,7 @@ impl QuorumCall {
 
     /// Whether `node` has yet to be rebuilt (rejoin rule).
     pub(crate) fn is_untrusted(&self, cx: &Context, node: NodeId) -> bool {
-        self.slot.is_old_replica(node) && !cx.view.trusts(node, self.slot_id)
+        self.slot.is_holder(node) && !cx.view.trusts(node, self.slot_id)
     }
 
     pub(crate) fn is_full(&self, node: NodeId) -> bool {

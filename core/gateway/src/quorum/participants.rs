@@ -29,7 +29,7 @@ impl Participants {
         let counts = |node| self.counts(cx, call, node);
         if self.is_inspection {
             self.outsider.is_some_and(|node| cx.view.is_source(node, call.slot_id()))
-                && call.slot.old_replicas().into_iter().any(counts)
+                && call.slot.holders().any(counts)
         } else {
             call.replicas().is_every_replica(|node| counts(node) || Some(node) == self.outsider)
         }

@@ -69,8 +69,8 @@ pub(super) fn best_first(
             promptness = promptness.max(Promptness::Avoided);
         }
         let role = match call.slot.moving {
-            Some(moving) if node == moving.incoming_replica => MoveRole::Incoming,
-            Some(moving) if node == moving.outgoing_replica => MoveRole::Outgoing,
+            Some(moving) if Some(node) == moving.incoming() => MoveRole::Incoming,
+            Some(_) if Some(node) == call.slot.outgoing() => MoveRole::Outgoing,
             _ => MoveRole::Staying,
         };
         candidates.push(Candidate {

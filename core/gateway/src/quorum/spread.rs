@@ -23,7 +23,7 @@ pub(crate) fn left_out(
     let replicas = |column: u32| {
         let slot = state.slot(disk.slot_of(ObjectIndex(index.0 / STRIPE_WIDTH * STRIPE_WIDTH + column)));
         // In a move there is no choice: only the two replicas that stay are a quorum by themselves.
-        slot.filter(|slot| slot.moving.is_none()).map(|slot| slot.old_replicas())
+        slot.filter(|slot| slot.moving.is_none()).map(|slot| slot.homes())
     };
     let stripe: [_; STRIPE_WIDTH as usize] = std::array::from_fn(|at| replicas(at.try_into().ok()?));
     let is_up = |node| state.member(node).is_some_and(|member| member.state == MemberState::Up);

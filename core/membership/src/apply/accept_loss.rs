@@ -6,7 +6,7 @@ use paddock_types::{NodeId, SlotId};
 use super::{Change, Outcome};
 use crate::loss::AcceptedLoss;
 use crate::tables::Role;
-use crate::{AssignedReplica, LossPlan, PlannedMove, Refusal};
+use crate::{LossPlan, PlannedMove, Refusal};
 
 impl Change<'_> {
     /// Refused unless the loss is still the one that the operator saw.
@@ -106,7 +106,7 @@ impl Change<'_> {
 
     /// Gives the outgoing replica's place to a node that begins with no data, which may be the same node.
     fn assign_empty(&mut self, slot: SlotId, outgoing: NodeId, incoming: NodeId) {
-        self.replace(slot, outgoing, AssignedReplica { node: incoming, assignment: self.epoch });
+        self.replace(slot, outgoing, incoming);
         self.distrust_copy(incoming, slot);
     }
 

@@ -26,7 +26,10 @@ impl Change<'_> {
             let reservation = MaintenanceReservation { id, since, lasts, elapsed: Duration::ZERO, grace };
             self.state.members.update(node, |member| member.maintenance = Some(reservation));
             // A handover would give the wave a copy that the check did not count.
-            self.call_off_moves_into(node);
+            let steps = self.state.moves().filter_map(|(slot, _)| self.state.planned_move(slot));
+            for step in Vec::from_iter(steps.filter(|step| step.incoming_replica == node)) {
+                self.call_off(step.slot);
+            }
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Applies the steps of a move (joint-quorum rule): it is opened, backfilled, and then handed over or called
+//! Applies the steps of a move (joint-quorum rule): it is opened, reported, and then handed over or called
 //! off.
 
 use std::collections::BTreeMap;
@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use paddock_types::{Epoch, NodeId, SlotId};
 
 use super::{Change, Outcome, apply_each, require};
-use crate::{AssignedReplica, Move, PlannedMove, Rebalance, Refusal};
+use crate::tables::Role;
+use crate::{Move, MoveKind, PlannedMove, Rebalance, Refusal, Seat, SeatChange};
 
 /// The most moves that may be open into one node, whatever a balancer proposes. The balancer stays far below
 /// this when slots are large.
@@ -21,8 +22,8 @@ impl Change<'_> {
             Ok(())
         });
         let mut incoming = BTreeMap::new();
-        for (_, moving) in self.state.moves() {
-            *incoming.entry(moving.incoming_replica).or_default() += 1;
+        for step in self.state.moves().filter_map(|(slot, _)| self.state.planned_move(slot)) {
+            *incoming.entry(step.incoming_replica).or_default() += 1;
         }
         let opened = apply_each(&steps.open, |&step| {
             self.open(step, incoming.entry(step.incoming_replica).or_default())
@@ -35,14 +36,12 @@ impl Change<'_> {
         step @ PlannedMove { slot, outgoing_replica, incoming_replica }: PlannedMove,
         incoming: &mut usize,
     ) -> Outcome {
-        let replicas = self.state.slots.nodes(slot).ok_or(Refusal::Stale)?;
+        let before = self.state.slot(slot).ok_or(Refusal::Stale)?;
         require(!self.state.settings.recovery.paused && *incoming < MAX_MOVES_INTO_NODE)?;
-        require(self.state.slots.moving(slot).is_none())?;
-        require(self.state.is_wanted(step) && self.state.may_open(replicas, step))?;
-        self.state.slots.set_move(
-            slot,
-            Some(Move { epoch: self.epoch, outgoing_replica, incoming_replica, backfilled: false }),
-        );
+        require(self.state.is_free_to_move(slot))?;
+        require(self.state.is_wanted(step) && self.state.may_open(before.homes(), step))?;
+        let seat = before.seat_of(outgoing_replica).expect("a step that is wanted names a seat");
+        self.state.slots.set_move(slot, Some(Move::fill(self.epoch, seat, incoming_replica.drive())));
         self.causes.count("move", "opened");
         *incoming += 1;
         Ok(())
@@ -57,59 +56,77 @@ impl Change<'_> {
         self.current(node, rejoin_epoch)?;
         apply_each(moves, |&(slot, epoch)| {
             let moving = self.named_move(slot, epoch)?;
-            require(moving.incoming_replica == node && !moving.backfilled)?;
-            self.state.slots.set_move(slot, Some(Move { backfilled: true, ..moving }));
+            require(moving.incoming() == Some(node) && !moving.is_reported())?;
+            let kind = MoveKind::Fill { incoming: node.drive(), is_reported: true };
+            self.state.slots.set_move(slot, Some(Move { kind, ..moving }));
             Ok(())
         })
     }
 
     fn hand_over(&mut self, slot: SlotId, epoch: Epoch) -> Outcome {
-        let Move { outgoing_replica, incoming_replica, backfilled, .. } = self.named_move(slot, epoch)?;
-        require(backfilled)?;
-        if self.state.is_wanted(PlannedMove { slot, outgoing_replica, incoming_replica }) {
-            self.state.slots.set_move(slot, None);
-            self.replace(
-                slot,
-                outgoing_replica,
-                AssignedReplica { node: incoming_replica, assignment: epoch },
-            );
-            self.causes.count("slot", "handed over");
-        } else {
+        let moving = self.named_move(slot, epoch)?;
+        require(moving.is_reported())?;
+        if self.state.planned_move(slot).is_some_and(|step| !self.state.is_wanted(step)) {
             self.call_off(slot);
+            return Ok(());
         }
+        let change = match moving.kind {
+            MoveKind::Fill { incoming, .. } => SeatChange::Filled(incoming, epoch),
+            MoveKind::Levelling { .. } => SeatChange::Vacated(self.epoch),
+        };
+        self.state.slots.set_move(slot, None);
+        self.change_seat(slot, moving.seat, change);
+        self.causes.count("slot", "handed over");
+        self.open_home_fill(slot);
         Ok(())
     }
 
-    /// Puts the incoming replica in the outgoing one's place.
-    pub(super) fn replace(
-        &mut self,
-        slot: SlotId,
-        outgoing_replica: NodeId,
-        incoming_replica: AssignedReplica,
-    ) {
-        self.state.distrusted.remove(&(outgoing_replica, slot));
-        self.state.forget_verifiers(outgoing_replica, slot);
+    /// Begins to return a vacant or lost seat to its home drive, if that is running and the slot has no other move.
+    /// Call this whenever either may have become true.
+    pub(super) fn open_home_fill(&mut self, id: SlotId) {
+        let Some(slot) = self.state.slot(id).filter(|slot| slot.moving.is_none()) else { return };
+        let is_back = |seat: &Seat| !seat.standing.is_held() && self.state.is_present(seat.drive.host());
+        if let Some(seat) = slot.seats.iter().position(is_back) {
+            self.state.slots.set_move(id, Some(Move::fill(self.epoch, seat, slot.seats[seat].drive)));
+            self.causes.count("fill", "opened");
+        }
+    }
+
+    /// Gives the outgoing replica's seat to the incoming one.
+    pub(super) fn replace(&mut self, slot: SlotId, outgoing: NodeId, incoming: NodeId) {
+        let seat = self.state.slot(slot).and_then(|it| it.seat_of(outgoing)).expect("the node has a seat");
+        self.change_seat(slot, seat, SeatChange::Filled(incoming.drive(), self.epoch));
+    }
+
+    pub(super) fn change_seat(&mut self, slot: SlotId, seat: usize, change: SeatChange) {
+        let outgoing = self.state.slots.nodes(slot).expect("only slots in use change hands")[seat];
+        self.state.distrusted.remove(&(outgoing, slot));
+        self.state.forget_verifiers(outgoing, slot);
+        if let SeatChange::Vacated(_) = change {
+            self.state.update_verifiers(slot, |_, by, role| if by == outgoing { Role::None } else { role });
+        }
         // With the place, the incoming replica takes over as a verifier. It was backfilled from two verified
         // copies, so it has every write that the outgoing replica acknowledged.
-        self.state.slots.replace(slot, outgoing_replica, incoming_replica);
+        self.state.slots.change(slot, seat, change);
         if self.state.zone_conflicts.contains(&slot) && !self.state.has_zone_conflict(slot) {
             self.state.zone_conflicts.remove(&slot);
         }
     }
 
     /// Ends the slot's move, if it has one. That is always safe, because every acknowledged write is on two
-    /// of the old replicas too.
+    /// of the seats as they are. A fill of a seat by its home drive follows if one is due.
     pub(super) fn call_off(&mut self, slot: SlotId) {
         if self.state.slots.moving(slot).is_some() {
             self.state.slots.set_move(slot, None);
             self.causes.count("move", "called off");
+            self.open_home_fill(slot);
         }
     }
 
     /// Follows every departure and rejoin of a node. An incoming replica that restarts may have lost what it
     /// had backfilled, so a move never outlasts the run of the store that it was opened for.
     pub(super) fn call_off_moves_into(&mut self, node: NodeId) {
-        let into_node = self.state.moves().filter(|(_, moving)| moving.incoming_replica == node);
+        let into_node = self.state.moves().filter(|(_, moving)| moving.incoming() == Some(node));
         for (slot, _) in into_node.collect::<Vec<_>>() {
             self.call_off(slot);
         }

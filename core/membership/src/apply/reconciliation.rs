@@ -52,10 +52,8 @@ impl Change<'_> {
     /// of data, or the incoming one's assignment, will be dated so early.
     fn first_change(&self, outsider: &Outsider) -> Option<Epoch> {
         let slot = self.state.slot(outsider.slot)?;
-        let absent = slot
-            .old_replicas()
-            .into_iter()
-            .filter(|&node| node != outsider.node && !self.state.is_present(node));
+        let absent =
+            slot.homes().into_iter().filter(|&node| node != outsider.node && !self.state.is_present(node));
         let departures = absent.map(|node| self.state.expect_member(node).continuity.left_at);
         departures.chain(slot.moving.map(|moving| moving.epoch)).min()
     }

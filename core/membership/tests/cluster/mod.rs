@@ -181,8 +181,8 @@ impl Cluster {
     /// A `Backfilled` event from each incoming replica, for all its moves.
     pub fn backfill_events(&self) -> Vec<Event> {
         let mut unfilled: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.backfilled) {
-            unfilled.entry(moving.incoming_replica).or_default().push((slot, moving.epoch));
+        for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.is_reported()) {
+            unfilled.entry(moving.incoming().expect("a fill")).or_default().push((slot, moving.epoch));
         }
         let notice = |(node, moves)| Event::Backfilled {
             node,

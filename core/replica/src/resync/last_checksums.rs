@@ -31,7 +31,7 @@ impl LastChecksums {
         ObjectId { slot, layer, .. }: ObjectId,
     ) -> bool {
         let is_copy = |node| {
-            cx.view.slot(slot).is_some_and(|slot| slot.is_old_replica(node))
+            cx.view.slot(slot).is_some_and(|slot| slot.is_holder(node))
                 && cx.view.trusts(node, slot)
                 && cx.view.member(node).is_some_and(|member| member.state != MemberState::Out)
         };

@@ -75,7 +75,7 @@ impl Pause {
     /// Whether the refused backfill has neither been called off nor ended after all.
     fn is_move_open(self, cx: &Context<impl BlockStore>) -> bool {
         let moving = cx.view.slot(self.slot).and_then(|slot| slot.moving);
-        moving.is_some_and(|moving| moving.epoch == self.move_epoch && !moving.backfilled)
+        moving.is_some_and(|moving| moving.epoch == self.move_epoch && !moving.is_reported())
     }
 
     /// Whether the move has been called off, and the store still has what it had fetched.

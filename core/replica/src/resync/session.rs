@@ -108,7 +108,7 @@ impl Session {
         let same_source = source.is_some_and(|member| Some(member.rejoin_epoch) == self.source_rejoin);
         let slot = cx.view.slot(self.scope.slot());
         let same_slot = slot.is_some_and(|slot| {
-            slot.assignment(cx.me) == Some(self.assignment) && slot.is_old_replica(self.source)
+            slot.assignment(cx.me) == Some(self.assignment) && slot.is_holder(self.source)
         });
         if same_source && same_slot { Ok(()) } else { Err(Failure::Obsolete) }
     }

@@ -141,7 +141,7 @@ impl<'a> Views<'a> {
     /// A backfill, a rebuild and a verification each end in an entry that makes this node's copy count.
     fn agree_on_copy(&self, slot: SlotId) -> bool {
         self.same(|view| {
-            let is_old_replica = view.slot(slot).is_some_and(|slot| slot.is_old_replica(self.me));
+            let is_old_replica = view.slot(slot).is_some_and(|slot| slot.is_holder(self.me));
             (is_old_replica, view.trusts(self.me, slot), view.is_verified(self.me, slot))
         })
     }

@@ -152,8 +152,8 @@ pub(super) async fn locate(
     Ok(Json(Location {
         epoch: view.epoch().0,
         slot: id.0,
-        replicas: slot.old_replicas().map(|node| view.name_of(node)).into(),
-        incoming_replica: slot.moving.map(|moving| view.name_of(moving.incoming_replica)),
+        replicas: slot.holders().map(|node| view.name_of(node)).collect(),
+        incoming_replica: slot.incoming().map(|node| view.name_of(node)),
     }))
 }
 

@@ -52,8 +52,9 @@ impl Dictionary {
             self.add(&gateway);
         }
         for (slot, moving) in state.moves().take(16) {
-            let rejoin_epoch = state.member(moving.incoming_replica).map(|member| member.rejoin_epoch);
-            self.add(&(moving.incoming_replica, rejoin_epoch, slot, moving.epoch));
+            let Some(incoming) = moving.incoming() else { continue };
+            let rejoin_epoch = state.member(incoming).map(|member| member.rejoin_epoch);
+            self.add(&(incoming, rejoin_epoch, slot, moving.epoch));
         }
         if let Ok(plan) = state.plan_loss(&[]) {
             self.add(&(plan.named, plan.fingerprint));

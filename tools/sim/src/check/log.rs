@@ -202,7 +202,7 @@ fn changes_a_member(event: &Event) -> bool {
 
 fn is_on_target(state: &State, id: SlotId) -> bool {
     let both = state.slot(id).zip(state.placement().target(id));
-    both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.is_old_replica(node)))
+    both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.is_holder(node)))
 }
 
 /// Whether the node has gone `Out` because its grace ran out, as opposed to being removed. This looks at the events
@@ -249,7 +249,7 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
             .add_work(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
         totals.add_work(Work::Expiries, usize::from(has_expired(earlier, later, node)));
         let rebuilt = |&slot: &SlotId| {
-            later.is_source(node, slot) && later.slot(slot).is_some_and(|slot| slot.is_old_replica(node))
+            later.is_source(node, slot) && later.slot(slot).is_some_and(|slot| slot.is_holder(node))
         };
         totals.add_work(Work::SlotsRebuilt, earlier.distrusted_slots(node).filter(rebuilt).count());
     }
@@ -258,7 +258,7 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
         later.moves().filter(|(_, moving)| moving.epoch > earlier.epoch()).count(),
     );
     let handed_over = |&(slot, moving): &(SlotId, paddock_membership::Move)| {
-        later.slot(slot).is_some_and(|slot| slot.is_old_replica(moving.incoming_replica))
+        later.slot(slot).is_some_and(|slot| moving.incoming().is_some_and(|node| slot.is_holder(node)))
     };
     let handovers = earlier.moves().filter(handed_over).count();
     totals.add_work(Work::Handovers, handovers);

@@ -246,7 +246,7 @@ fn may_have_last_copy(state: &State, layer: LayerId, left_out: &LeftOut, id: Slo
     let Some(slot) = state.slot(id).filter(|it| it.assignment(node) == Some(assignment)) else {
         return false;
     };
-    let others = slot.old_replicas().into_iter().filter_map(|it| Some((it, state.member(it)?)));
+    let others = slot.holders().filter_map(|it| Some((it, state.member(it)?)));
     let others =
         Vec::from_iter(others.filter(|&(it, member)| it != node && member.state != MemberState::Out));
     let are_new = others.iter().all(|&(it, member)| {

@@ -61,8 +61,7 @@ fn copies(world: &World) -> Option<String> {
         return Some(format!("the copies of slot {slot} differ: {}", describe(world, slot)));
     }
     for (node, member) in head.members().filter(|(_, member)| member.state == MemberState::Up) {
-        let is_spare =
-            |&(slot, _): &(SlotId, _)| head.slot(slot).is_none_or(|slot| !slot.is_old_replica(node));
+        let is_spare = |&(slot, _): &(SlotId, _)| head.slot(slot).is_none_or(|slot| !slot.is_holder(node));
         if let Some((slot, _)) = store_of(world, node).and_then(|store| store.slots().find(is_spare)) {
             return Some(format!("{} still stores slot {slot}", member.name));
         }
@@ -83,8 +82,7 @@ fn describe(world: &World, slot: SlotId) -> String {
     let head = world.head();
     let names = |nodes: [NodeId; 3]| nodes.map(|node| head.name_of(node)).join(" ");
     let (replicas, target) =
-        (head.slot(slot).map(|slot| names(slot.old_replicas())), head.placement().target(slot).map(names));
-    let incoming_replica =
-        head.slot(slot).and_then(|slot| slot.moving).map(|moving| head.name_of(moving.incoming_replica));
+        (head.slot(slot).map(|slot| names(slot.homes())), head.placement().target(slot).map(names));
+    let incoming_replica = head.slot(slot).and_then(|slot| slot.incoming()).map(|node| head.name_of(node));
     format!("replicas {replicas:?}, target {target:?}, incoming replica {incoming_replica:?}")
 }

@@ -258,11 +258,11 @@ impl Cluster {
 
     /// The block's three replicas. During a move these include the outgoing replica, and not the incoming one.
     pub fn replicas(&self, block: Block) -> [HostId; 3] {
-        self.slot(block).old_replicas().map(|node| self.world.host_of(node))
+        self.slot(block).homes().map(|node| self.world.host_of(node))
     }
 
     pub fn incoming_replica(&self, block: Block) -> Option<HostId> {
-        self.slot(block).moving.map(|moving| self.world.host_of(moving.incoming_replica))
+        self.slot(block).incoming().map(|node| self.world.host_of(node))
     }
 
     /// Makes a disk of one object, and returns its first block.

@@ -43,12 +43,12 @@ impl World {
         for &id in accepted {
             let Some((was, is)) = earlier.slot(id).zip(head.slot(id)) else { continue };
             let is_changed = |&node: &NodeId| was.assignment(node) != is.assignment(node);
-            let replaced = was.old_replicas().into_iter().filter(is_changed);
+            let replaced = was.holders().filter(is_changed);
             discarded.extend(replaced.filter(|&node| is_out(node)).map(|node| (node, id)));
-            self.given_up.extend(is.old_replicas().into_iter().filter(is_changed).map(|node| (node, id)));
+            self.given_up.extend(is.holders().filter(is_changed).map(|node| (node, id)));
         }
         self.given_up.retain(|&(node, slot)| {
-            head.slot(slot).is_some_and(|it| it.is_old_replica(node)) && !head.trusts(node, slot)
+            head.slot(slot).is_some_and(|it| it.is_holder(node)) && !head.trusts(node, slot)
         });
         if !discarded.is_empty() {
             self.note_given_up(&discarded);

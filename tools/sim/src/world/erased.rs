@@ -97,7 +97,7 @@ impl World {
         for (host, node) in self.nodes().filter(|(host, _)| !self.retired.contains(host)) {
             for kept in with_data(&self.host(host).media) {
                 let Some(slot) = self.head().slot(kept.slot) else { continue };
-                if !slot.is_old_replica(node) {
+                if !slot.is_holder(node) {
                     backfilled.extend(slot.assignment(node).map(|since| ((node, kept.slot, since), kept)));
                 } else if self.head().is_present(node) || !self.is_given_up(node, kept.slot) {
                     erased.remove(&kept);
@@ -121,7 +121,7 @@ impl World {
                 let had = with_data(&self.host(self.host_of(node)).media);
                 versions.retain(|version, _| had.contains(version));
                 self.erased.everywhere.extend(versions);
-            } else if !slot.is_old_replica(node) {
+            } else if !slot.is_holder(node) {
                 self.erased.but_for_backfills.insert(backfill, versions);
             }
         }
@@ -155,7 +155,7 @@ impl World {
     pub(super) fn note_out_of_reach(&mut self, accepted: &BTreeSet<SlotId>, head: &State) {
         let is_out = |node| head.member(node).is_some_and(|it| it.state == MemberState::Out);
         for (id, slot) in accepted.iter().filter_map(|&id| Some((id, head.slot(id)?))) {
-            for node in slot.old_replicas().into_iter().filter(|&node| is_out(node)) {
+            for node in slot.holders().filter(|&node| is_out(node)) {
                 let mut versions = with_data(&self.host(self.host_of(node)).media);
                 versions.retain(|version| version.slot == id);
                 let in_reach = slot.all_replicas().filter(|&it| !is_out(it)).map(|it| self.host_of(it));
@@ -167,7 +167,7 @@ impl World {
         }
         self.erased.out_of_reach.retain(|&(node, _), _| is_out(node));
         let is_replaced =
-            |&(node, slot): &(NodeId, SlotId)| head.slot(slot).is_some_and(|it| !it.is_old_replica(node));
+            |&(node, slot): &(NodeId, SlotId)| head.slot(slot).is_some_and(|it| !it.is_holder(node));
         let replaced = Vec::from_iter(self.erased.out_of_reach.extract_if(.., |copy, _| is_replaced(copy)));
         for ((node, _), mut versions) in replaced {
             let drive = self.host(self.host_of(node)).media.clone();

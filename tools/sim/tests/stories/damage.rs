@@ -1114,7 +1114,7 @@ fn a_damaged_stamp_on_the_incoming_replica_does_not_end_the_wait_for_a_drive_tha
     cluster.start(stale);
     set_intent(&mut cluster, outgoing, Intent::Drain);
     cluster.run_for(minutes(1));
-    let incoming = cluster.state().slot(cluster.slot_id(block)).unwrap().moving.unwrap().incoming_replica;
+    let incoming = cluster.state().slot(cluster.slot_id(block)).unwrap().moving.unwrap().incoming().unwrap();
     let incoming = cluster.nodes().into_iter().find(|&it| cluster.id(it) == incoming).unwrap();
     let mut damaged = cluster.forgery(block, "");
     damaged.version.content = Content::Damaged;
@@ -1721,7 +1721,7 @@ fn a_rebuild_that_spans_a_handover_copies_the_damaged_stamp_of_a_write_that_it_h
     let (outgoing, incoming, [wiped, rotten]) =
         (moving.outgoing_replica, moving.incoming_replica, moving.remaining_replicas);
     cluster.release(moving.handover);
-    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.backfilled));
+    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.is_reported()));
     let from_rotten = cluster.intercept(Traffic::Resyncs, &[rotten], &cluster.everyone());
     let from_wiped = cluster.intercept(Traffic::Resyncs, &[wiped], &[outgoing, incoming]);
     cluster.write_to(&[wiped, rotten], guest, block, "tuesday");

@@ -227,7 +227,7 @@ fn a_write_that_only_the_incoming_replica_of_a_handover_that_was_given_up_has_is
     cluster.wait_until(|cluster| cluster.has_intercepted(reports));
     let (_, moving) = cluster.state().moves().next().unwrap();
     let is_apart =
-        |&node: &HostId| cluster.id(node) != moving.incoming_replica && Some(node) != cluster.leader();
+        |&node: &HostId| cluster.id(node) != moving.incoming().unwrap() && Some(node) != cluster.leader();
     let stale = cluster.nodes_but(&cluster.replicas(block)).into_iter().find(is_apart).unwrap();
     cluster.run_for(MOMENT);
     let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]);

@@ -261,7 +261,7 @@ fn an_incoming_replica_does_not_repair_from_the_outgoing_one_alone() {
     let moving = begin_move(&mut cluster, block);
     let (incoming, remaining) = (moving.incoming_replica, moving.remaining_replicas);
     cluster.release(moving.handover);
-    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.backfilled));
+    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.is_reported()));
     let resyncs = cluster.intercept(Traffic::Resyncs, &[incoming, moving.outgoing_replica], &remaining);
     cluster.write_to(&remaining, guest, block, "tuesday");
     cluster.run_for(cluster.lease() * 4);

@@ -66,7 +66,7 @@ fn an_incoming_replica_that_restarts_takes_no_slot_without_the_data() {
     cluster.write_to(&[outgoing_replica, remaining_replica], guest, block, "tuesday");
     let moving = begin_move(&mut cluster, block);
     cluster.release(moving.handover);
-    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.backfilled));
+    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.is_reported()));
 
     cluster.intercept_all(Traffic::Resyncs);
     cluster.stop(moving.incoming_replica, Ending::Kill);

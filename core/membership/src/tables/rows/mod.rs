@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::{array, iter};
 
 use paddock_placement::SLOT_COUNT;
-use paddock_types::{Epoch, NodeId, SlotId};
+use paddock_types::{DriveId, Epoch, SlotId};
+
+use crate::{Seat, Standing};
 
 const PAGE_SLOTS: u32 = 512;
 const PAGES: usize = SLOT_COUNT.div_ceil(PAGE_SLOTS) as usize;
@@ -40,14 +42,35 @@ struct SlotBits([u64; (PAGE_SLOTS / u64::BITS) as usize]);
 pub(super) struct Row {
     /// How many lineages use the slot.
     pub(super) users: u32,
-    pub(super) nodes: [NodeId; 3],
-    pub(super) assignments: [Assignment; 3],
+    pub(super) drives: [DriveId; 3],
+    assignments: [Assignment; 3],
+    /// Two bits for each seat: an index into [`Standing::ALL`].
+    standings: u8,
+}
+
+impl Row {
+    pub(super) fn new(users: u32, seats: [Seat; 3]) -> Self {
+        Self {
+            users,
+            drives: seats.map(|seat| seat.drive),
+            assignments: seats.map(|seat| Assignment::since(seat.since)),
+            standings: seats.iter().rfold(0, |bits, seat| bits << 2 | seat.standing as u8),
+        }
+    }
+
+    pub(super) fn seats(&self) -> [Seat; 3] {
+        array::from_fn(|i| Seat {
+            drive: self.drives[i],
+            standing: Standing::ALL[usize::from(self.standings >> (2 * i) & 3)],
+            since: self.assignments[i].epoch(),
+        })
+    }
 }
 
 /// An epoch in five bytes, so that a row takes 32. At twenty epochs a second, five bytes last for 1,700
 /// years.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Assignment([u8; 5]);
+struct Assignment([u8; 5]);
 
 impl Default for Rows {
     fn default() -> Self {
@@ -162,12 +185,12 @@ fn capacity_for(rows: usize) -> usize {
 impl Assignment {
     const LAST: Epoch = Epoch((1 << 40) - 1);
 
-    pub(super) fn since(epoch: Epoch) -> Self {
+    fn since(epoch: Epoch) -> Self {
         assert!(epoch <= Self::LAST, "the epochs have run out");
         Self(*epoch.0.to_le_bytes().first_chunk().expect("five of eight bytes"))
     }
 
-    pub(super) fn epoch(self) -> Epoch {
+    fn epoch(self) -> Epoch {
         let [a, b, c, d, e] = self.0;
         Epoch(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]))
     }
@@ -244,11 +267,7 @@ mod tests {
             let (earlier, earlier_model) = (rows.clone(), model.clone());
             for _ in 0..random.usize(..40) {
                 let slot = SlotId(random.choice([0, 1000, SLOT_COUNT - 600]).unwrap() + random.u32(..600));
-                let row = Row {
-                    users: random.u32(..3),
-                    nodes: [NodeId(random.u32(..)); 3],
-                    assignments: [Assignment::since(Epoch(1)); 3],
-                };
+                let row = Row::new(random.u32(..3), [Seat::new(DriveId(random.u32(..)), Epoch(1)); 3]);
                 rows.set(slot, row);
                 model.insert(slot, row);
                 model.retain(|_, row| row.users > 0);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use paddock_placement::SLOT_COUNT;
-use paddock_types::{Epoch, NodeId, SlotId};
+use paddock_types::{DriveId, Epoch, SlotId};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -17,22 +17,23 @@ struct PackedRow {
     /// How many unused slots come before it.
     gap: u32,
     users: u32,
-    /// Places in the list of nodes in order of first mention.
-    nodes: [usize; 3],
-    first_mentions: Vec<NodeId>,
+    /// Places in the list of drives in order of first mention.
+    drives: [usize; 3],
+    first_mentions: Vec<DriveId>,
     assignments: [Epoch; 3],
+    standings: u8,
 }
 
 impl Serialize for Rows {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut rows = serializer.serialize_seq(Some(self.len))?;
         let (mut places, mut next) = (BTreeMap::new(), 0);
-        for (slot, &Row { users, nodes, assignments }) in self.starting_at(SlotId(0)) {
+        for (slot, &Row { users, drives, assignments, standings }) in self.starting_at(SlotId(0)) {
             let mut first_mentions = Vec::new();
-            let nodes = nodes.map(|node| {
+            let drives = drives.map(|drive| {
                 let place = places.len();
-                *places.entry(node).or_insert_with(|| {
-                    first_mentions.push(node);
+                *places.entry(drive).or_insert_with(|| {
+                    first_mentions.push(drive);
                     place
                 })
             });
@@ -40,9 +41,10 @@ impl Serialize for Rows {
             rows.serialize_element(&PackedRow {
                 gap: slot.0 - next,
                 users,
-                nodes,
+                drives,
                 first_mentions,
                 assignments,
+                standings,
             })?;
             next = slot.0 + 1;
         }
@@ -65,13 +67,16 @@ impl<'de> Visitor<'de> for Rows {
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut rows: A) -> Result<Self, A::Error> {
         let (mut mentioned, mut next) = (Vec::new(), 0);
-        while let Some(PackedRow { gap, users, nodes, first_mentions, assignments }) = rows.next_element()? {
+        while let Some(PackedRow { gap, users, drives, first_mentions, assignments, standings }) =
+            rows.next_element()?
+        {
             mentioned.extend(first_mentions);
             let slot = SlotId(gap.saturating_add(next));
-            let are_known = nodes.iter().all(|&place| place < mentioned.len());
+            let are_known = drives.iter().all(|&place| place < mentioned.len());
             if slot.0 >= SLOT_COUNT
                 || users == 0
                 || !are_known
+                || standings >> 6 != 0
                 || assignments.iter().any(|&epoch| epoch > Assignment::LAST)
             {
                 return Err(de::Error::custom("a row of the slot table is out of range"));
@@ -80,8 +85,9 @@ impl<'de> Visitor<'de> for Rows {
                 slot,
                 Row {
                     users,
-                    nodes: nodes.map(|place| mentioned[place]),
+                    drives: drives.map(|place| mentioned[place]),
                     assignments: assignments.map(Assignment::since),
+                    standings,
                 },
             );
             next = slot.0 + 1;
