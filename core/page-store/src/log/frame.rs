@@ -1,0 +1,125 @@
+//! A frame as it lies in the ring. Each of its pages stands by itself:
+//!
+//! ```text
+//! | checksum: 8 | count: 8 | index: 4 | pages: 4 | a piece of the frame | a sector of parity for all that |
+//! ```
+//!
+//! The count says how many pages the run had written to the ring before this one, so a page of an earlier lap is
+//! invalid. The parity repairs a bad sector in the last commit, which could otherwise not be told from a torn write.
+
+use bytes::{Buf, BufMut, Bytes};
+use paddock_store_api::{OpenError, PAGE_BYTES, SECTOR_BYTES};
+use serde::{Deserialize, Serialize};
+
+use crate::format::{Key, Kind, Page, Superblock, parity};
+
+const CHECKSUM_BYTES: usize = 8;
+const CHECKED_END: usize = PAGE_BYTES - SECTOR_BYTES;
+pub(super) const PIECE_BYTES: usize = CHECKED_END - CHECKSUM_BYTES - 16;
+/// The longest encoding of a number.
+const NUMBER_BYTES: usize = 10;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Frame {
+    /// The last commit that was durable when this frame was written. The frame *seals* the commits up to that one:
+    /// a flaw in them is rot, which must be reported, and not a torn write, which may be dropped.
+    pub(super) durable: u64,
+    /// The second copy of the records of each commit that no durable frame had sealed, ending with that one.
+    pub(super) repeated: Vec<Bytes>,
+    /// `None` in a frame that only seals.
+    pub(super) commit: Option<Commit>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Commit {
+    pub(super) number: u64,
+    pub(super) records: Bytes,
+    /// The sum of all sectors of the commit's data. Empty if there is no data.
+    pub(super) parity: Bytes,
+}
+
+/// One intact page of a frame.
+#[derive(Debug)]
+pub(super) struct Piece {
+    index: usize,
+    pages: usize,
+    bytes: Bytes,
+}
+
+/// The ring as one run uses it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ring {
+    key: Key,
+    first_page: Page,
+    pub(super) pages: u64,
+}
+
+impl Frame {
+    /// The most pages that a frame takes if it has the records of commits of these lengths.
+    pub(super) fn max_pages(lengths: impl Iterator<Item = usize>) -> u64 {
+        let records: usize = lengths.map(|length| NUMBER_BYTES + length).sum();
+        (5 * NUMBER_BYTES + SECTOR_BYTES + records).div_ceil(PIECE_BYTES) as u64
+    }
+
+    /// The frame that begins with the first of these pages, and its length, if all of it is there.
+    pub(super) fn assemble(pieces: &[Option<Piece>]) -> Result<Option<(Self, usize)>, OpenError> {
+        let Some(Some(Piece { index: 0, pages, .. })) = pieces.first() else { return Ok(None) };
+        let mut body = Vec::new();
+        for index in 0..*pages {
+            match pieces.get(index) {
+                Some(Some(piece)) if piece.index == index => body.extend_from_slice(&piece.bytes),
+                _ => return Ok(None),
+            }
+        }
+        let frame = postcard::from_bytes(&body).map_err(|_| OpenError::Inconsistent)?;
+        Ok(Some((frame, *pages)))
+    }
+}
+
+impl Ring {
+    pub(super) fn new(superblock: &Superblock, run: u64) -> Self {
+        let key = superblock.key(Kind::Ring).and(run);
+        Self { key, first_page: superblock.ring().start, pages: superblock.ring_pages }
+    }
+
+    /// Where a page goes that follows `count` others.
+    pub(super) fn page(&self, count: u64) -> Page {
+        self.first_page + count % self.pages
+    }
+
+    pub(super) fn encode(&self, count: u64, frame: &Frame) -> Vec<(Page, Bytes)> {
+        let body = postcard::to_stdvec(frame).expect("encoding into memory cannot fail");
+        let pages = u32::try_from(body.len().div_ceil(PIECE_BYTES)).expect("a frame fits the ring");
+        let encode_piece = |(index, piece): (u32, &[u8])| {
+            let (count, mut page) = (count + u64::from(index), Vec::with_capacity(PAGE_BYTES));
+            page.put_bytes(0, CHECKSUM_BYTES);
+            page.put_u64_le(count);
+            page.put_u32_le(index);
+            page.put_u32_le(pages);
+            page.put_slice(piece);
+            page.resize(CHECKED_END, 0);
+            let checksum = self.key.checksum(&page[CHECKSUM_BYTES..]);
+            page[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+            let parity = parity::of(&page);
+            page.put_slice(&parity);
+            (self.page(count), page.into())
+        };
+        (0..).zip(body.chunks(PIECE_BYTES)).map(encode_piece).collect()
+    }
+
+    /// Reads the page that followed `count` others, if need be with one sector repaired.
+    pub(super) fn decode(&self, count: u64, page: Bytes) -> Option<Piece> {
+        let is_intact = |page: &[u8]| {
+            let (checksum, checked) = page[..CHECKED_END].split_at(CHECKSUM_BYTES);
+            checked.starts_with(&count.to_le_bytes()) && checksum == self.key.checksum(checked).to_le_bytes()
+        };
+        let page = if is_intact(&page) {
+            page
+        } else {
+            parity::repair(&page, &parity::of(&page), is_intact)?.into()
+        };
+        let mut bytes = page.slice(CHECKSUM_BYTES + size_of_val(&count)..CHECKED_END);
+        let (index, pages) = (bytes.get_u32_le() as usize, bytes.get_u32_le() as usize);
+        Some(Piece { index, pages, bytes })
+    }
+}
