@@ -115,7 +115,7 @@ fn stopped_store<E: Engine>(
 }
 
 /// Replaces a page with noise, with zeroes, or with another page.
-pub(crate) fn corrupt_page(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
+pub fn corrupt_page(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
     let other = random.choice(device.pages()).unwrap();
     let mut read = |offset| match device.perform(&Action::Read { offset, length: 4096 }).unwrap() {
         Outcome::Read(bytes) => bytes.to_vec(),

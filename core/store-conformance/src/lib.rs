@@ -18,8 +18,11 @@ mod seeds;
 mod space;
 mod workload;
 
+pub use corruption::corrupt_page;
 pub use engine::{Engine, Inspected, InspectedObject};
 pub use races::{begin_slow_read, one_block};
+pub use read_errors::Flaky;
+pub use seeds::for_seeds;
 
 /// Lists the suite. The test functions are private, so one that is missing here is reported as dead code.
 macro_rules! suite {

@@ -130,9 +130,9 @@ pub(crate) fn a_page_of_data_that_some_starts_cannot_read_loses_nothing<E: Engin
 }
 
 /// A device that fails one read in four, at random.
-struct Flaky<'a> {
-    device: &'a mut MemoryDevice,
-    random: &'a mut Rng,
+pub struct Flaky<'a> {
+    pub device: &'a mut MemoryDevice,
+    pub random: &'a mut Rng,
 }
 
 impl Device for Flaky<'_> {

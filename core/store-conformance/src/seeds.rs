@@ -9,16 +9,20 @@ pub(crate) const SEEDS_WITH_PRUNES: u64 = 3_000_000_000;
 /// From this seed up, blocks are also replaced by lower versions.
 pub(crate) const SEEDS_WITH_REPLACEMENTS: u64 = 4_000_000_000;
 
-/// The seeds to try. `SEEDS=17` replays one, and `SEEDS=0..100000` tries many.
+/// Tries about this many seeds of each kind.
 pub(crate) fn for_each_seed(usual: u64, test: impl Fn(u64)) {
-    let number = |text: &str| text.parse().expect("SEEDS is a number or a range");
     let usual = (0..usual)
         .chain(SEEDS_WITH_VARIED_CACHE..SEEDS_WITH_VARIED_CACHE + usual)
         .chain(SEEDS_WITH_STREAMS..SEEDS_WITH_STREAMS + usual / 10)
         .chain(SEEDS_WITH_PRUNES..SEEDS_WITH_PRUNES + usual / 5)
-        .chain(SEEDS_WITH_REPLACEMENTS..SEEDS_WITH_REPLACEMENTS + usual / 3)
-        .collect();
-    let seeds = std::env::var("SEEDS").map_or(usual, |seeds| match seeds.split_once("..") {
+        .chain(SEEDS_WITH_REPLACEMENTS..SEEDS_WITH_REPLACEMENTS + usual / 3);
+    for_seeds(usual, test);
+}
+
+/// Tries the usual seeds, unless `SEEDS=17` replays one, or `SEEDS=0..100000` asks for many.
+pub fn for_seeds(usual: impl Iterator<Item = u64>, test: impl Fn(u64)) {
+    let number = |text: &str| text.parse().expect("SEEDS is a number or a range");
+    let seeds = std::env::var("SEEDS").map_or(usual.collect(), |seeds| match seeds.split_once("..") {
         Some((start, end)) => (number(start)..number(end)).collect(),
         None => vec![number(&seeds)],
     });
