@@ -22,6 +22,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Placement](placement.md) | Which three nodes get a slot? |
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
 | [Keyed checksums](keyed-checksums.md) | What keeps a guest or a gateway from choosing bytes that a node will trust? |
+| [Tags](tags.md) | How does a version name its data, so that replicas agree without comparing it? |
 | [The store's interface](store-interface.md) | How can another engine be put behind the replica, and what must it pass? |
 | [A log, or extents](log-or-extents.md) | Would a log-structured store be better? |
 | [Notes and pace](notes.md) | Must a small write cost a table page, and a commit wait behind a checkpoint? |

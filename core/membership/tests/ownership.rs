@@ -226,7 +226,7 @@ fn the_first_write_moves_the_disk_for_good_and_bars_the_source_s_clients_until_t
         .unwrap();
     assert!(cluster.attach(source).is_err());
     cluster.attach(destination).unwrap();
-    assert_eq!((owner(&cluster), cluster.disk("d1").unclean), (Some(destination.gateway), false));
+    assert_eq!((owner(&cluster), cluster.disk("d1").unclean), (Some(destination.gateway), true));
     let cancelled = cluster.command(Command::Migrate { disk, to: None });
     assert!(matches!(cancelled, Err(Refusal::AlreadyMigrated { .. })));
 

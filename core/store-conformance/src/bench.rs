@@ -10,7 +10,7 @@ use paddock_types::{
 };
 
 use crate::Engine;
-use crate::model::{SlotModel, build, object};
+use crate::model::{SlotModel, build_at, object};
 
 pub const MIB: u64 = 1 << 20;
 pub const FIRST: BlockRange = BlockRange { start: 0, end: 1 };
@@ -27,17 +27,18 @@ pub fn settings<E: Engine>(capacity_bytes: u64) -> E::Settings {
     E::settings(IDENTITY, StoreId(99), capacity_bytes)
 }
 
+/// An untagged version. [`write`] and [`build_at`] tag it for each block.
 pub fn version(sequence: u64, content: Content) -> Version {
-    Version { stamp: Stamp { generation: Generation(1), sequence }, content }
+    Version { content, ..Version::untagged(Stamp { generation: Generation(1), sequence }) }
 }
 
 pub fn write(object: ObjectId, blocks: std::ops::Range<u16>, version: Version) -> Op {
-    let blocks = build(BlockRange::new(blocks.start, blocks.end), true, |_| version);
+    let blocks = build_at(object.index, BlockRange::new(blocks.start, blocks.end), true, |_| version);
     Op::Write { object, blocks, reserve_access: ReserveAccess::Ordinary }
 }
 
 pub fn replace(object: ObjectId, blocks: std::ops::Range<u16>, version: Version) -> Op {
-    let blocks = build(BlockRange::new(blocks.start, blocks.end), true, |_| version);
+    let blocks = build_at(object.index, BlockRange::new(blocks.start, blocks.end), true, |_| version);
     Op::Replace { object, blocks, reserve_access: ReserveAccess::Ordinary }
 }
 
@@ -109,7 +110,7 @@ impl<E: Engine> Bench<E> {
             let blocks = self.read(object, BlockRange::OBJECT)?;
             let mut versions = blocks.versions();
             assert!(
-                blocks == build(BlockRange::OBJECT, true, |_| versions.next().unwrap()),
+                blocks == build_at(object.index, BlockRange::OBJECT, true, |_| versions.next().unwrap()),
                 "wrong data in {object:?}"
             );
             let written = blocks.iter().filter(|&(_, version, _)| version != Version::UNWRITTEN);

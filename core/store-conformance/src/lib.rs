@@ -16,6 +16,7 @@ mod races;
 mod read_errors;
 mod seeds;
 mod space;
+mod tags;
 mod workload;
 
 pub use corruption::corrupt_page;
@@ -76,6 +77,9 @@ suite! {
     operations::a_foreign_device_is_refused_untouched,
     operations::formatting_can_be_cut_short_anywhere,
     operations::a_gateway_s_flood_of_reads_delays_neither_a_commit_nor_another_gateway_s_read,
+    tags::new_data_gets_its_tag_and_a_copy_keeps_it_in_any_layer_and_slot,
+    tags::data_that_has_changed_on_its_way_is_refused_whole,
+    tags::of_two_writes_under_one_stamp_the_same_one_wins_in_either_order,
     space::stamps_without_data_count_against_the_capacity,
     space::stamps_without_data_count_against_the_file_system,
     space::one_gateway_s_reservations_leave_most_of_the_free_space_to_the_others,

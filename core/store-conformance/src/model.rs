@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use paddock_store_api::{Op, SECTOR_BYTES, crc_neutral_word};
 use paddock_types::{
-    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Digest, DigestKey, Epoch, LayerId, ObjectId, SlotId,
-    Stamp, Version,
+    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Digest, DigestKey, Epoch, LayerId, ObjectId,
+    ObjectIndex, SlotId, Stamp, Tag, Version,
 };
 
 /// The key with which the engine under test must be set up.
@@ -25,6 +25,7 @@ impl SlotModel {
         match *op {
             Op::Write { object, ref blocks, .. } => {
                 for (block, version, _) in blocks.iter() {
+                    let version = tagged(object.index, block, version);
                     if version > self.version(object, block) {
                         self.blocks.insert((object, block), version);
                         replaced = true;
@@ -33,6 +34,7 @@ impl SlotModel {
             }
             Op::Replace { object, ref blocks, .. } => {
                 for (block, version, _) in blocks.iter() {
+                    let version = tagged(object.index, block, version);
                     replaced |= version != self.version(object, block);
                     if version == Version::UNWRITTEN {
                         self.blocks.remove(&(object, block));
@@ -70,7 +72,7 @@ impl SlotModel {
         let &Op::Read { slot, ref layers, index, range, with_data } = op else { return None };
         let highest =
             |block| layers.iter().map(|&layer| self.version(ObjectId { slot, layer, index }, block)).max();
-        Some(build(range, with_data, |block| highest(block).unwrap_or_default()))
+        Some(build_at(index, range, with_data, |block| highest(block).unwrap_or_default()))
     }
 
     pub fn digests(&self) -> BTreeMap<ObjectId, Digest> {
@@ -105,10 +107,32 @@ pub(crate) fn is_data(page: &[u8]) -> bool {
     payload != [0; 12] && word == crc_neutral_word(payload)
 }
 
-pub fn build(range: BlockRange, with_data: bool, mut version_of: impl FnMut(u16) -> Version) -> Blocks {
+/// The version with the tag of its [data](data_of), if it needs a tag and has none.
+pub fn tagged(index: ObjectIndex, block: u16, version: Version) -> Version {
+    if version.tag != Tag::NONE || matches!(version.content, Content::Unwritten | Content::Zero) {
+        return version;
+    }
+    Version {
+        tag: Tag::of(DIGEST_KEY, index, block, version.stamp, &data_of(version.stamp, block)),
+        ..version
+    }
+}
+
+/// Tagged blocks of a disk's first object.
+pub fn build(range: BlockRange, with_data: bool, version_of: impl FnMut(u16) -> Version) -> Blocks {
+    build_at(ObjectIndex(0), range, with_data, version_of)
+}
+
+/// Tagged blocks, as a read gives them and as a copy brings them.
+pub fn build_at(
+    index: ObjectIndex,
+    range: BlockRange,
+    with_data: bool,
+    mut version_of: impl FnMut(u16) -> Version,
+) -> Blocks {
     let mut blocks = BlocksBuilder::new(range.start);
     for block in range.iter() {
-        let version = version_of(block);
+        let version = tagged(index, block, version_of(block));
         blocks.push(
             version,
             (with_data && version.has_data()).then(|| data_of(version.stamp, block)).as_deref(),
@@ -118,5 +142,5 @@ pub fn build(range: BlockRange, with_data: bool, mut version_of: impl FnMut(u16)
 }
 
 pub fn object(slot: u32, layer: u64, index: u32) -> ObjectId {
-    ObjectId { slot: SlotId(slot), layer: LayerId(layer), index: paddock_types::ObjectIndex(index) }
+    ObjectId { slot: SlotId(slot), layer: LayerId(layer), index: ObjectIndex(index) }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use paddock_store_api::{BlockStore, Device, Done, Identity, MemoryDevice, Op, OpenError, Requester};
+use paddock_store_api::{
+    BlockStore, Device, Done, Identity, MemoryDevice, Op, OpError, OpenError, Requester,
+};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Blocks, DriveProof, Epoch, GatewayId, HistoryMark, LayerId, Losses, NodeId,
@@ -172,10 +174,11 @@ pub(crate) fn a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it<E: E
     assert_ne!(bench.digests(SlotId(0)), sound, "a resync will see the difference");
 
     let damaged = bench.digests(SlotId(0));
-    let other = Blocks::uniform(FIRST, version(1, Data), vec![7; BLOCK_BYTES].into());
-    bench.apply(Op::Write { object, blocks: other, reserve_access: ReserveAccess::Ordinary });
+    let other = Blocks { data: vec![7; BLOCK_BYTES].into(), ..build(FIRST, true, |_| version(1, Data)) };
+    let copy = Op::Write { object, blocks: other, reserve_access: ReserveAccess::Ordinary };
+    assert_eq!(bench.attempt(copy), Err(OpError::Corrupt));
     bench.apply(write(object, 0..1, version(1, Zero)));
-    assert_eq!(bench.digests(SlotId(0)), damaged, "other data has taken the stamp's place");
+    assert_eq!(bench.digests(SlotId(0)), damaged, "other data has taken the version's place");
 
     bench.apply(write(object, 0..1, version(1, Data)));
     assert_eq!(bench.digests(SlotId(0)), sound);

@@ -6,11 +6,11 @@ use std::time::Duration;
 use fastrand::Rng;
 use paddock_store_api::{BlockStore, Done, FileSystemSpace, MemoryDevice, Op, OpError, Requester};
 use paddock_types::Content::{Data, Zero};
-use paddock_types::{BlockRange, Blocks, Epoch, GatewayId, LayerId, Peer, ReserveAccess, SlotId, Time};
+use paddock_types::{BlockRange, Epoch, GatewayId, LayerId, ObjectIndex, Peer, ReserveAccess, SlotId, Time};
 
 use crate::Engine;
 use crate::bench::{Bench, MIB, settings, version, write};
-use crate::model::{build, object};
+use crate::model::{build, build_at, object};
 use crate::seeds::for_each_seed;
 
 fn attempt_for<E: Engine>(bench: &mut Bench<E>, gateway: &str, op: Op) -> Result<Done, OpError> {
@@ -86,10 +86,10 @@ pub(crate) fn abandoned_writes_reserve_space_for_their_blocks_only_once<E: Engin
 pub(crate) fn a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter_of_it<E: Engine>() {
     let mut bench = Bench::<E>::new(settings::<E>(64 * MIB));
     let claim = |slot, index: u32| {
-        let blocks = build(BlockRange::new(0, 16), true, |_| version(1, Data));
+        let (object, start) = (object(slot, 0, index / 64), u16::try_from(index % 64 * 16).unwrap());
         Op::Write {
-            object: object(slot, 0, index / 64),
-            blocks: Blocks { start: u16::try_from(index % 64 * 16).unwrap(), ..blocks },
+            object,
+            blocks: build_at(object.index, BlockRange::new(start, start + 16), true, |_| version(1, Data)),
             reserve_access: ReserveAccess::WholeReserve,
         }
     };
@@ -293,7 +293,8 @@ pub(crate) fn discarding_a_whole_disk_takes_next_to_no_space<E: Engine>() {
     assert!(bench.device_bytes() < 4 * MIB, "{} bytes", bench.device_bytes());
 
     bench.apply(write(object(7, 0, 7), 1..2, version(8, Data)));
-    let expected =
-        build(BlockRange::OBJECT, true, |block| if block == 1 { version(8, Data) } else { version(7, Zero) });
+    let expected = build_at(ObjectIndex(7), BlockRange::OBJECT, true, |block| {
+        if block == 1 { version(8, Data) } else { version(7, Zero) }
+    });
     assert_eq!(bench.read(object(7, 0, 7), BlockRange::OBJECT), Ok(expected));
 }

@@ -3,12 +3,13 @@
 use fastrand::Rng;
 use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpError};
 use paddock_types::{
-    BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, ReserveAccess, SlotId, Time, Version,
+    BlockRange, Blocks, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, ReserveAccess, SlotId, Time,
+    Version,
 };
 
 use crate::Engine;
 use crate::bench::{Bench, MIB, read, settings, version, write};
-use crate::model::{build, object};
+use crate::model::{build_at, object};
 use crate::seeds::{SEEDS_WITH_PRUNES, SEEDS_WITH_REPLACEMENTS, SEEDS_WITH_STREAMS, SEEDS_WITH_VARIED_CACHE};
 
 pub(crate) const SLOTS: [SlotId; 3] = [SlotId(0), SlotId(1), SlotId(2)];
@@ -138,7 +139,7 @@ impl<E: Engine> Workload<E> {
                     version(self.counter.saturating_sub(self.random.u64(..3) * 20).max(1), Content::Zero);
                 Op::Write {
                     object,
-                    blocks: build(BlockRange::OBJECT, true, |_| zero),
+                    blocks: build_at(object.index, BlockRange::OBJECT, true, |_| zero),
                     reserve_access: ReserveAccess::Ordinary,
                 }
             }
@@ -155,12 +156,13 @@ impl<E: Engine> Workload<E> {
     fn replace(&mut self, object: ObjectId, range: BlockRange) -> Op {
         let (random, newest, mut current) = (&mut self.random, self.counter, Version::UNWRITTEN);
         let is_removal = random.u8(..8) == 0;
-        let blocks = build(if is_removal { BlockRange::OBJECT } else { range }, true, |_| {
-            if !is_removal && random.bool() {
-                current = any_version(random, newest);
-            }
-            current
-        });
+        let blocks =
+            build_at(object.index, if is_removal { BlockRange::OBJECT } else { range }, true, |_| {
+                if !is_removal && random.bool() {
+                    current = any_version(random, newest);
+                }
+                current
+            });
         Op::Replace { object, blocks, reserve_access: ReserveAccess::Ordinary }
     }
 
@@ -169,22 +171,23 @@ impl<E: Engine> Workload<E> {
         let (random, newest) = (&mut self.random, self.counter);
         let mut current = version(newest, if random.u8(..5) == 0 { Content::Zero } else { Content::Data });
         let is_patchwork = random.u8(..4) == 0;
-        let blocks = build(range, true, |_| {
+        let blocks = build_at(object.index, range, true, |_| {
             if is_patchwork && random.bool() {
                 current = any_version(random, newest);
             }
             current
         });
+        let is_new = !is_patchwork && current.has_data();
         Op::Write {
             object,
-            blocks,
+            blocks: if is_new { Blocks::fresh(range, current.stamp, blocks.data) } else { blocks },
             reserve_access: if random.bool() { ReserveAccess::WholeReserve } else { ReserveAccess::Ordinary },
         }
     }
 
-    /// Near the ends of the object, or around block 168, where the extent engine's metadata crosses a page.
+    /// Near the ends of the object, or around block 140, where the extent engine's metadata crosses a page.
     fn range(&mut self) -> BlockRange {
-        let start = self.random.choice([0, 0, 160, 1008]).unwrap() + self.random.u16(..16);
+        let start = self.random.choice([0, 0, 132, 1008]).unwrap() + self.random.u16(..16);
         let longest = self.random.choice([1, 1, 1, 3, 8, 8, 24]).unwrap();
         BlockRange::new(start, OBJECT_BLOCKS.min(start + self.random.u16(1..=longest)))
     }

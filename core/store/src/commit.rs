@@ -12,13 +12,13 @@ use std::io;
 
 use bytes::Bytes;
 use paddock_store_api::{Device, OpenError};
-use paddock_types::{BlockRange, ObjectId, Version};
+use paddock_types::{BlockRange, ObjectId, Tag, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::frame;
 use crate::index::{Change, Record};
-use crate::keys::{Checksum, Key, Kind};
+use crate::keys::{Key, Kind};
 use crate::layout::{Extent, MAX_COMMIT_PAGES, PAGE, PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::pages::read_pages;
 use crate::parity::Sector;
@@ -70,12 +70,13 @@ pub(crate) struct Written {
     pub(crate) record: Record,
     pub(crate) runs: SmallVec<[Run; 1]>,
     /// One for each block with data.
-    pub(crate) checksums: SmallVec<[Checksum; 2]>,
+    pub(crate) tags: SmallVec<[Tag; 2]>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Run {
     pub(crate) range: BlockRange,
+    /// Untagged if it has data. See [`Written::tags`].
     pub(crate) version: Version,
     /// The data went straight to the extent or its shadow, and is not in the write-ahead log.
     pub(crate) in_place: bool,
@@ -90,18 +91,17 @@ pub(crate) struct CommitMarker {
 }
 
 impl Written {
-    /// The caller adds the checksums.
-    pub(crate) fn new(object: ObjectId, record: Record, runs: impl IntoIterator<Item = Run>) -> Self {
-        Self { object, record, runs: runs.into_iter().collect(), checksums: SmallVec::new() }
-    }
-
     /// Each block's number and entry, and whether it was written in place.
     pub(crate) fn blocks(&self) -> impl Iterator<Item = (u16, Entry, bool)> {
-        let mut checksums = self.checksums.iter().copied();
+        let mut tags = self.tags.iter().copied();
         self.runs.iter().flat_map(|run| run.range.iter().map(move |block| (block, run))).map(
-            move |(block, run)| {
-                let checksum = run.version.has_data().then(|| checksums.next()).flatten();
-                (block, Entry { version: run.version, checksum }, run.in_place)
+            move |(block, &Run { version, in_place, .. })| {
+                let tag = version.has_data().then(|| tags.next()).flatten().unwrap_or(version.tag);
+                (
+                    block,
+                    Entry { version: Version { tag, ..version }, has_bytes: version.has_data() },
+                    in_place,
+                )
             },
         )
     }

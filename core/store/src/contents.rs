@@ -37,7 +37,6 @@ pub(crate) struct Contents {
     pub(crate) tables: TableCache,
     pub(crate) unreadable: UnreadablePages,
     table_key: Key,
-    pub(crate) block_key: Key,
     pub(crate) digest_key: DigestKey,
     /// The pages of extents that this segment has changed.
     dirty: BTreeMap<u64, Pending>,
@@ -69,7 +68,6 @@ impl Contents {
             tables: TableCache::default(),
             unreadable: UnreadablePages::default(),
             table_key: superblock.key(Kind::Table),
-            block_key: superblock.key(Kind::Block),
             digest_key: superblock.keys.digests,
             dirty,
             frozen,
@@ -283,7 +281,7 @@ impl Contents {
         let (blank, mut found) = (record.blank(), Record::default());
         for block in table::blocks_in(part, BlockRange::OBJECT) {
             let entry = page.get(block);
-            if entry.has_bytes() && record.extent.is_none() {
+            if entry.has_bytes && record.extent.is_none() {
                 return false;
             }
             if entry != blank {
@@ -321,7 +319,7 @@ impl Contents {
             return Ok(false);
         }
         let entry = self.entries(self.index.get(object).unwrap_or_default(), range)[0];
-        Ok(entry.matches(self.block_key, object, block, &pages::read_pages(device, page, 1)?))
+        Ok(entry.matches(self.digest_key, object, block, &pages::read_pages(device, page, 1)?))
     }
 
     /// The change that gives up the blocks of the object's corrupt and unreadable table pages, and keeps
@@ -342,7 +340,7 @@ impl Contents {
         (record.digest, record.data_blocks) = (Digest::EMPTY, 0);
         for (block, entry) in BlockRange::OBJECT.iter().zip(self.entries(record, BlockRange::OBJECT)) {
             record.digest += Digest::of_block(self.digest_key, object, block, entry.version);
-            record.data_blocks += u16::from(entry.has_bytes());
+            record.data_blocks += u16::from(entry.has_bytes);
         }
         record.extent = record.extent.filter(|_| record.data_blocks > 0);
         Change::Object(object, record)

@@ -1,7 +1,7 @@
 //! Deltas: changes to a table that are appended to the manifest, so that the table's page need not be
 //! written.
 //!
-//! A small write changes 21 bytes of a table page. Its delta shares a page of the manifest with about fifty
+//! A small write changes 25 bytes of a table page. Its delta shares a page of the manifest with about fifty
 //! others, and the table page stays in memory until it is flushed. Pages are flushed in address order, like
 //! the hand of a clock, so that neighbours share one request. The hand advances when memory is short, and
 //! makes one full cycle for each compaction of the manifest.

@@ -27,7 +27,7 @@ pub struct InspectedBlock {
     pub version: Version,
     /// Where its data lies now: in its extent, or still in the write-ahead log.
     pub offset: Option<u64>,
-    /// False if the bytes there fail their checksum.
+    /// False if the bytes there do not match the tag.
     pub intact: bool,
 }
 
@@ -94,7 +94,7 @@ impl<D: Device> Inspection<D> {
             });
             let page = page.map(|page| contents.strays.page_of(object, block).unwrap_or(page));
             let data = page.map(|page| read_pages(&mut self.device, page, 1)).transpose()?;
-            let intact = data.is_none_or(|data| entry.matches(contents.block_key, object, block, &data));
+            let intact = data.is_none_or(|data| entry.matches(contents.digest_key, object, block, &data));
             blocks.push(InspectedBlock {
                 block,
                 version: entry.version,

@@ -2,12 +2,12 @@
 //!
 //! A guest chooses the data that the store writes, and a gateway chooses the stamps too. So whatever tells
 //! good bytes from stale ones is a keyed hash (HighwayHash), under a secret that never leaves the drive.
+//! Data needs no checksum of the store's own, because its version's tag names it.
 
 use std::fmt;
-use std::num::NonZeroU32;
 
 use highway::{HighwayHash, HighwayHasher};
-use paddock_types::{DigestKey, ObjectId, Stamp, StoreId};
+use paddock_types::{DigestKey, StoreId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -51,12 +51,7 @@ pub(crate) enum Kind {
     Commit = 3,
     Manifest = 4,
     Table = 5,
-    Block = 6,
 }
-
-/// Shows that some bytes are the data of one block under one stamp.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Checksum(pub(crate) NonZeroU32);
 
 impl Key {
     /// The only key without the secret, which the superblock itself contains. It is the same in every format.
@@ -77,27 +72,17 @@ impl Key {
 
     pub(crate) fn checksum(self, bytes: &[u8]) -> u64 {
         match self.secret {
-            Some(secret) => secret.hash(bytes, &[self.context]),
+            Some(secret) => secret.hash(bytes, self.context),
             None => xxh3_64_with_seed(bytes, self.context),
         }
-    }
-
-    /// Covers the block's identity and stamp, so that no other block or version passes for this one.
-    pub(crate) fn of_block(self, object: ObjectId, block: u16, stamp: Stamp, data: &[u8]) -> Checksum {
-        let place = u64::from(object.slot.0) << 32 | u64::from(object.index.0);
-        let label = [self.context, object.layer.0, place, block.into(), stamp.generation.0, stamp.sequence];
-        let hash = self.secret.expect("blocks are keyed with the secret").hash(data, &label);
-        Checksum(NonZeroU32::new(low_half(hash)).unwrap_or(NonZeroU32::MIN))
     }
 }
 
 impl Secret {
-    fn hash(self, bytes: &[u8], label: &[u64]) -> u64 {
+    fn hash(self, bytes: &[u8], context: u64) -> u64 {
         let mut hasher = HighwayHasher::new(highway::Key(self.0));
         hasher.append(bytes);
-        for word in label {
-            hasher.append(&word.to_le_bytes());
-        }
+        hasher.append(&context.to_le_bytes());
         hasher.finalize64()
     }
 }

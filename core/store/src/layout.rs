@@ -30,9 +30,9 @@ pub(crate) const WAL_SPARE: u64 = 25;
 pub(crate) const CHECKPOINT_MARKERS: [u64; 2] = [9, 24];
 
 pub(crate) const EXTENT_PAGES: u64 = OBJECT_BLOCKS as u64;
-pub(crate) const TABLE_PAGES: u8 = 7;
+pub(crate) const TABLE_PAGES: u8 = 8;
 pub(crate) const EXTENT_TABLES: u32 = OBJECT_BLOCKS as u32 / TABLE_PAGES as u32;
-/// So that every table has a number. It comes to 112 TiB.
+/// So that every table has a number. It comes to 128 TiB.
 pub(crate) const MAX_EXTENTS: u32 = u32::MAX / EXTENT_TABLES;
 
 /// A whole object with a version for each block, in a commit's two frames.

@@ -10,7 +10,7 @@
 //! A large write keeps its data out of the write-ahead log if it replaces no data, or if it can go to a
 //! [`shadow`] extent. [`layout`] says where each of these structures lies, and [`recovery`] reads them back.
 //! A block that it cannot read becomes a [`stray`], and a table page is kept as [`unreadable`].
-//! Every checksum is keyed with one of the store's [`keys`].
+//! Every checksum of metadata is keyed with one of the store's [`keys`].
 
 #![allow(rustdoc::private_intra_doc_links)]
 

@@ -9,14 +9,14 @@ use std::io;
 
 use bytes::Bytes;
 use paddock_store_api::{Action, Device, OpenError, Outcome};
-use paddock_types::{BlockRange, Losses, ObjectId};
+use paddock_types::{BlockRange, DigestKey, Losses, ObjectId};
 
 use crate::checkpoint::CheckpointRecord;
 use crate::commit::{Commit, CommitMarker, Item, Written};
 use crate::contents::Contents;
 use crate::deltas::{Delta, FoundDeltas};
 use crate::index::{Change, Index, Record};
-use crate::keys::{Key, Kind};
+use crate::keys::Kind;
 use crate::layout::{
     CHECKPOINT_MARKERS, CHECKPOINT_RECORD_PAGES, CHECKPOINT_RECORDS, Extent, PAGE, Place, WAL_MARKER,
     blocks_of,
@@ -59,11 +59,11 @@ struct Block {
 }
 
 impl Block {
-    fn matches(&self, key: Key, bytes: &[u8]) -> bool {
+    fn matches(&self, key: DigestKey, bytes: &[u8]) -> bool {
         self.entry.matches(key, self.object, self.number, bytes)
     }
 
-    fn is_bad(&self, key: Key) -> bool {
+    fn is_bad(&self, key: DigestKey) -> bool {
         self.bytes.as_ref().is_some_and(|bytes| !self.matches(key, bytes))
     }
 }
@@ -275,7 +275,7 @@ impl Recovered {
     /// Whether a commit that may have been torn is all there, if need be with one sector repaired. A page that
     /// cannot be read is no sign of tearing. It costs its own block, and not the whole commit.
     fn is_whole(&mut self, reader: &Reader, commit: &Commit, blocks: &mut [Block]) -> bool {
-        let (key, mut error) = (self.contents.block_key, commit.parity);
+        let (key, mut error) = (self.contents.digest_key, commit.parity);
         for bytes in blocks.iter().flat_map(|block| &block.bytes) {
             parity::add(&mut error, bytes);
         }
@@ -353,7 +353,7 @@ impl Recovered {
         let (mut data, mut logged) = (Vec::new(), Vec::new());
         for ((.., in_place), mut block) in data_blocks(written).zip(blocks) {
             // Corrupt data is left out. Its stamp stays, and the first read finds the block damaged.
-            let is_used = !in_place && !block.is_bad(self.contents.block_key);
+            let is_used = !in_place && !block.is_bad(self.contents.digest_key);
             data.push(block.bytes.take().filter(|_| is_used));
             if !in_place {
                 logged.push(block);

@@ -17,7 +17,7 @@ use crate::reader::Reader;
 
 /// The version of the layout. A store of any other version is refused, because it would be mistaken for an
 /// unrecoverable one.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 const MIN_BACKLOG_PAGES: u32 = 16;
 

@@ -1,27 +1,32 @@
-//! An object's table: the version of each block, and the checksum of its data.
+//! An object's table: the version of each block.
 //!
 //! A page is seven sectors of entries and one of parity. Each sector has its own checksum, so a
 //! torn page is a harmless mix of old and new sectors, and one corrupt sector is rebuilt.
 
-use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut, Bytes};
-use paddock_types::{BlockRange, Content, Generation, OBJECT_BLOCKS, ObjectId, Stamp, Version};
+use paddock_types::{
+    BlockRange, Content, DigestKey, Generation, OBJECT_BLOCKS, ObjectId, Stamp, Tag, Version,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::keys::{Checksum, Key};
+use crate::keys::Key;
 use crate::layout::{PAGE_BYTES, SECTOR_BYTES, TABLE_PAGES};
 use crate::parity;
 
-const ENTRY_BYTES: usize = 21;
-const SECTOR_ENTRIES: u16 = 24;
-const CHECKSUM_AT: usize = ENTRY_BYTES * SECTOR_ENTRIES as usize;
+const ENTRY_BYTES: usize = 25;
+const SECTOR_ENTRIES: u16 = 20;
+const CHECKSUM_AT: usize = SECTOR_BYTES - 8;
 const PARITY_AT: usize = PAGE_BYTES - SECTOR_BYTES;
 const PAGE_ENTRIES: u16 = 7 * SECTOR_ENTRIES;
+const HAS_BYTES: u8 = 0x80;
 const CONTENTS: [Content; 4] = [Content::Unwritten, Content::Damaged, Content::Zero, Content::Data];
 
-const _: () = assert!(CHECKSUM_AT + 8 == SECTOR_BYTES && PAGE_ENTRIES * TABLE_PAGES as u16 >= OBJECT_BLOCKS);
+const _: () = assert!(
+    ENTRY_BYTES * SECTOR_ENTRIES as usize <= CHECKSUM_AT
+        && PAGE_ENTRIES * TABLE_PAGES as u16 >= OBJECT_BLOCKS
+);
 
 #[derive(Clone, Debug)]
 pub(crate) struct TablePage {
@@ -33,19 +38,15 @@ pub(crate) struct TablePage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub(crate) version: Version,
-    /// Present if the extent holds bytes for the block. A block that this store has found damaged keeps its
-    /// bytes and its checksum, because a later read of them may succeed.
-    pub(crate) checksum: Option<Checksum>,
+    /// Whether the extent holds bytes for the block. A block that this store has found damaged keeps its
+    /// bytes, because a later read of them may succeed.
+    pub(crate) has_bytes: bool,
 }
 
 impl Entry {
-    pub(crate) fn has_bytes(self) -> bool {
-        self.checksum.is_some()
-    }
-
     /// Whether `data` is what this entry of the block stands for.
-    pub(crate) fn matches(self, key: Key, object: ObjectId, block: u16, data: &[u8]) -> bool {
-        self.checksum == Some(key.of_block(object, block, self.version.stamp, data))
+    pub(crate) fn matches(self, key: DigestKey, object: ObjectId, block: u16, data: &[u8]) -> bool {
+        self.version.names(key, object.index, block, data)
     }
 }
 
@@ -121,21 +122,23 @@ impl TablePage {
     pub(crate) fn get(&self, block: u16) -> Entry {
         let mut entry = &self.bytes[offset_of(block)..][..ENTRY_BYTES];
         let stamp = Stamp { generation: Generation(entry.get_u64_le()), sequence: entry.get_u64_le() };
-        let version = Version { stamp, content: CONTENTS[usize::from(entry.get_u8()) % CONTENTS.len()] };
-        Entry { version, checksum: NonZeroU32::new(entry.get_u32_le()).map(Checksum) }
+        let (tag, kind) = (Tag(entry.get_u64_le()), entry.get_u8());
+        let version = Version { stamp, tag, content: CONTENTS[usize::from(kind) % CONTENTS.len()] };
+        Entry { version, has_bytes: kind & HAS_BYTES != 0 }
     }
 
-    pub(crate) fn set(&mut self, block: u16, Entry { version, checksum }: Entry) {
+    pub(crate) fn set(&mut self, block: u16, Entry { version, has_bytes }: Entry) {
         let mut entry = &mut self.bytes[offset_of(block)..][..ENTRY_BYTES];
         entry.put_u64_le(version.stamp.generation.0);
         entry.put_u64_le(version.stamp.sequence);
-        entry.put_u8(match version.content {
+        entry.put_u64_le(version.tag.0);
+        let content = match version.content {
             Content::Unwritten => 0,
             Content::Damaged => 1,
             Content::Zero => 2,
             Content::Data => 3,
-        });
-        entry.put_u32_le(checksum.map_or(0, |checksum| checksum.0.get()));
+        };
+        entry.put_u8(if has_bytes { content | HAS_BYTES } else { content });
     }
 }
 

@@ -11,7 +11,7 @@ use paddock_types::{Content, OBJECT_BLOCKS, OBJECT_BYTES};
 use crate::checkpoint::CheckpointRecord;
 use crate::commit::{Commit, Item, Verdict, Written};
 use crate::index::{Change, Record};
-use crate::layout::{EXTENT_PAGES, Extent, MAX_EXTENTS, TABLE_PAGES};
+use crate::layout::{EXTENT_PAGES, Extent, MAX_EXTENTS};
 use crate::superblock::Superblock;
 use crate::table::{Entry, part_of, parts_of};
 
@@ -78,18 +78,17 @@ impl Validator {
         }
     }
 
-    fn written(&self, Written { record, runs, checksums, .. }: &Written) -> bool {
+    fn written(&self, Written { record, runs, tags, .. }: &Written) -> bool {
         let with_data = runs.iter().filter(|run| run.version.has_data());
         self.record(*record)
             && runs.iter().all(|run| run.range.is_valid())
             && runs.iter().flat_map(|run| parts_of(run.range)).all(|part| record.page(part).is_some())
-            && checksums.len() == with_data.map(|run| usize::from(run.range.count())).sum()
-            && (checksums.is_empty() || record.extent.is_some())
+            && tags.len() == with_data.map(|run| usize::from(run.range.count())).sum()
+            && (tags.is_empty() || record.extent.is_some())
     }
 
     fn record(&self, record: Record) -> bool {
         record.table.map_or(record.parts == 0, |table| self.extents.contains(&table.extent_number()))
-            && record.parts >> TABLE_PAGES == 0
             && record.extent.is_none_or(|extent| self.extent(extent))
             && record.extent.is_some() == (record.data_blocks > 0)
             && record.data_blocks <= OBJECT_BLOCKS
@@ -101,7 +100,7 @@ impl Validator {
 }
 
 fn is_valid(entry: Entry) -> bool {
-    entry.version.content == Content::Damaged || entry.has_bytes() == entry.version.has_data()
+    entry.version.content == Content::Damaged || entry.has_bytes == entry.version.has_data()
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::commit::{self, CommitMarker, Header, Item};
 use crate::frame;
-use crate::keys::{Checksum, Kind};
+use crate::keys::Kind;
 use crate::layout::{FULL_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, WAL_MARKER, pages_in};
 use crate::pages;
 use crate::parity::{self, Sector};
@@ -157,21 +157,10 @@ impl WriteAheadLog {
         frame::append(&mut self.gathering.items, item);
     }
 
-    /// Adds the data of a run, in the order of the items and their runs, and gives its blocks' checksums.
-    pub(crate) fn add_data(
-        &mut self,
-        data: Bytes,
-        in_place_at: Option<u64>,
-        mut checksum: impl FnMut(&[u8]) -> Checksum,
-        checksums: &mut impl Extend<Checksum>,
-    ) {
+    /// Adds the data of a run, in the order of the items and their runs.
+    pub(crate) fn add_data(&mut self, data: Bytes, in_place_at: Option<u64>) {
         let batch = &mut self.gathering;
-        // Both at once, so that a large run is fetched from memory only once.
-        checksums.extend(data.chunks(PAGE_BYTES).map(|block| {
-            let checksum = checksum(block);
-            parity::add(&mut batch.parity, block);
-            checksum
-        }));
+        parity::add(&mut batch.parity, &data);
         if let Some(page) = in_place_at {
             batch.in_place_pages += pages_in(&data);
             batch.in_place.push((page, data));

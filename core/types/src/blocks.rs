@@ -6,7 +6,7 @@ use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::{BLOCK_BYTES, BlockRange, Generation, OBJECT_BLOCKS};
+use crate::{BLOCK_BYTES, BlockRange, Generation, OBJECT_BLOCKS, Tag, Voucher};
 
 /// A block's version number, which orders the writes to that block. A disk has one writer in each generation,
 /// and that writer counts `sequence` up, so no two writes share a stamp.
@@ -22,13 +22,13 @@ impl Stamp {
     pub const LAST_GATEWAY_SEQUENCE: u64 = u64::MAX / 2;
 }
 
-/// What a block holds under its stamp. The order of the variants breaks ties between copies with one stamp.
+/// What a block holds under its stamp. The order of the variants breaks ties between copies of one write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Content {
     /// The block was never written. Its stamp is the default one, which is below all others.
     #[default]
     Unwritten,
-    /// Data that failed its checksum. It sorts low, so a good copy with the same stamp replaces it.
+    /// Data that does not match its tag. It sorts low, so a good copy with the same stamp and tag replaces it.
     Damaged,
     /// Zeroes, which take no space.
     Zero,
@@ -36,16 +36,45 @@ pub enum Content {
 }
 
 /// One state of one block. Every replica keeps the highest version that it has seen, so writes and resyncs
-/// can arrive in any order and any number of times.
+/// can arrive in any order and any number of times. Even if a gateway gives one stamp to different data, the
+/// tags differ, and so all replicas agree on which is higher.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version {
     pub stamp: Stamp,
+    pub tag: Tag,
     pub content: Content,
 }
 
 impl Version {
-    pub const UNWRITTEN: Self =
-        Self { stamp: Stamp { generation: Generation(0), sequence: 0 }, content: Content::Unwritten };
+    pub const UNWRITTEN: Self = Self {
+        stamp: Stamp { generation: Generation(0), sequence: 0 },
+        tag: Tag::NONE,
+        content: Content::Unwritten,
+    };
+
+    pub fn zero(stamp: Stamp) -> Self {
+        Self { stamp, tag: Tag::NONE, content: Content::Zero }
+    }
+
+    /// The version of new data on its way to the nodes, which will tag it.
+    pub fn untagged(stamp: Stamp) -> Self {
+        Self { stamp, tag: Tag::NONE, content: Content::Data }
+    }
+
+    /// This version without a good copy of its data.
+    #[must_use]
+    pub fn damaged(self) -> Self {
+        Self { content: Content::Damaged, ..self }
+    }
+
+    pub fn is_damaged(self) -> bool {
+        self.content == Content::Damaged
+    }
+
+    /// Whether the two are the same, except that one may be damaged.
+    pub fn is_same_write(self, other: Self) -> bool {
+        (self.stamp, self.tag) == (other.stamp, other.tag)
+    }
 
     pub fn has_data(self) -> bool {
         self.content == Content::Data
@@ -64,6 +93,8 @@ pub struct Span {
 pub struct Blocks {
     pub start: u16,
     pub spans: SmallVec<[Span; 1]>,
+    /// Shows that the data which has no tag yet is what its gateway meant to write.
+    pub voucher: Voucher,
     /// In a store's answer: its drive failed to read one of the damaged blocks. Unlike a corrupt block, that
     /// one may come back, so its bytes must not be deleted while there is no good copy.
     /// Only a reply carries it, since nobody else can know.
@@ -78,7 +109,18 @@ pub struct Blocks {
 impl Blocks {
     pub fn uniform(range: BlockRange, version: Version, data: Bytes) -> Self {
         let spans = smallvec![Span { count: range.count(), version }];
-        Self { start: range.start, spans, has_unreadable: false, data }
+        Self { start: range.start, spans, voucher: Voucher::None, has_unreadable: false, data }
+    }
+
+    /// A gateway's write of new data.
+    pub fn fresh(range: BlockRange, stamp: Stamp, data: Bytes) -> Self {
+        Self { voucher: Voucher::checksum(&data), ..Self::uniform(range, Version::untagged(stamp), data) }
+    }
+
+    /// The versions alone.
+    #[must_use]
+    pub fn without_data(&self) -> Self {
+        Self { spans: self.spans.clone(), voucher: Voucher::None, data: Bytes::new(), ..*self }
     }
 
     pub fn range(&self) -> BlockRange {
@@ -104,7 +146,7 @@ impl Blocks {
     }
 
     pub fn has_damage(&self) -> bool {
-        self.spans.iter().any(|span| span.version.content == Content::Damaged)
+        self.spans.iter().any(|span| span.version.is_damaged())
     }
 
     /// Whether the spans lie within one object and match the data. The other methods assume so, and may panic
@@ -112,7 +154,9 @@ impl Blocks {
     pub fn is_valid(&self) -> bool {
         let count: usize = self.spans.iter().map(|span| usize::from(span.count)).sum();
         let sound = |&Span { count, version }: &Span| {
-            count > 0 && (version.content == Content::Unwritten) == (version.stamp == Stamp::default())
+            count > 0
+                && (version.content == Content::Unwritten) == (version.stamp == Stamp::default())
+                && (version.tag == Tag::NONE || matches!(version.content, Content::Damaged | Content::Data))
         };
         (1..=usize::from(OBJECT_BLOCKS.saturating_sub(self.start))).contains(&count)
             && self.spans.iter().all(sound)
@@ -130,11 +174,13 @@ pub struct BlocksBuilder {
     start: u16,
     spans: SmallVec<[Span; 1]>,
     data: BytesMut,
+    /// The version that each restamped block of data had.
+    origins: Vec<Version>,
 }
 
 impl BlocksBuilder {
     pub fn new(start: u16) -> Self {
-        Self { start, spans: SmallVec::new(), data: BytesMut::new() }
+        Self { start, spans: SmallVec::new(), data: BytesMut::new(), origins: Vec::new() }
     }
 
     pub fn push(&mut self, version: Version, data: Option<&[u8]>) {
@@ -145,9 +191,21 @@ impl BlocksBuilder {
         self.data.extend_from_slice(data.unwrap_or_default());
     }
 
+    /// Adds what was read as `origin` under a new stamp. An unwritten block becomes zeroes.
+    pub fn push_restamped(&mut self, origin: Version, stamp: Stamp, data: Option<&[u8]>) {
+        let version = match origin.content {
+            Content::Unwritten | Content::Zero => Version::zero(stamp),
+            Content::Damaged => Version::untagged(stamp).damaged(),
+            Content::Data => Version::untagged(stamp),
+        };
+        self.origins.extend(origin.has_data().then_some(origin));
+        self.push(version, data);
+    }
+
     pub fn finish(self) -> Blocks {
-        let blocks =
-            Blocks { start: self.start, spans: self.spans, has_unreadable: false, data: self.data.freeze() };
+        let Self { start, spans, data, origins } = self;
+        let voucher = if origins.is_empty() { Voucher::None } else { Voucher::Origins(origins.into()) };
+        let blocks = Blocks { start, spans, voucher, has_unreadable: false, data: data.freeze() };
         assert!(blocks.is_valid(), "built invalid blocks");
         blocks
     }

@@ -13,7 +13,7 @@ use paddock_dev::Options;
 use paddock_load::nbd::{self, Address};
 use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links};
 use paddock_types::{
-    BlockRange, Blocks, Content, DiskId, Epoch, Generation, NodeId, ObjectIndex, Position, Stamp, Version,
+    BlockRange, Blocks, DiskId, Epoch, Generation, NodeId, ObjectIndex, Position, Stamp, Version,
 };
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 
@@ -96,7 +96,7 @@ fn a_write_of_an_older_epoch_on_a_fresh_connection_is_refused_counted_and_change
 
     // With the gateway's own credential and generation, and a stamp above any, only the epoch is wrong.
     let generation = Generation(rig.json::<Disk>("disk info probe").generation);
-    let version = Version { stamp: Stamp { generation, sequence: 1 << 40 }, content: Content::Data };
+    let version = Version::untagged(Stamp { generation, sequence: 1 << 40 });
     let blocks = Blocks::uniform(BlockRange::new(0, 1), version, Bytes::from_static(&NEW));
     let fence = FencingToken { disk: DiskId(1), generation };
     let ask = RequestBody::Write {

@@ -6,9 +6,8 @@
 //! their latest answers, that they have ample space. Only otherwise are they asked to reserve some first,
 //! which costs a round trip.
 
-use bytes::Bytes;
 use paddock_membership::MemberState;
-use paddock_types::{Blocks, LayerId, NodeId, ObjectIndex, ReserveAccess};
+use paddock_types::{Blocks, LayerId, NodeId, ObjectIndex, ReserveAccess, Voucher};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
 
@@ -24,6 +23,8 @@ pub(crate) struct QuorumWrite {
     stage: Stage,
     /// A replica has refused the write only because it is ahead of a coalesce (pruning rule).
     pub is_ahead_of_coalesce: bool,
+    /// The replicas that have found the data corrupt. Each is sent it again, since the fault may have been its own.
+    found_corrupt: SmallVec<[NodeId; 2]>,
 }
 
 #[derive(Debug)]
@@ -66,13 +67,16 @@ pub(crate) enum Written {
     /// Data was sent, and then too many replicas were full after all, as when another program fills their
     /// file systems.
     PerhapsOnMinority,
+    /// Too many replicas have found the data corrupt, and this gateway cannot show that its own copy is sound. An
+    /// earlier request may still have been.
+    Corrupt,
 }
 
 impl QuorumWrite {
     pub(crate) fn new(call: QuorumCall, write: Write) -> Self {
         // Zeroes need a reservation too, because their stamps may need a new record or a new page of a table.
         let stage = Stage::Reserving(ReserveAccess::Ordinary);
-        Self { call, write, stage, is_ahead_of_coalesce: false }
+        Self { call, write, stage, is_ahead_of_coalesce: false, found_corrupt: SmallVec::new() }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
@@ -89,6 +93,9 @@ impl QuorumWrite {
         }
         if reply.body == ReplyBody::Refused(Refusal::FullUntilPruned) {
             (self.is_ahead_of_coalesce, reply.body) = (true, ReplyBody::Refused(Refusal::Full));
+        }
+        if reply.body == ReplyBody::Refused(Refusal::Corrupt) && !self.found_corrupt.contains(&node) {
+            self.found_corrupt.push(node);
         }
         self.call.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
     }
@@ -130,7 +137,7 @@ impl QuorumWrite {
         }
         let ask = |reserve_access| {
             let Write { token, index, ref blocks, cause } = self.write;
-            let versions = Blocks { spans: blocks.spans.clone(), data: Bytes::new(), ..*blocks };
+            let versions = blocks.without_data();
             RequestBody::ReserveSpace { token, index, versions, kind: cause.kind(false), reserve_access }
         };
         if is_refused {
@@ -149,6 +156,11 @@ impl QuorumWrite {
         }
         if self.is_refused(cx, tracker) {
             return Some(Written::PerhapsOnMinority);
+        }
+        let may_accept = |node| self.call.has_answered(node) || !self.found_corrupt.contains(&node);
+        let Blocks { voucher, data, .. } = &self.write.blocks;
+        if !self.call.replicas().is_write_quorum(may_accept) && *voucher != Voucher::checksum(data) {
+            return Some(Written::Corrupt);
         }
         let Write { token, index, ref blocks, cause } = self.write;
         // If a replica that had space has fallen silent since, a required repair needs another to take its

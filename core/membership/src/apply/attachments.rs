@@ -11,7 +11,9 @@ impl Change<'_> {
         require(self.state.may_attach(disk, to))?;
         let completes_migration = self.state.may_switch_over(disk, to);
         self.begin_generation(id, to, replaces)?;
-        self.disk_mut(id).last_host = Some(to.gateway);
+        let disk = self.disk_mut(id);
+        // Only its last host's word says that the replicas agree, and that host may have lied.
+        disk.unclean |= disk.last_host.replace(to.gateway).is_some_and(|host| host != to.gateway);
         if completes_migration {
             self.complete_migration(id);
         }

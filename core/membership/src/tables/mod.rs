@@ -20,5 +20,5 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// One row's share of a digest. Shares are summed, so a change costs the same however many rows there are.
 fn share<const N: usize>(fields: [u64; N]) -> paddock_types::Digest {
-    paddock_types::Digest::from_bits(xxh3_64(fields.map(u64::to_le_bytes).as_flattened()))
+    paddock_types::Digest::from_bits(xxh3_64(fields.map(u64::to_le_bytes).as_flattened()).into())
 }

@@ -1,4 +1,4 @@
-//! The second half of a read: fetches the data of the versions that were found, and verifies its checksums.
+//! The second half of a read: fetches the data of the versions that were found, and checks it against their tags.
 //!
 //! The bytes of a damaged block are fetched too, even if only versions were asked for. The fault may have
 //! passed, and they may be the last copy.
@@ -117,7 +117,8 @@ impl Store {
             if is_fetched(winner, with_data) {
                 let bytes = fetched.next().expect("a block with bytes has an extent");
                 let is_known_sound = found == Content::Data && !has_used_device;
-                let is_sound = is_known_sound || entry.matches(self.contents.block_key, object, block, bytes);
+                let is_sound =
+                    is_known_sound || entry.matches(self.contents.digest_key, object, block, bytes);
                 found = if is_sound { Content::Data } else { Content::Damaged };
                 has_damage |= !is_sound;
             }
@@ -155,13 +156,12 @@ impl DataRead {
 }
 
 fn is_fetched(winner: &Winner, with_data: bool) -> bool {
-    winner.entry.has_bytes() && (with_data || winner.entry.version.content == Content::Damaged)
+    winner.entry.has_bytes && (with_data || winner.entry.version.content == Content::Damaged)
 }
 
 /// The fetched data, without that of the blocks which the answer calls damaged.
 fn sound_data(resolved: &ResolvedRead, answer: &Blocks, data: &[u8]) -> Bytes {
-    let fetched =
-        resolved.winners.iter().zip(answer.versions()).filter(|(winner, _)| winner.entry.has_bytes());
+    let fetched = resolved.winners.iter().zip(answer.versions()).filter(|(winner, _)| winner.entry.has_bytes);
     let sound = fetched.zip(data.chunks(PAGE_BYTES)).filter(|((_, version), _)| version.has_data());
     sound.map(|(_, bytes)| bytes).collect::<Vec<_>>().concat().into()
 }

@@ -31,14 +31,14 @@ impl Store {
         for (object, record) in records {
             let compared = blocks.iter().zip(self.contents.entries(record, range));
             for (((block, version, data), entry), verdict) in compared.zip(&mut verdicts) {
-                let matches = |data| entry.matches(self.contents.block_key, object, block, data);
+                let matches = |data| entry.matches(self.contents.digest_key, object, block, data);
                 let is_zero = entry.version.content == Content::Zero;
-                let is_comparable = entry.has_bytes() || is_zero;
+                let is_comparable = entry.has_bytes || is_zero;
                 if entry.version.stamp != version.stamp || !(is_comparable || stamps_suffice) {
                     continue;
                 }
                 if is_comparable && !data.map_or(is_zero, matches) {
-                    *verdict = Version { content: Content::Damaged, ..version };
+                    *verdict = version.damaged();
                 } else if *verdict == Version::UNWRITTEN {
                     *verdict = version;
                 }

@@ -4,7 +4,7 @@ use bytes::{Bytes, BytesMut};
 use paddock_store_api::{Done, OpError, Requester};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Blocks, Content, Digest, DigestKey, LayerId, OBJECT_BLOCKS, ObjectId,
-    ReserveAccess, Stamp, Time, Version,
+    ReserveAccess, Stamp, Tag, Time, Version,
 };
 use smallvec::SmallVec;
 
@@ -45,11 +45,13 @@ pub(super) struct Plan {
     new: Record,
     /// Each with the offset of its first block in the write's data.
     runs: SmallVec<[(Run, usize); 1]>,
+    /// One for each block with data.
+    tags: SmallVec<[Tag; 2]>,
 }
 
 impl Plan {
     pub(super) fn new(key: DigestKey, object: ObjectId, old: Record) -> Self {
-        Self { key, object, old, new: old, runs: SmallVec::new() }
+        Self { key, object, old, new: old, runs: SmallVec::new(), tags: SmallVec::new() }
     }
 
     pub(super) fn replace(
@@ -60,9 +62,11 @@ impl Plan {
         data_at: usize,
         in_place: bool,
     ) {
-        let Self { key, object, new, runs, .. } = self;
+        let Self { key, object, new, runs, tags, .. } = self;
         new.replace(*key, *object, block, old.version, version);
-        new.data_blocks = new.data_blocks + u16::from(version.has_data()) - u16::from(old.has_bytes());
+        new.data_blocks = new.data_blocks + u16::from(version.has_data()) - u16::from(old.has_bytes);
+        tags.extend(version.has_data().then_some(version.tag));
+        let version = if version.has_data() { Version::untagged(version.stamp) } else { version };
         match runs.last_mut() {
             Some((run, _)) if (run.range.end, run.version, run.in_place) == (block, version, in_place) => {
                 run.range.end += 1
@@ -84,6 +88,11 @@ impl Plan {
     fn zeroes_all(&self) -> Option<Stamp> {
         let [(Run { range: BlockRange::OBJECT, version, .. }, _)] = self.runs[..] else { return None };
         (version.content == Content::Zero).then_some(version.stamp)
+    }
+
+    fn written(&self, record: Record) -> Written {
+        let runs = self.runs.iter().map(|&(run, _)| run).collect();
+        Written { object: self.object, record, runs, tags: self.tags.clone() }
     }
 
     fn needs_table(&self) -> bool {
@@ -207,7 +216,7 @@ impl Store {
     fn only_replaces(&self, plan: &Plan, other: Record) -> bool {
         plan.runs.iter().filter(|(run, _)| run.version.has_data()).all(|(run, _)| {
             let [own, others] = [plan.old, other].map(|record| self.contents.entries(record, run.range));
-            own.iter().zip(&others).all(|(own, other)| own.has_bytes() || other.version.has_data())
+            own.iter().zip(&others).all(|(own, other)| own.has_bytes || other.version.has_data())
         })
     }
 
@@ -250,18 +259,15 @@ impl Store {
         for ((block, version), entry) in
             range.iter().zip(blocks.versions()).zip(self.contents.entries(old, range))
         {
-            let data = blocks.data.get(data_at..data_at + BLOCK_BYTES).filter(|_| version.has_data());
             let wins = match winner {
-                Winner::Higher => {
-                    version > entry.version && !self.is_other_data((object, block), entry, version, data)
-                }
+                Winner::Higher => version > entry.version,
                 Winner::Given => version != entry.version,
             };
             if wins {
                 // Safe where a torn write harms nothing, and no checkpoint or replay will write over it.
                 let in_place = self.is_large(blocks.data.len())
                     && version.has_data()
-                    && !entry.has_bytes()
+                    && !entry.has_bytes
                     && old.extent.is_none_or(|extent| self.contents.pending(extent.page(block)).is_none());
                 plan.replace(block, entry, version, data_at, in_place);
             }
@@ -271,20 +277,6 @@ impl Store {
             run.in_place &= self.is_large(run.range.bytes());
         }
         plan
-    }
-
-    /// Whether the entry's checksum shows that a copy with its stamp is not what was stored here. To repair the block from
-    /// that would hide the difference from a reconciliation, although the old data may be on its way to another replica.
-    /// A space reservation has no `data`, and so shows nothing.
-    fn is_other_data(
-        &self,
-        (object, block): (ObjectId, u16),
-        entry: Entry,
-        version: Version,
-        data: Option<&[u8]>,
-    ) -> bool {
-        let differs = |data| !entry.matches(self.contents.block_key, object, block, data);
-        entry.has_bytes() && entry.version.stamp == version.stamp && data.map_or(!version.has_data(), differs)
     }
 
     fn is_large(&self, bytes: usize) -> bool {
@@ -321,7 +313,7 @@ impl Store {
         }
         let table = Some(old.table.unwrap_or_else(|| self.space.take_table()));
         let extent = (new.data_blocks > 0).then(|| old.extent.unwrap_or_else(|| self.space.take_extent()));
-        self.log_runs(object, Record { table, extent, ..new }, &plan.runs, data);
+        self.log_runs(&plan, Record { table, extent, ..new }, data);
     }
 
     /// A large overwrite at the start of a full object begins a shadow, and those that follow on go there
@@ -342,10 +334,10 @@ impl Store {
     fn log_shadowed(&mut self, plan: &Plan, shadow: Extent, data: &Bytes) {
         let (run, data_at) = plan.runs[0];
         let extent = if run.range.end == OBJECT_BLOCKS { Some(shadow) } else { plan.old.extent };
-        let mut written =
-            Written::new(plan.object, Record { extent, ..plan.new }, [Run { in_place: true, ..run }]);
+        let mut written = plan.written(Record { extent, ..plan.new });
+        written.runs[0].in_place = true;
         let bytes = self.keep(data, data_at, run);
-        self.log_data(&mut written, run, bytes.clone(), Some(shadow.page(run.range.start)));
+        self.wal.add_data(bytes.clone(), Some(shadow.page(run.range.start)));
         self.contents.write_shadowed(&written, shadow, blocks_of(&bytes));
         self.wal.add(&Item::Shadowed(written, shadow));
     }
@@ -367,24 +359,15 @@ impl Store {
         }
     }
 
-    /// Adds the data of a run to the commit, and its checksums to `written`.
-    fn log_data(&mut self, written: &mut Written, run: Run, data: Bytes, in_place_at: Option<u64>) {
-        let (key, object, mut blocks) = (self.contents.block_key, written.object, run.range.iter());
-        let checksum = |data: &[u8]| {
-            key.of_block(object, blocks.next().expect("the data is the run's"), run.version.stamp, data)
-        };
-        self.wal.add_data(data, in_place_at, checksum, &mut written.checksums);
-    }
-
-    fn log_runs(&mut self, object: ObjectId, record: Record, runs: &[(Run, usize)], data: &Bytes) {
-        let mut written = Written::new(object, record, runs.iter().map(|&(run, _)| run));
+    fn log_runs(&mut self, plan: &Plan, record: Record, data: &Bytes) {
+        let written = plan.written(record);
         let mut pending: SmallVec<[_; 1]> = SmallVec::new();
-        for &(run, data_at) in runs.iter().filter(|(run, _)| run.version.has_data()) {
+        for &(run, data_at) in plan.runs.iter().filter(|(run, _)| run.version.has_data()) {
             let bytes = self.keep(data, data_at, run);
             pending.extend(blocks_of(&bytes).map(|block| (!run.in_place).then_some(block)));
             let in_place_at =
                 record.extent.filter(|_| run.in_place).map(|extent| extent.page(run.range.start));
-            self.log_data(&mut written, run, bytes, in_place_at);
+            self.wal.add_data(bytes, in_place_at);
         }
         self.contents.write(&written, pending);
         self.wal.add(&Item::Write(written));

@@ -66,7 +66,7 @@ fn no_more_pages_wait_in_memory_than_the_cache_allows() {
     (0..100).for_each(|index| bench.store.submit(0, write(object(0, 0, index), 0..1, version(2, Data))));
     bench.run_until_idle();
     let is_written =
-        |index: &u64| bench.device.page(tables + index * 7 * 4096) != before.page(tables + index * 7 * 4096);
+        |index: &u64| bench.device.page(tables + index * 8 * 4096) != before.page(tables + index * 8 * 4096);
     assert_eq!((0..100).filter(is_written).count(), 100 - 48);
 }
 

@@ -71,10 +71,10 @@ fn refusal_of(format: u8) -> OpenError {
 
 #[test]
 fn a_newer_format_is_refused_untouched() {
-    assert!(matches!(refusal_of(4), OpenError::NewerFormat { found: 4, known: 2 }));
+    assert!(matches!(refusal_of(4), OpenError::NewerFormat { found: 4, known: 3 }));
 }
 
 #[test]
 fn an_older_format_is_refused_untouched() {
-    assert!(matches!(refusal_of(1), OpenError::OlderFormat { found: 1, known: 2 }));
+    assert!(matches!(refusal_of(2), OpenError::OlderFormat { found: 2, known: 3 }));
 }

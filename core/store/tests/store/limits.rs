@@ -6,7 +6,7 @@ use paddock_known_issue::expect_failure;
 use paddock_store::Settings;
 use paddock_store_api::{BlockStore, FileSystemSpace, Op, OpError};
 use paddock_store_conformance::bench::{FIRST, MIB, version, write};
-use paddock_store_conformance::model::{build, object};
+use paddock_store_conformance::model::{build, build_at, object};
 use paddock_types::Content::Data;
 use paddock_types::{BlockRange, LayerId, ReserveAccess, SlotId, Time};
 
@@ -37,7 +37,7 @@ fn the_limit_on_objects_shows_and_keeps_a_reserve() {
     assert_eq!((0..).find(|&index| bench.attempt(small(index)).is_err()), Some(310));
     assert_eq!((bench.store.fill().objects, bench.store.free_bytes(ReserveAccess::Ordinary)), (97, 0));
 
-    let blocks = build(FIRST, true, |_| version(1, Data));
+    let blocks = build_at(object(0, 0, 310).index, FIRST, true, |_| version(1, Data));
     bench.apply(Op::Write { object: object(0, 0, 310), blocks, reserve_access: ReserveAccess::WholeReserve });
 }
 

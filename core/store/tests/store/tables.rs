@@ -12,7 +12,7 @@ use paddock_types::{BlockRange, Epoch, Losses, SlotId, Time, Version};
 use crate::{Bench, first_table_offset, overwrite, settings};
 
 /// The entries of this many blocks share a page.
-const PAGE_BLOCKS: u16 = 168;
+const PAGE_BLOCKS: u16 = 140;
 const TWO_PAGES: BlockRange = BlockRange { start: 0, end: 2 * PAGE_BLOCKS };
 
 /// A store that has written the first page of its table twice, the page's offset, and its older bytes.

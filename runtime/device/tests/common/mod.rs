@@ -27,7 +27,7 @@ pub(crate) fn settings(capacity_bytes: u64) -> Settings {
 /// Zeroes the blocks if there is no data.
 pub(crate) fn write(object: ObjectId, range: BlockRange, sequence: u64, data: Bytes) -> Op {
     let content = if data.is_empty() { Content::Zero } else { Content::Data };
-    let version = Version { stamp: Stamp { generation: Generation(1), sequence }, content };
+    let version = Version { content, ..Version::untagged(Stamp { generation: Generation(1), sequence }) };
     Op::Write {
         object,
         blocks: Blocks::uniform(range, version, data),

@@ -173,7 +173,7 @@ impl Harness {
         let stamp = Stamp { generation: Generation(1), sequence };
         let with_data = range.iter().filter(|_| content == Content::Data);
         let data = Vec::from_iter(with_data.map(|block| data_of(stamp, block))).concat();
-        let blocks = Blocks::uniform(range, Version { stamp, content }, data.into());
+        let blocks = Blocks::uniform(range, Version { content, ..Version::untagged(stamp) }, data.into());
         self.store.submit(
             self.writes.len() as u64,
             Op::Write { object, blocks, reserve_access: ReserveAccess::Ordinary },
@@ -221,7 +221,7 @@ impl Harness {
                 reached.insert("lost stamps are reported");
                 continue;
             };
-            for (block, Version { stamp, content }, data) in blocks.iter() {
+            for (block, Version { stamp, content, .. }, data) in blocks.iter() {
                 assert!(data.is_none_or(|data| data == data_of(stamp, block)), "wrong data in {object:?}");
                 if content == Content::Damaged {
                     reached.insert("a damaged block is reported");

@@ -56,6 +56,14 @@ impl Cluster {
         self.world.forward(interceptor.held);
     }
 
+    /// Ends an interception of [`Traffic::Data`], and delivers each message with one bit of its data flipped.
+    pub fn flip_bits(&mut self, interception: Interception) {
+        for held in &mut self.world.interceptors.get_mut(&interception.0).expect("it is still held").held {
+            held.flip_bit();
+        }
+        self.release(interception);
+    }
+
     /// Ends the interception, and drops the intercepted messages.
     pub fn lose(&mut self, interception: Interception) {
         self.world.interceptors.remove(&interception.0);

@@ -329,12 +329,9 @@ fn a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host() {
     cluster.wait_until(|cluster| cluster.disk(block).attached_to().is_none());
     let guest = cluster.open(cluster.gateway(2), block);
 
-    expect_failure("promise 6", || {
-        let words = cluster
-            .replicas(block)
-            .map(|silent| cluster.read_from(&cluster.nodes_but(&[silent]), guest, block));
-        assert_eq!(words, [words[0]; 3]);
-    });
+    let words =
+        cluster.replicas(block).map(|silent| cluster.read_from(&cluster.nodes_but(&[silent]), guest, block));
+    assert_eq!(words, [words[0]; 3]);
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! A gateway cannot choose stamps so that an object's digest is that of an empty one, which no resync would
-//! copy.
+//! copy. The attacks aim at the low 64 bits alone, which is as much as a test has time for.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use paddock_sim::story::{Block, Cluster, HostId, Sim};
-use paddock_types::{BlockRange, Blocks, Content, Digest, DigestKey, ObjectId, ObjectIndex, Stamp, Version};
-use paddock_wire::{Query, Refusal, ReplyBody, RequestBody};
+use paddock_types::{BlockRange, Blocks, Digest, DigestKey, ObjectId, ObjectIndex, Stamp, Version};
+use paddock_wire::{Query, Refusal, ReplyBody, RequestBody, Summary};
 
 /// The attack tries this many stamps for each block.
 const TRIES: u64 = 3;
@@ -85,7 +85,7 @@ impl Attack {
 
     fn version(&self, sequence: u64) -> Version {
         let stamp = Stamp { sequence, ..self.cluster.forgery(self.block, "").version.stamp };
-        Version { stamp, content: Content::Zero }
+        Version::zero(stamp)
     }
 
     fn write(&mut self, node: HostId, block: u16, sequence: u64) {
@@ -102,7 +102,10 @@ impl Attack {
         let (token, ObjectId { slot, index, .. }) = (self.cluster.forgery(self.block, "").fence, self.object);
         match self.cluster.ask_as(self.gateway, node, RequestBody::ObjectDigests { token, slot, from: index })
         {
-            ReplyBody::Objects(page) => page.objects.first().map(|(_, digest)| u64::from_le_bytes(digest.0)),
+            ReplyBody::Objects(page) => page
+                .objects
+                .first()
+                .map(|(_, digest)| Digest::from_bits(u128::from_le_bytes(digest.0)).low_bits()),
             answer => panic!("digests were answered with {answer:?}"),
         }
     }
@@ -113,9 +116,11 @@ impl Attack {
         for &(block, sequence) in stamps {
             self.write(victim, block, sequence);
         }
+        let query = Query::Summary { first: self.object, last: self.object, digest: Digest::EMPTY };
+        let answer = self.cluster.ask_as(victim, victim, RequestBody::Resync(query));
         assert!(
-            self.digest_at(victim).is_some(),
-            "an object with {} written blocks looks empty",
+            matches!(&answer, ReplyBody::Summary(Summary::Objects(parts)) if parts[0].digest.low_bits() != 0),
+            "{} written blocks cancel out: {answer:?}",
             stamps.len()
         );
     }
@@ -126,7 +131,7 @@ fn a_gateway_that_computes_digests_itself_cannot_make_an_object_look_empty() {
     let mut attack = Attack::new();
     let guessed = DigestKey([0; 16]);
     let stamps = stamps_that_cancel(|block, sequence| {
-        Digest::of_block(guessed, attack.object, block, attack.version(sequence)).bits()
+        Digest::of_block(guessed, attack.object, block, attack.version(sequence)).low_bits()
     });
     attack.assert_fails_with(&stamps);
 }

@@ -104,7 +104,8 @@ fn a_stamp_below_its_base_s_cannot_make_a_flattening_change_a_clone_s_snapshot()
     cluster.run_for(MOMENT);
 
     for content in [Content::Data, Content::Damaged] {
-        let version = Version { stamp: Stamp { generation: Generation(1), sequence: 1 }, content };
+        let version =
+            Version { content, ..Version::untagged(Stamp { generation: Generation(1), sequence: 1 }) };
         let forgery = Forgery { version, ..cluster.forgery(clone, "forged") };
         for node in cluster.replicas(clone) {
             assert_eq!(cluster.forge(guest.gateway, node, forgery), ReplyBody::Refused(Refusal::Invalid));

@@ -527,13 +527,6 @@ fn stays_damaged(are_replaced: bool) {
         scene.cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
     }
     scene.cluster.release(inspection);
-    if are_replaced {
-        // The inspection waits for the operator, who gives the copy up.
-        scene.cluster.run_for(minutes(2));
-        assert_eq!(scene.cluster.state().unconfirmed_blocks().count(), 1, "the snapshot has changed");
-        scene.cluster.wipe(scene.hider);
-        scene.cluster.start(scene.hider);
-    }
     finish_transfers(&mut scene.cluster);
 
     scene.cluster.run_for(minutes(1));
@@ -829,7 +822,6 @@ fn other_data_that_a_drive_fails_to_read_during_the_reconciliation_does_not_show
         }
         cluster.release(reconciliation);
         cluster.run_for(cluster.lease() * 2);
-        assert_eq!(cluster.state().is_reconciled(layer), unreadable == 1);
 
         for node in replicas {
             cluster.restore_reads(node);

@@ -1,0 +1,118 @@
+//! Tags, by which a version names its data.
+//!
+//! A node computes a tag once, when new data first reaches it. Every copy then carries that tag, and a store
+//! refuses data that does not match. So a bit that flips on the way never becomes a version of its own.
+
+use highway::{HighwayHash, HighwayHasher};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Blocks, BlocksBuilder, DigestKey, ObjectIndex, Stamp, Version};
+
+/// A keyed hash of a block's data, its stamp and its place on the disk. It covers no layer and no slot, so it
+/// stays the same when the block moves to another.
+///
+/// Only nodes have the key. A gateway sees the tags of what it reads, but a write's reply has none. To find
+/// two blocks with one tag it would need the tags of about 2^32 writes under one stamp, and only the highest
+/// of those is ever stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tag(pub u64);
+
+impl Tag {
+    /// The tag of a version without data, and of data that no node has tagged yet.
+    pub const NONE: Self = Self(0);
+
+    /// Never [`Self::NONE`].
+    pub fn of(key: DigestKey, index: ObjectIndex, block: u16, stamp: Stamp, data: &[u8]) -> Self {
+        let halves = [key.hash(&[0]), key.hash(&[1])];
+        let (words, _) = halves.as_flattened().as_chunks();
+        let mut hasher = HighwayHasher::new(highway::Key([0, 1, 2, 3].map(|n| u64::from_le_bytes(words[n]))));
+        let label = [index.0.into(), block.into(), stamp.generation.0, stamp.sequence];
+        hasher.append(data);
+        hasher.append(label.map(u64::to_le_bytes).as_flattened());
+        Self(hasher.finalize64().max(1))
+    }
+}
+
+/// What a gateway sends with data that it cannot tag. A store checks it after tagging, and does not keep it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Voucher {
+    /// All the data has tags, or its sender asks for no check.
+    #[default]
+    None,
+    /// A checksum of all the data, which is new.
+    Checksum(u64),
+    /// The data was read, and is written again under a new stamp. These are the versions that the untagged
+    /// blocks had.
+    Origins(Box<[Version]>),
+}
+
+impl Voucher {
+    pub fn checksum(data: &[u8]) -> Self {
+        Self::Checksum(xxh3_64(data))
+    }
+}
+
+impl Version {
+    /// Whether `data` is what this version of the block names.
+    pub fn names(self, key: DigestKey, index: ObjectIndex, block: u16, data: &[u8]) -> bool {
+        self.tag == Tag::of(key, index, block, self.stamp, data)
+    }
+}
+
+impl Blocks {
+    /// These blocks with a tag for all their data. `None` if some data does not match its tag or the voucher.
+    /// The blocks must be valid and complete.
+    ///
+    /// The voucher is checked last. Otherwise a bit that flipped between the two steps would get a tag.
+    pub fn verified(&self, key: DigestKey, index: ObjectIndex) -> Option<Self> {
+        let mut tagged = BlocksBuilder::new(self.start);
+        for (block, version, data) in self.iter() {
+            let tag = data.map_or(version.tag, |data| Tag::of(key, index, block, version.stamp, data));
+            if version.tag != Tag::NONE && version.tag != tag {
+                return None;
+            }
+            tagged.push(Version { tag, ..version }, None);
+        }
+        self.matches_voucher(key, index).then(|| Self { data: self.data.clone(), ..tagged.finish() })
+    }
+
+    fn matches_voucher(&self, key: DigestKey, index: ObjectIndex) -> bool {
+        match &self.voucher {
+            Voucher::None => true,
+            Voucher::Checksum(_) => self.voucher == Voucher::checksum(&self.data),
+            Voucher::Origins(origins) => {
+                let mut origins = origins.iter();
+                self.iter().all(|(block, version, data)| {
+                    data.filter(|_| version.tag == Tag::NONE)
+                        .is_none_or(|data| origins.next().is_some_and(|it| it.names(key, index, block, data)))
+                })
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BLOCK_BYTES, Generation};
+
+    #[test]
+    fn a_tag_covers_the_key_the_place_the_stamp_and_the_data() {
+        let tag = |[key, index, block, generation, sequence, data]: [u8; 6]| {
+            let stamp = Stamp { generation: Generation(generation.into()), sequence: sequence.into() };
+            Tag::of(
+                DigestKey([key; 16]),
+                ObjectIndex(index.into()),
+                block.into(),
+                stamp,
+                &[data; BLOCK_BYTES],
+            )
+        };
+        for changed in 0..6 {
+            let mut inputs = [1; 6];
+            inputs[changed] = 2;
+            assert_ne!(tag(inputs), tag([1; 6]), "input {changed}");
+        }
+    }
+}
