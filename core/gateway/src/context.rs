@@ -10,6 +10,8 @@ use crate::quorum::rollbacks::Rollbacks;
 use crate::{Output, Tuning};
 
 const MAX_ABANDONED: usize = 1 << 16;
+/// Work that cannot end yet starts again after this many retry intervals.
+const BACK_OFF_RETRIES: u32 = 4;
 
 /// The time, the cluster's state and the queue of outputs, with the little else that every part needs.
 #[derive(Debug)]
@@ -35,7 +37,7 @@ pub(crate) struct Context {
     serial: u64,
 }
 
-/// Names an operation or a consistency check, so that the locks and the replica tracker can say which one to
+/// Names an operation or a background job, so that the locks and the replica tracker can say which one to
 /// wake.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct OperationId(pub u64);
@@ -60,6 +62,10 @@ impl Context {
     pub(crate) fn draw_stamp(&mut self, generation: Generation) -> Stamp {
         self.sequence += 1;
         Stamp { generation, sequence: self.sequence }
+    }
+
+    pub(crate) fn after_back_off(&self) -> Time {
+        self.now + self.tuning.retry * BACK_OFF_RETRIES
     }
 
     pub(crate) fn draw_serial(&mut self) -> u64 {

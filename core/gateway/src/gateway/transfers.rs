@@ -1,69 +1,66 @@
 //! Runs the transfers that fall to the node which this gateway is part of.
 
-use std::ops::RangeInclusive;
-
 use paddock_membership::Transfer;
-use paddock_types::DiskId;
+use paddock_types::{DiskId, NodeId};
+use paddock_wire::Reply;
 
 use super::Gateway;
-use crate::IoError;
-use crate::jobs::transfer::{Copier, Role, Step};
-use crate::operation::piece::PieceResult;
-use crate::operation::table::Requester;
-use crate::operation::target::IoTarget;
+use crate::context::OperationId;
+use crate::jobs::transfer::{Copier, Role};
 
 impl Gateway {
     /// Begins those of the disk's transfers that fall to this node and have not begun.
     pub(super) fn begin_transfers(&mut self, disk: DiskId) {
         for (transfer, role) in self.own_transfers(disk) {
-            if self.copiers.range(of_disk(disk)).all(|(_, copier)| copier.transfer != transfer) {
-                self.copiers_begun += 1;
-                self.copiers.insert((disk, self.copiers_begun), Copier::new(&self.cx, transfer, role));
+            let copiers = self.copiers.entry(disk).or_default();
+            if copiers.iter().all(|copier| copier.transfer != transfer) {
+                copiers.push(Copier::new(&self.cx, disk, transfer, role));
                 self.advance_transfers(disk);
             }
         }
     }
 
     /// Ends the transfers that the view no longer gives this node, and begins the same disks' next ones.
-    pub(super) fn review_transfers(&mut self) {
-        let is_over = |(&key @ (disk, _), copier): (&(DiskId, u64), &Copier)| {
-            (!self.own_transfers(disk).contains(&(copier.transfer, copier.role))).then_some(key)
-        };
-        let over = Vec::from_iter(self.copiers.iter().filter_map(is_over));
-        for key in &over {
-            self.copiers.remove(key);
-        }
-        for (disk, _) in over {
-            self.begin_transfers(disk);
+    pub(super) fn review_transfers(&mut self, is_new_epoch: bool) {
+        for disk in Vec::from_iter(self.copiers.keys().copied()) {
+            let mut kept = Vec::new();
+            let (own, earlier) = (self.own_transfers(disk), self.copiers.remove(&disk).unwrap_or_default());
+            let count = earlier.len();
+            for mut copier in earlier {
+                if !own.contains(&(copier.transfer, copier.role)) {
+                    copier.end(&mut self.tracker, &mut self.operations);
+                    continue;
+                }
+                if is_new_epoch {
+                    copier.enter_epoch(&self.cx, &mut self.tracker);
+                }
+                kept.push(copier);
+            }
+            let has_ended = kept.len() < count;
+            if !kept.is_empty() {
+                self.copiers.insert(disk, kept);
+            }
+            if has_ended {
+                self.begin_transfers(disk);
+            }
+            if is_new_epoch {
+                self.advance_transfers(disk);
+            }
         }
     }
 
     pub(super) fn advance_transfers(&mut self, disk: DiskId) {
-        // A stop waits until the replicas have answered everything, which more copying would put off.
-        if self.cx.is_stopping {
-            return;
-        }
-        for (&(_, number), copier) in self.copiers.range_mut(of_disk(disk)) {
-            while let Some((step, piece)) = copier.next(&self.cx, &mut self.reconciliation_pace) {
-                let requester = Requester::Copier { copier: number, step };
-                self.operations.start(&self.cx, IoTarget::Transfer(disk), piece, requester);
-            }
-            copier.announce(&mut self.cx, disk);
-            if let Some(at) = copier.wake_at(self.cx.now) {
+        for copier in self.copiers.get_mut(&disk).into_iter().flatten() {
+            let machinery = (&mut self.tracker, &mut self.operations);
+            if let Some(at) = copier.advance(&mut self.cx, machinery, &mut self.reconciliation_pace) {
                 self.timers.insert((at, disk));
             }
         }
     }
 
-    pub(super) fn transfer_step_ended(
-        &mut self,
-        disk: DiskId,
-        number: u64,
-        step: Step,
-        result: Result<PieceResult, IoError>,
-    ) {
-        if let Some(copier) = self.copiers.get_mut(&(disk, number)) {
-            copier.ended(&self.cx, step, result);
+    pub(super) fn accept_for_transfer(&mut self, disk: DiskId, id: OperationId, from: NodeId, reply: Reply) {
+        if let Some(copier) = self.copiers.get_mut(&disk).into_iter().flatten().find(|it| it.runs(id)) {
+            copier.accept(&self.cx, id, from, reply);
             self.advance_transfers(disk);
         }
     }
@@ -76,9 +73,4 @@ impl Gateway {
             None => Vec::new(),
         }
     }
-}
-
-/// The keys of one disk's copiers.
-fn of_disk(disk: DiskId) -> RangeInclusive<(DiskId, u64)> {
-    (disk, 0)..=(disk, u64::MAX)
 }

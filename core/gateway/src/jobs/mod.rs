@@ -1,7 +1,9 @@
 //! Background work. The [`consistency_check`] falls to whichever gateway has the disk attached. A
 //! [`transfer`] needs no attachment, and falls to the gateway inside one of the disk's replicas.
 
+mod comparing;
 pub(crate) mod consistency_check;
+mod step;
 pub(crate) mod transfer;
 
 use std::collections::BTreeSet;
@@ -12,7 +14,7 @@ use paddock_wire::FencingToken;
 
 use crate::context::{Context, OperationId};
 use crate::jobs::consistency_check::{CheckProgress, ConsistencyCheck};
-use crate::operation::table::{Operations, Requester};
+use crate::operation::table::{Job, Operations, Requester};
 use crate::operation::target::IoTarget;
 use crate::quorum::tracker::ReplicaTracker;
 
@@ -42,7 +44,8 @@ impl BackgroundJobs {
             self.end_consistency_check(tracker, operations);
         }
         let consistency_check = self.consistency_check.get_or_insert_with(|| {
-            let check = ConsistencyCheck::new(operations.new_consistency_check(disk.id), &cx.view, disk);
+            let check =
+                ConsistencyCheck::new(operations.new_job(Job::ConsistencyCheck(disk.id)), &cx.view, disk);
             cx.set_expects_exclusion(disk.id, check.skips_replicas());
             check
         });
@@ -86,7 +89,7 @@ impl BackgroundJobs {
         self.restamping = None;
         if let Some(mut consistency_check) = self.consistency_check.take() {
             consistency_check.cancel_call(tracker);
-            operations.end_consistency_check(consistency_check.id);
+            operations.end_job(consistency_check.id);
         }
     }
 }

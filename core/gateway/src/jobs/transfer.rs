@@ -18,12 +18,17 @@ use std::time::Duration;
 use std::{iter, mem};
 
 use paddock_membership::{Disk, Event, Outsider, State, Transfer, TransferSource};
-use paddock_types::{BlockRange, DiskId, GatewayId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
+use paddock_types::{
+    BlockRange, DiskId, GatewayId, LayerId, Lineage, NodeId, ObjectIndex, SlotId, Time, Version,
+};
+use paddock_wire::Reply;
 
 use crate::IoError;
-use crate::context::Context;
-use crate::operation::piece::{Piece, PieceResult, Purpose};
+use crate::context::{Context, OperationId};
+use crate::jobs::step::{RunningStep, StepResult};
+use crate::operation::table::{Job, Operations};
 use crate::quorum::listing::Listed;
+use crate::quorum::tracker::ReplicaTracker;
 
 /// Steps are few and small, because they share the connections and the drives with guests' I/O.
 const MAX_RUNNING_STEPS: usize = 4;
@@ -82,6 +87,7 @@ impl Role {
 /// The progress of one transfer.
 #[derive(Debug)]
 pub(crate) struct Copier {
+    disk: DiskId,
     pub transfer: Transfer,
     pub role: Role,
     /// The lineages whose slots are yet to be listed, the next one last.
@@ -96,7 +102,7 @@ pub(crate) struct Copier {
     listed: BTreeSet<ObjectIndex>,
     /// The outsider with which the work on each slot was begun, where there was one.
     outsiders: BTreeMap<SlotId, Outsider>,
-    running: usize,
+    running: Vec<RunningStep>,
     /// How many passes came before this one.
     passes: usize,
     /// A step of this pass was skipped for lack of space, or a listing was partial.
@@ -113,34 +119,95 @@ pub(crate) enum Step {
 }
 
 impl Copier {
-    pub(crate) fn new(cx: &Context, transfer: Transfer, role: Role) -> Self {
+    pub(crate) fn new(cx: &Context, disk: DiskId, transfer: Transfer, role: Role) -> Self {
         let lineages = sources(&cx.view, transfer).map(|(lineage, _)| lineage).collect();
         let (steps, listed, outsiders) = Default::default();
         Self {
+            disk,
             transfer,
             role,
             lineages,
             steps,
             listed,
             outsiders,
-            running: 0,
+            running: Vec::new(),
             passes: 0,
             has_skipped: false,
             resume_at: if role == Role::StandIn { cx.now + cx.tuning.stand_in_delay } else { Time::ZERO },
         }
     }
 
-    pub(crate) fn wake_at(&self, now: Time) -> Option<Time> {
-        (now < self.resume_at).then_some(self.resume_at)
+    /// Lets the running steps go on, and starts further ones. Returns when to call this again if nothing else happens.
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        (tracker, operations): (&mut ReplicaTracker, &mut Operations),
+        pace: &mut ReconciliationPace,
+    ) -> Option<Time> {
+        let mut advanced = 0;
+        loop {
+            while let Some(running) = self.running.get_mut(advanced) {
+                let Some(result) = running.advance(cx, tracker) else {
+                    advanced += 1;
+                    continue;
+                };
+                let ended = self.running.remove(advanced);
+                ended.end_call(tracker);
+                operations.end_job(ended.id);
+                self.ended(cx, ended.step, result);
+            }
+            // A stop waits until the replicas have answered everything, which more copying would put off.
+            let Some(step) = (!cx.is_stopping).then(|| self.next(cx, pace)).flatten() else { break };
+            let outsider =
+                self.place(&cx.view, step).and_then(|(_, slot)| self.outsiders.get(&slot).copied());
+            let id = operations.new_job(Job::Transfer(self.disk));
+            self.running.push(RunningStep::new(id, (self.disk, self.transfer), step, outsider));
+        }
+        if !cx.is_stopping {
+            self.announce(cx);
+        }
+        let steps = self.running.iter().filter_map(|running| running.wake_at(cx.now, tracker));
+        steps.chain((cx.now < self.resume_at).then_some(self.resume_at)).min()
+    }
+
+    pub(crate) fn runs(&self, id: OperationId) -> bool {
+        self.running.iter().any(|running| running.id == id)
+    }
+
+    pub(crate) fn accept(&mut self, cx: &Context, id: OperationId, node: NodeId, reply: Reply) {
+        if let Some(running) = self.running.iter_mut().find(|running| running.id == id) {
+            running.accept(cx, node, reply);
+        }
+    }
+
+    pub(crate) fn enter_epoch(&mut self, cx: &Context, tracker: &mut ReplicaTracker) {
+        for running in &mut self.running {
+            running.enter_epoch(cx, tracker);
+        }
+    }
+
+    /// Drops the running steps.
+    pub(crate) fn end(self, tracker: &mut ReplicaTracker, operations: &mut Operations) {
+        for running in self.running {
+            running.end_call(tracker);
+            operations.end_job(running.id);
+        }
+    }
+
+    pub(crate) fn check_invariants(&self, cx: &Context, operations: &Operations) {
+        for running in &self.running {
+            assert_eq!(operations.job(running.id), Some(Job::Transfer(self.disk)), "a step gets no replies");
+            running.call().inspect(|call| call.check_invariants(cx));
+        }
     }
 
     /// The next step to run, if one may start now. Its result goes to [`Copier::ended`].
-    pub(crate) fn next(&mut self, cx: &Context, pace: &mut ReconciliationPace) -> Option<(Step, Piece)> {
+    fn next(&mut self, cx: &Context, pace: &mut ReconciliationPace) -> Option<Step> {
         if self.has_skipped && self.is_pass_over() {
             let (passes, resume_at) = (self.passes + 1, cx.now + cx.tuning.repropose);
-            *self = Self { passes, resume_at, ..Self::new(cx, self.transfer, self.role) };
+            *self = Self { passes, resume_at, ..Self::new(cx, self.disk, self.transfer, self.role) };
         }
-        while self.running == 0 && self.steps.is_empty() {
+        while self.running.is_empty() && self.steps.is_empty() {
             if let Some(lineage) = self.lineages.pop() {
                 for slot in cx.view.disk_of(lineage).map(Disk::slots).unwrap_or_default() {
                     self.begin_slot(&cx.view, lineage, slot);
@@ -156,7 +223,7 @@ impl Copier {
         }
         let most =
             if let Step::List { .. } = self.steps.last()? { MAX_RUNNING_LISTINGS } else { MAX_RUNNING_STEPS };
-        if self.running >= most || cx.now < self.resume_at {
+        if self.running.len() >= most || cx.now < self.resume_at {
             return None;
         }
         // The owner is most likely only busy, so a stand-in gets just the rate that this node's own work leaves.
@@ -164,28 +231,14 @@ impl Copier {
             self.resume_at = cx.now + cx.tuning.repropose;
             return None;
         }
-        let (step, transfer) = (self.steps.pop()?, self.transfer);
-        self.running += 1;
-        if transfer.from.is_comparison() {
+        let step = self.steps.pop()?;
+        if self.transfer.from.is_comparison() {
             self.resume_at = pace.charge(cx, step);
         }
-        let outsider = self.place(&cx.view, step).and_then(|(_, slot)| self.outsiders.get(&slot).copied());
-        let (index, range, purpose) = match step {
-            Step::List { lineage, slot, from } => {
-                (from, BlockRange::OBJECT, Purpose::List { transfer, lineage, slot, outsider })
-            }
-            Step::FindBlocks { index } => {
-                (index, BlockRange::OBJECT, Purpose::Transfer { transfer, copy: false, outsider })
-            }
-            Step::Copy { index, range } => {
-                (index, range, Purpose::Transfer { transfer, copy: true, outsider })
-            }
-        };
-        Some((step, Piece { index, range, purpose }))
+        Some(step)
     }
 
-    pub(crate) fn ended(&mut self, cx: &Context, step: Step, result: Result<PieceResult, IoError>) {
-        self.running -= 1;
+    fn ended(&mut self, cx: &Context, step: Step, result: Result<StepResult, IoError>) {
         if self.is_needless(&cx.view, step) {
             return;
         }
@@ -198,7 +251,7 @@ impl Copier {
             return self.begin_slot(&cx.view, lineage, slot);
         }
         match (step, result) {
-            (Step::List { lineage, slot, .. }, Ok(PieceResult::Objects(Listed { page, is_partial }))) => {
+            (Step::List { lineage, slot, .. }, Ok(StepResult::Objects(Listed { page, is_partial }))) => {
                 self.has_skipped |= is_partial;
                 if let Some(from) = page.next {
                     self.steps.push(Step::List { lineage, slot, from });
@@ -209,7 +262,7 @@ impl Copier {
                     self.listed.extend(page.objects);
                 }
             }
-            (Step::FindBlocks { index }, Ok(PieceResult::Blocks(versions))) => {
+            (Step::FindBlocks { index }, Ok(StepResult::Versions(versions))) => {
                 let written = versions.iter().filter(|&(_, version, _)| version != Version::UNWRITTEN);
                 let page_blocks = PAGE_BLOCKS[self.passes % PAGE_BLOCKS.len()];
                 let ranges = BlockRange::covering(written.map(|(block, ..)| block), page_blocks);
@@ -260,7 +313,7 @@ impl Copier {
     }
 
     /// Proposes the end of the transfer once everything is copied, and again until the view shows it.
-    pub(crate) fn announce(&mut self, cx: &mut Context, disk: DiskId) {
+    fn announce(&mut self, cx: &mut Context) {
         if self.is_pass_over() && !self.has_skipped && cx.now >= self.resume_at {
             let is_reconciliation = matches!(self.transfer.from, TransferSource::Replicas(_));
             let left_out = Vec::from_iter(self.outsiders.values().copied().filter(|_| is_reconciliation));
@@ -271,18 +324,13 @@ impl Copier {
             let others = BTreeSet::from_iter(left_out.iter().flat_map(others));
             let watermarks =
                 others.into_iter().filter_map(|it| Some((it, cx.rollbacks.watermark(it)?))).collect();
-            cx.propose(Event::Transferred { disk, transfer: self.transfer, left_out, watermarks });
+            cx.propose(Event::Transferred { disk: self.disk, transfer: self.transfer, left_out, watermarks });
             self.resume_at = cx.now + cx.tuning.repropose;
         }
     }
 
     fn is_pass_over(&self) -> bool {
-        self.running == 0 && self.steps.is_empty() && self.lineages.is_empty()
-    }
-
-    /// How many steps have begun and not ended.
-    pub(crate) fn running(&self) -> usize {
-        self.running
+        self.running.is_empty() && self.steps.is_empty() && self.lineages.is_empty()
     }
 }
 

@@ -1,10 +1,7 @@
 //! A piece is the unit of work: some blocks of one object, and what to do with them.
 
 use bytes::Bytes;
-use paddock_membership::{Outsider, Transfer, TransferSource};
-use paddock_types::{BlockRange, Blocks, Generation, Lineage, ObjectIndex, SlotId};
-
-use crate::quorum::listing::Listed;
+use paddock_types::{BlockRange, Blocks, Generation, ObjectIndex};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Piece {
@@ -31,26 +28,9 @@ pub(crate) enum Purpose {
     /// Writes each block again under a new stamp, unless it has one of this generation. The consistency check
     /// uses this.
     Restamp,
-    /// Finds the versions of a transfer's blocks, or with `copy` copies or compares them.
-    Transfer {
-        transfer: Transfer,
-        copy: bool,
-        outsider: Option<Outsider>,
-    },
-    /// Lists the objects that a transfer must copy from one slot of one lineage, beginning at the piece's.
-    List {
-        transfer: Transfer,
-        lineage: Lineage,
-        slot: SlotId,
-        outsider: Option<Outsider>,
-    },
 }
 
 impl Purpose {
-    pub(crate) fn coalesces(&self) -> bool {
-        matches!(self, Self::Transfer { transfer: Transfer { from: TransferSource::Layer(_), .. }, .. })
-    }
-
     /// Whether the piece writes nothing but zeroes, and so may find that it has nothing to do.
     pub(crate) fn zeroes(&self) -> bool {
         match self {
@@ -71,5 +51,4 @@ pub(crate) enum PieceResult {
     Blocks(Blocks),
     /// For each block, whether it is sure to read as zeroes.
     Zeroes(Vec<bool>),
-    Objects(Listed),
 }

@@ -1,6 +1,6 @@
 //! What an operation reads or writes, and by what right.
 
-use paddock_membership::{SnapshotId, State, TransferSource};
+use paddock_membership::{SnapshotId, State};
 use paddock_types::{DiskId, LayerId};
 use paddock_wire::{FencingToken, Target};
 
@@ -19,15 +19,13 @@ pub(crate) enum IoTarget {
         disk: DiskId,
         id: SnapshotId,
     },
-    /// A disk whose transfer this node carries out, wherever the disk is attached.
-    Transfer(DiskId),
 }
 
 impl IoTarget {
     pub(crate) fn fencing_token(self) -> Option<FencingToken> {
         match self {
             Self::Disk(token) | Self::Unattached(token) => Some(token),
-            Self::Snapshot { .. } | Self::Transfer(_) => None,
+            Self::Snapshot { .. } => None,
         }
     }
 
@@ -35,8 +33,7 @@ impl IoTarget {
         match self {
             Self::Disk(FencingToken { disk, .. })
             | Self::Unattached(FencingToken { disk, .. })
-            | Self::Snapshot { disk, .. }
-            | Self::Transfer(disk) => disk,
+            | Self::Snapshot { disk, .. } => disk,
         }
     }
 
@@ -56,20 +53,13 @@ impl IoTarget {
                 let layer = disk.history.snapshot(id).ok_or(IoError::Fenced)?.layer;
                 Ok((Target::Sealed(layer), layer))
             }
-            Self::Transfer(_) => match disk.history.transfer.ok_or(IoError::Fenced)?.from {
-                TransferSource::Layer(layer) => Ok((Target::Layer(layer), layer)),
-                TransferSource::Replicas(_) | TransferSource::LeftOut(_) => {
-                    unreachable!("a comparison is no copy")
-                }
-                TransferSource::Base(base) => Ok((Target::Sealed(base), base)),
-            },
         }
     }
 
     pub(crate) fn size(self, state: &State) -> Option<u64> {
         let disk = state.disk(self.disk())?;
         match self {
-            Self::Disk(_) | Self::Unattached(_) | Self::Transfer(_) => Some(disk.size),
+            Self::Disk(_) | Self::Unattached(_) => Some(disk.size),
             Self::Snapshot { id, .. } => disk.history.snapshot(id).map(|snapshot| snapshot.size),
         }
     }

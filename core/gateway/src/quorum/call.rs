@@ -12,13 +12,13 @@
 use std::time::Duration;
 
 use paddock_membership::{ReplicaSet, Slot};
-use paddock_types::{Epoch, NodeId, SlotId, Time};
+use paddock_types::{Epoch, LayerId, NodeId, ObjectIndex, SlotId, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
 
 use crate::context::{Context, OperationId};
 use crate::quorum::tracker::{ReplicaTracker, RequestStatus, Turn};
-use crate::{CallStatus, Need, WaitReason};
+use crate::{CallStatus, IoError, Need, WaitReason};
 
 #[derive(Debug)]
 pub(crate) struct QuorumCall {
@@ -80,6 +80,17 @@ impl QuorumCall {
             slot,
             entries: slot.all_replicas().map(ReplicaCall::new).collect(),
         })
+    }
+
+    /// A call to the slot that has this object of the layer.
+    pub(crate) fn for_object(
+        cx: &Context,
+        caller: (OperationId, Turn),
+        layer: LayerId,
+        index: ObjectIndex,
+    ) -> Result<Self, IoError> {
+        let slot = cx.view.disk_of_layer(layer).map(|disk| disk.slot_of(index));
+        slot.and_then(|slot| Self::new(cx, caller, slot)).ok_or(IoError::Fenced)
     }
 
     pub(crate) fn replicas(&self) -> ReplicaSet {

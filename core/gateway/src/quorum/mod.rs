@@ -2,10 +2,12 @@
 //!
 //! A [`call`] puts one question to the replicas under one epoch. A [`read`], a [`write`](mod@write), a
 //! [`listing`], a [`prune`] and a [`comparison`] each decide whom to ask in such a call, and when enough have answered.
+//! A [`chain`] of reads looks through a clone to its bases.
 //! All requests go through the [`tracker`], which knows how each replica has been behaving. Which sets of
 //! replicas are enough for what is the business of [`ReplicaSet`](paddock_membership::ReplicaSet).
 
 pub(crate) mod call;
+pub(crate) mod chain;
 pub(crate) mod comparison;
 mod health;
 pub(crate) mod listing;
