@@ -129,6 +129,13 @@ impl QuorumWrite {
         };
         let had_space: SmallVec<_> = self.call.slot.all_replicas().filter(has_space).collect();
         if self.call.replicas().is_write_quorum(|node| had_space.contains(&node)) {
+            // A full replica takes a copy only after its reservation, and may never get a block that it misses now.
+            let is_imminent = |node| !had_space.contains(&node) && self.call.expects(tracker, node);
+            if matches!(self.write.cause, WriteCause::Transfer(_))
+                && self.call.slot.all_replicas().any(is_imminent)
+            {
+                return None;
+            }
             return self.enter(cx, tracker, Stage::Storing { had_space });
         }
         let is_refused = self.is_refused(cx, tracker);
