@@ -21,6 +21,7 @@ GET_FEATURES, SET_FEATURES, SET_OWNER, SET_MEM_TABLE = 1, 2, 3, 5
 SET_VRING_NUM, SET_VRING_ADDR, SET_VRING_BASE, GET_VRING_BASE, SET_VRING_KICK, SET_VRING_CALL = range(8, 14)
 HEADER, DESCRIPTOR = struct.Struct("<III"), struct.Struct("<QIHH")
 FEATURES = 1 << 32 | 1 << 12 | 1 << 13 | 1 << 14  # version 1, several queues, discard, write zeroes
+MAY_UNMAP = 1
 INDIRECT_TABLES = 1 << 28
 NEXT, DEVICE_WRITES, INDIRECT = 1, 2, 4
 KINDS = {nbd.READ: 0, nbd.WRITE: 1, nbd.TRIM: 11, nbd.WRITE_ZEROES: 13}
@@ -147,7 +148,7 @@ class Connection:
     def request(self, command, offset, length, data=b""):
         machine, head, index, at = self.machine, 3 * self.number, self.number % QUEUES, buffer_at(self.number)
         if command not in (nbd.READ, nbd.WRITE):
-            data = struct.pack("<QII", offset // 512, length // 512, 0)
+            data = struct.pack("<QII", offset // 512, length // 512, MAY_UNMAP if command == nbd.WRITE_ZEROES else 0)
         is_read, available = command == nbd.READ, (3 * index + 1) * PAGE // 2
         parts = [(at, 16, NEXT), (at + PAGE, len(data) or length, NEXT | DEVICE_WRITES * is_read), (at + 16, 1, DEVICE_WRITES)]
         with machine.lock:

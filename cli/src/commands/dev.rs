@@ -68,7 +68,7 @@ pub(crate) struct Folder {
 pub(crate) struct Targets {
     #[command(flatten)]
     folder: Folder,
-    /// Nodes or gateways
+    /// Nodes, gateways, or `keeper`
     #[arg(required = true, value_name = "NAME")]
     names: Vec<String>,
 }

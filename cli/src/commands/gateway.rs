@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use paddock_admin_types::{Gateway, SettingsChange};
 
-use super::host::RunGateway;
+use super::host::{RunGateway, RunKeeper};
 use crate::context::{Confirmation, Context, Outcome};
 use crate::format::{list, table};
 
@@ -17,6 +17,8 @@ Examples:
 pub(crate) enum Command {
     /// Run a gateway with no store in the foreground, until SIGTERM
     Run(RunGateway),
+    /// Run the keeper, which lets disks on vhost-user-blk go on while their VMs migrate
+    Keep(RunKeeper),
     /// List the gateways, with the disks that each has and is barred from
     #[command(after_help = "Example:\n  paddock gateway list --json")]
     List,
@@ -59,6 +61,7 @@ impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
             Self::Run(command) => return command.run(context),
+            Self::Keep(command) => return command.run(context),
             Self::List => {
                 let gateways = context.client()?.gateways()?;
                 let header = ["NAME", "STATE", "RUNS", "DISKS", "BARRED FROM"];

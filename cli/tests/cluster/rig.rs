@@ -197,7 +197,7 @@ impl Drop for Rig {
     fn drop(&mut self) {
         let Some(manifest) = self.manifest().ok().filter(|_| thread::panicking()) else { return };
         eprintln!("--- status\n{}", String::from_utf8_lossy(&self.attempt("status").stdout));
-        for process in manifest.processes() {
+        for process in manifest.processes_and_keeper() {
             let log = fs::read_to_string(&process.log).unwrap_or_default();
             let lines: Vec<&str> = log.lines().collect();
             eprintln!("--- {}\n{}", process.name, lines[lines.len().saturating_sub(20)..].join("\n"));

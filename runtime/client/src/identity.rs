@@ -65,12 +65,6 @@ pub fn names_of(client: ClientIdentity) -> Option<[String; 2]> {
     Some([name, String::from_utf8_lossy(program).into_owned()])
 }
 
-/// Tells a process from most others, on any host. Those that the gateway cannot see differ only by their hosts.
-pub fn fingerprint(client: ClientIdentity) -> u32 {
-    let pid = if let ClientIdentity::Process { pid, .. } = client { pid } else { 0 };
-    BOOT.map_or(0, |MachineBoot(boot)| boot & 0xffff).wrapping_add(pid)
-}
-
 /// The process that the library runs in.
 pub fn of_this_process() -> ClientIdentity {
     of_process(Some(std::process::id()))

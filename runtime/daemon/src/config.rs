@@ -129,6 +129,7 @@ impl Config {
             .chain(tls)
             .chain(&mut self.nbd.socket)
             .chain(&mut self.nbd.vhost_folder)
+            .chain(&mut self.nbd.keeper_socket)
             .chain([&mut self.credential])
     }
 }

@@ -1,11 +1,10 @@
 //! Tells a hypervisor which pages of its guest's memory the gateway has written,
 //! so that a live migration sends them again.
 //!
-//! QEMU throws the log away if its connection ends, with the marks that it has yet to collect. So a device that is
-//! started during a migration marks all of the memory. If the migration ends before that, the guest arrives without
-//! the data of some reads. Its rings [then say so](crate::Ring::note_uncollected_marks), and are not served.
+//! QEMU throws the log away if its connection ends, with the marks that it has yet to collect. The front end keeps
+//! the connection open until it has, but QEMU may end it itself. So a device that is started during a migration marks
+//! all of the memory.
 
-use std::num::NonZeroU8;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -19,9 +18,8 @@ const PAGE_BYTES: u64 = 4096;
 const STEP_BYTES: u32 = 256 << 20;
 
 /// vhost-user's migration log. It does nothing unless the hypervisor has both shared a bitmap and enabled logging.
+#[derive(Default)]
 pub struct DirtyLog {
-    /// Tells the hypervisor from most others, in seven bits.
-    hypervisor: NonZeroU8,
     /// One bit for each page of the guest's memory.
     bits: Option<Arc<MmapRegion>>,
     is_enabled: bool,
@@ -31,23 +29,7 @@ pub struct DirtyLog {
     unmarked: Vec<Range<u64>>,
 }
 
-impl Default for DirtyLog {
-    fn default() -> Self {
-        Self::new(0)
-    }
-}
-
 impl DirtyLog {
-    /// `fingerprint` must be the same whenever the same hypervisor connects.
-    pub fn new(fingerprint: u32) -> Self {
-        let hypervisor = NonZeroU8::MIN.saturating_add((fingerprint % 127) as u8);
-        Self { hypervisor, bits: None, is_enabled: false, was_restarted: false, unmarked: Vec::new() }
-    }
-
-    pub(crate) fn hypervisor(&self) -> NonZeroU8 {
-        self.hypervisor
-    }
-
     pub fn is_enabled(&self) -> bool {
         self.is_enabled
     }
@@ -85,11 +67,6 @@ impl DirtyLog {
         self.unmarked.pop_if(|range| range.is_empty());
         self.mark([(GuestAddress(start), bytes)]);
         true
-    }
-
-    /// Whether the bitmap has every mark that the hypervisor has yet to collect.
-    pub fn is_complete(&self) -> bool {
-        self.unmarked.is_empty() && (self.bits.is_some() || !self.is_enabled)
     }
 
     /// Marks ranges, each a start and a length in bytes, as dirty. Call this after writing them: in the other order

@@ -32,9 +32,4 @@ pub enum QueueError {
     OutsideMemory,
     #[error("a request lacks its header, or space for its status")]
     ShortRequest,
-    #[error(
-        "the guest was migrated while its last gateway was away, and its memory may lack data that it has read. \
-         Reset the VM, or resume it at its source"
-    )]
-    StalePages,
 }

@@ -7,12 +7,10 @@
 //! | --- | --- | --- |
 //! | The first request that has not been begun | `avail_event` | `avail_event`'s low byte, modulo 256 |
 //! | How many other rings the guest uses | the high byte of `flags` | `avail_event`'s high byte |
-//! | The hypervisor that has yet to collect [marks](crate::DirtyLog) | bits 1 to 7 of `flags` | no room |
 //!
 //! Firmware that declines event indices may use the bytes of `avail_event` for something else. It has one ring, and
 //! [that needs no notes](crate::Ring::is_alone).
 
-use std::num::NonZeroU8;
 use std::sync::atomic::Ordering;
 
 use virtio_queue::{Error, Queue, QueueT};
@@ -72,26 +70,6 @@ impl Notes {
 
     pub(crate) fn mark_siblings(&self, log: &DirtyLog) {
         log.mark([(self.siblings_byte(), 1)]);
-    }
-
-    /// The hypervisor whose log has marks that it may not have collected.
-    pub(crate) fn collector(&self, memory: &Memory) -> Result<Option<NonZeroU8>, Error> {
-        let flags: u8 = memory.load(self.flags, Ordering::Relaxed).map_err(Error::GuestMemory)?;
-        Ok(NonZeroU8::new(flags >> 1).filter(|_| self.has_event_indices))
-    }
-
-    pub(crate) fn set_collector(
-        &self,
-        collector: Option<NonZeroU8>,
-        memory: &Memory,
-        log: &DirtyLog,
-    ) -> Result<(), Error> {
-        if self.has_event_indices && self.collector(memory)? != collector {
-            let flags = collector.map_or(0, NonZeroU8::get) << 1;
-            memory.store(flags, self.flags, Ordering::Release).map_err(Error::GuestMemory)?;
-            log.mark([(self.flags, 1)]);
-        }
-        Ok(())
     }
 
     fn siblings_byte(&self) -> GuestAddress {

@@ -118,12 +118,6 @@ pub fn start_ring(
     log: &DirtyLog,
 ) -> Result<(), QueueError> {
     rings[index].borrow_mut().start(memory)?;
-    rings[index].borrow_mut().check_uncollected_marks(memory, log)?;
-    // A gateway that ended while the rings were being stopped has left its note in only some.
-    let has_stale_pages = rings.iter().any(|ring| ring.borrow().has_stale_pages);
-    for ring in rings.iter_mut().map(BorrowMut::borrow_mut).filter(|ring: &&mut Ring| ring.queue.ready()) {
-        ring.has_stale_pages = has_stale_pages;
-    }
     let started = rings.iter().filter_map(|ring| ring.borrow().siblings()).count();
     let siblings = u8::try_from(started - 1).expect("a device has at most 256 rings");
     rings.iter_mut().try_for_each(|ring| ring.borrow_mut().record_siblings(siblings, memory, log))

@@ -28,7 +28,7 @@ const DESCRIPTOR_BYTES: usize = 256;
 pub struct Request {
     chain: Chain,
     op: BlkOp,
-    /// How much of a read or a write has been done.
+    /// How much of a request that is done in parts has been done.
     done_bytes: u32,
 }
 
@@ -44,6 +44,11 @@ enum BlkOp {
         length: u32,
     },
     Zero {
+        offset: u64,
+        length: u32,
+    },
+    /// A zeroing that must keep its space, and so is written as data.
+    WriteZeroes {
         offset: u64,
         length: u32,
     },
@@ -72,7 +77,7 @@ impl Request {
 
     pub fn cost(&self) -> RequestCost {
         let mut cost = match self.op {
-            BlkOp::Read { length, .. } | BlkOp::Write { length, .. } => {
+            BlkOp::Read { length, .. } | BlkOp::Write { length, .. } | BlkOp::WriteZeroes { length, .. } => {
                 RequestCost::of_data(length.min(PART_BYTES))
             }
             BlkOp::Zero { length, .. } => RequestCost::of_range(length),
@@ -86,7 +91,9 @@ impl Request {
     pub fn access(&self) -> Option<Access> {
         let (offset, length, writes) = match self.op {
             BlkOp::Read { offset, length } => (offset, length, false),
-            BlkOp::Write { offset, length } | BlkOp::Zero { offset, length } => (offset, length, true),
+            BlkOp::Write { offset, length }
+            | BlkOp::Zero { offset, length }
+            | BlkOp::WriteZeroes { offset, length } => (offset, length, true),
             BlkOp::Serial | BlkOp::Status(_) => return None,
         };
         Some(Access { bytes: offset..offset + u64::from(length), writes })
@@ -95,9 +102,9 @@ impl Request {
     /// `name` is the disk's, from which the guest gets its serial number.
     pub(crate) fn begin(&self, name: &str, log: &DirtyLog) -> Result<Progress, QueueError> {
         match self.op {
-            BlkOp::Read { offset, length } | BlkOp::Write { offset, length } => {
-                self.part(offset, length, log)
-            }
+            BlkOp::Read { offset, length }
+            | BlkOp::Write { offset, length }
+            | BlkOp::WriteZeroes { offset, length } => self.part(offset, length, log),
             BlkOp::Zero { offset, length } => Ok(Progress::Submit(Io::Zero { offset, length })),
             BlkOp::Serial => {
                 self.put(0, &[serial_of(name)], log)?;
@@ -116,7 +123,10 @@ impl Request {
         if let Outcome::Data(pieces) = outcome {
             self.put(self.done_bytes.into(), &pieces, log)?;
         }
-        let (BlkOp::Read { offset, length } | BlkOp::Write { offset, length }) = self.op else {
+        let (BlkOp::Read { offset, length }
+        | BlkOp::Write { offset, length }
+        | BlkOp::WriteZeroes { offset, length }) = self.op
+        else {
             return self.answer(VIRTIO_BLK_S_OK, 0, log);
         };
         self.done_bytes = length.min(self.done_bytes + PART_BYTES);
@@ -135,7 +145,9 @@ impl Request {
             return Ok(Progress::Submit(Io::Read { offset, length }));
         }
         let mut data = vec![0; length as usize];
-        self.chain.readable.read(HEADER_BYTES + u64::from(self.done_bytes), &mut data)?;
+        if matches!(self.op, BlkOp::Write { .. }) {
+            self.chain.readable.read(HEADER_BYTES + u64::from(self.done_bytes), &mut data)?;
+        }
         Ok(Progress::Submit(Io::Write { offset, data: data.into() }))
     }
 
@@ -167,16 +179,26 @@ impl BlkOp {
             Some((offset, u32::try_from(bytes).ok().filter(|_| fits)?))
         };
         let data = |bytes: u64| checked_range(sector, bytes, MAX_REQUEST_BYTES.into());
-        let op = match u32::from_le_bytes(kind) {
+        let kind = u32::from_le_bytes(kind);
+        let op = match kind {
             VIRTIO_BLK_T_IN => data(writable_bytes).map(|(offset, length)| Self::Read { offset, length }),
             // The core would refuse these too, but only after the data had been copied.
             VIRTIO_BLK_T_OUT | VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES if export.read_only => None,
             VIRTIO_BLK_T_OUT => data(sent_bytes).map(|(offset, length)| Self::Write { offset, length }),
             VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES if sent_bytes == RANGE_BYTES => {
-                let [sector, [sectors, _flags]] = read_words(chain, HEADER_BYTES)?;
+                let [sector, [sectors, flags]] = read_words(chain, HEADER_BYTES)?;
                 let bytes = u64::from(u32::from_le_bytes(sectors)) * SECTOR_BYTES;
                 let range = checked_range(sector, bytes, u64::from(MAX_ZERO_SECTORS) * SECTOR_BYTES);
-                range.map(|(offset, length)| Self::Zero { offset, length })
+                match (kind, u32::from_le_bytes(flags)) {
+                    (VIRTIO_BLK_T_DISCARD, 0)
+                    | (VIRTIO_BLK_T_WRITE_ZEROES, VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP) => {
+                        range.map(|(offset, length)| Self::Zero { offset, length })
+                    }
+                    (VIRTIO_BLK_T_WRITE_ZEROES, 0) => {
+                        range.map(|(offset, length)| Self::WriteZeroes { offset, length })
+                    }
+                    _ => Some(Self::Status(VIRTIO_BLK_S_UNSUPP)),
+                }
             }
             VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES => None,
             // Every write is durable when it is answered, so there is nothing to flush.

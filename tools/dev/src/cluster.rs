@@ -79,7 +79,7 @@ impl Cluster {
         manifest.save(&cluster.dir)?;
         drop(lock);
 
-        cluster.start(&manifest.names())?;
+        cluster.start(&manifest.names_and_keeper())?;
         Ok(cluster)
     }
 
@@ -207,6 +207,8 @@ impl Cluster {
         signal(&self.update(|manifest| self.runs(manifest, &nodes))?, Signal::CONT)?;
         self.stop(&gateways)?;
         self.stop(&nodes)?;
+        // No migration can go on, so there is nothing to wait for.
+        self.kill(&Vec::from_iter(manifest.keeper.iter().map(|keeper| &keeper.name)))?;
         provision::remove_leftovers(&self.dir, &manifest);
         Ok(())
     }
@@ -261,7 +263,7 @@ impl Drop for Cluster {
             && let Ok(manifest) = self.manifest()
         {
             // A destructor has nobody to report a failure to.
-            let _ = self.kill(&manifest.names());
+            let _ = self.kill(&manifest.names_and_keeper());
             provision::remove_leftovers(&self.dir, &manifest);
         }
     }

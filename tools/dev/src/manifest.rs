@@ -15,6 +15,8 @@ use crate::{Error, Options};
 pub struct Manifest {
     pub nodes: Vec<Node>,
     pub gateways: Vec<Gateway>,
+    /// The one keeper of all nodes and gateways. It has no metrics, and its socket is no NBD socket.
+    pub keeper: Option<Process>,
     /// What the cluster was made with.
     pub options: Options,
 }
@@ -66,7 +68,7 @@ impl Manifest {
     }
 
     pub fn process(&self, name: &str) -> Option<&Process> {
-        self.processes().find(|process| process.name == name)
+        self.processes_and_keeper().find(|process| process.name == name)
     }
 
     /// `g1`, or `n1` if no gateway runs alone.
@@ -79,13 +81,22 @@ impl Manifest {
         self.nodes.iter().map(|node| &node.process).chain(&self.gateways)
     }
 
+    pub fn processes_and_keeper(&self) -> impl Iterator<Item = &Process> {
+        self.processes().chain(&self.keeper)
+    }
+
+    /// The keeper too.
     pub(crate) fn processes_mut(&mut self) -> impl Iterator<Item = &mut Process> {
-        self.nodes.iter_mut().map(|node| &mut node.process).chain(&mut self.gateways)
+        self.nodes.iter_mut().map(|node| &mut node.process).chain(&mut self.gateways).chain(&mut self.keeper)
     }
 
     /// The names of the nodes, then of the gateways.
     pub fn names(&self) -> Vec<String> {
         self.processes().map(|process| process.name.clone()).collect()
+    }
+
+    pub(crate) fn names_and_keeper(&self) -> Vec<String> {
+        self.processes_and_keeper().map(|process| process.name.clone()).collect()
     }
 
     /// The names of a zone's nodes.

@@ -20,6 +20,7 @@ use crate::subnet::Subnet;
 use crate::{Error, Manifest, Node, Process};
 
 const AUTHORITY: &str = "authority.pem";
+const KEEPER: &str = "keeper";
 const MAX_CONTACTS: usize = 9;
 const PORT: u16 = 7400;
 const METRICS_PORT: u16 = 7401;
@@ -99,6 +100,7 @@ pub(crate) fn cluster(
         gateways: (1..=options.gateways)
             .map(|number| provisioner.gateway(number))
             .collect::<Result<_, _>>()?,
+        keeper: Some(provisioner.keeper()?),
         options: options.clone(),
     };
     let founder = &manifest.nodes[0];
@@ -197,7 +199,12 @@ impl Provisioner<'_> {
             source: Some(process.address.into()),
             hold_format: self.options.hold_format,
             node,
-            nbd: GatewayConfig { socket: Some(process.socket.clone()), workers, ..GatewayConfig::default() },
+            nbd: GatewayConfig {
+                socket: Some(process.socket.clone()),
+                keeper_socket: Some(self.keeper_socket()),
+                workers,
+                ..GatewayConfig::default()
+            },
         };
         Ok(config.save(process.command.last().expect("a command ends in its configuration").as_ref())?)
     }
@@ -207,10 +214,7 @@ impl Provisioner<'_> {
         fs::create_dir_all(&folder).map_err(cannot("create", &folder))?;
         let config = folder.join(format!("{role}.toml"));
         let command = [&self.program.to_string_lossy(), role.name(), "run", &config.to_string_lossy()];
-        let mut socket = folder.join("nbd.sock");
-        if socket.as_os_str().len() > MAX_SOCKET_PATH_BYTES {
-            socket = short_folder(self.dir).join(format!("{name}.sock"));
-        }
+        let socket = self.socket(folder.join("nbd.sock"), &name);
         Ok(Process {
             name,
             pid: None,
@@ -221,6 +225,31 @@ impl Provisioner<'_> {
             command: command.map(str::to_owned).into(),
             log: folder.join("log"),
         })
+    }
+
+    fn keeper(&self) -> Result<Process, Error> {
+        let socket = self.keeper_socket();
+        let command = [&self.program.to_string_lossy(), "gateway", "keep", &socket.to_string_lossy()];
+        Ok(Process {
+            name: KEEPER.to_owned(),
+            pid: None,
+            started: None,
+            address: self.subnet.node(1)?,
+            metrics: String::new(),
+            command: command.map(str::to_owned).into(),
+            log: self.dir.join("keeper.log"),
+            socket,
+        })
+    }
+
+    fn keeper_socket(&self) -> PathBuf {
+        self.socket(self.dir.join("keeper.sock"), KEEPER)
+    }
+
+    /// `wanted`, unless that is too long for the socket of the process `name`.
+    fn socket(&self, wanted: PathBuf, name: &str) -> PathBuf {
+        let fits = wanted.as_os_str().len() <= MAX_SOCKET_PATH_BYTES;
+        if fits { wanted } else { short_folder(self.dir).join(format!("{name}.sock")) }
     }
 }
 
@@ -238,7 +267,7 @@ pub(crate) fn socket_folder(process: &Process) -> Result<(), Error> {
 pub(crate) fn remove_leftovers(dir: &Path, manifest: &Manifest) {
     manifest.nodes.iter().filter_map(Node::notes_folder).for_each(notes::remove);
     // Most of these are gone already, or never were.
-    for process in manifest.processes() {
+    for process in manifest.processes_and_keeper() {
         let _ = fs::remove_file(&process.socket);
     }
     let _ = fs::remove_dir(short_folder(dir));

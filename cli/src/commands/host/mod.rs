@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 pub(super) use prepare::{Prepare, UnitSettings};
 pub(super) use replace_drive::ReplaceDrive;
-pub(super) use run::{RunGateway, RunNode};
+pub(super) use run::{RunGateway, RunKeeper, RunNode};
 pub(super) use setup::{Init, Join};
 
 use crate::context::{Outcome, failed};

@@ -1,4 +1,4 @@
-//! The commands that a service manager runs: `node run` and `gateway run`.
+//! The commands that a service manager runs: `node run`, `gateway run` and `gateway keep`.
 
 use std::path::{Path, PathBuf};
 
@@ -31,6 +31,19 @@ pub(crate) struct RunGateway {
     file: PathBuf,
 }
 
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  paddock gateway keep /run/paddock-keeper.sock
+
+The package starts the keeper when it is needed. Elsewhere, run it as the gateway's user, and apart
+from the gateway, which it must outlive. After SIGTERM it ends once no VM is migrating.")]
+pub(crate) struct RunKeeper {
+    /// Where to listen: the `keeper_socket` of the gateway's configuration
+    #[arg(default_value = paddock_keeper::DEFAULT_SOCKET)]
+    socket: PathBuf,
+}
+
 impl RunNode {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         serve(context, &self.file, |config| paddock_daemon::run_node(config, paddock_admin_server::serve))
@@ -43,11 +56,22 @@ impl RunGateway {
     }
 }
 
+impl RunKeeper {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        start_logging(context);
+        paddock_keeper::run(&self.socket).map_err(failed("stopped"))
+    }
+}
+
 fn serve(context: &Context, file: &Path, run: impl FnOnce(&Config) -> Result<(), DaemonError>) -> Outcome {
+    start_logging(context);
+    run(&load(file)?).map_err(failed("stopped"))
+}
+
+fn start_logging(context: &Context) {
     let is_json =
         context.is_json() || std::env::var_os("PADDOCK_LOG_FORMAT").is_some_and(|format| format == "json");
     paddock_daemon::log_to_stderr(if is_json { LogFormat::Json } else { LogFormat::Text });
-    run(&load(file)?).map_err(failed("stopped"))
 }
 
 pub(super) fn load(file: &Path) -> Outcome<Config> {

@@ -4,6 +4,8 @@ mod growth;
 mod libvirt;
 mod migration;
 mod monitor;
+pub(crate) mod reader;
+mod vhost_faults;
 
 use std::fs;
 use std::io::Write;

@@ -2,34 +2,39 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 use serde_json::{Value, json};
 
 use super::Guest;
 use crate::rig::{Rig, WAIT_TIMEOUT, until};
 
-pub(super) struct Monitor(BufReader<UnixStream>);
+pub(crate) struct Monitor(BufReader<UnixStream>);
 
 impl Monitor {
     /// Boots a guest that has one. No other may be running on the same host.
     pub(super) fn boot(rig: &Rig, host: &str, arguments: &str) -> (Guest, Self) {
         let path = rig.dir().join(format!("{host}.monitor"));
         let guest = Guest::boot(rig, &format!("-qmp unix:{},server=on,wait=off {arguments}", path.display()));
+        (guest, Self::connect(&path))
+    }
+
+    pub(super) fn connect(path: &Path) -> Self {
         let mut stream = None;
         until("QEMU's monitor listens", || {
-            stream = UnixStream::connect(&path).ok();
+            stream = UnixStream::connect(path).ok();
             stream.is_some()
         });
         let stream = stream.unwrap();
         stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         let mut monitor = Self(BufReader::new(stream));
         monitor.ask("qmp_capabilities", &json!({}));
-        (guest, monitor)
+        monitor
     }
 
     /// Skips the greeting and any events before the answer.
     #[track_caller]
-    pub(super) fn ask(&mut self, command: &str, arguments: &Value) -> Value {
+    pub(crate) fn ask(&mut self, command: &str, arguments: &Value) -> Value {
         let request = json!({ "execute": command, "arguments": arguments }).to_string();
         self.0.get_mut().write_all(request.as_bytes()).unwrap();
         for line in (&mut self.0).lines() {

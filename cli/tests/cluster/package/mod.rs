@@ -12,7 +12,8 @@ use serde_json::Value;
 
 use crate::cleanup;
 use crate::documents::blocks;
-use crate::rig::{LoopDevice, PADDOCK, succeed};
+use crate::guest::reader::Reader;
+use crate::rig::{LoopDevice, PADDOCK, succeed, until};
 
 const QUICK_START: &str = include_str!("../../../../docs/quick-start.md");
 const GREETING: &str = "Booted from Paddock";
@@ -98,6 +99,50 @@ fn as_root_a_first_node_that_can_keep_no_notes_founds_its_cluster_as_a_service()
 }
 
 #[test]
+fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_the_keeper_are_killed() {
+    let hosts = with_the_package(3);
+    let host = &hosts.all[0];
+    host.run("paddock init --address 10.0.0.1 --capacity 1G");
+    for (other, number) in hosts.all[1..].iter().zip(2..) {
+        let token = host.run("paddock token create");
+        other.run_with(&format!("paddock join node --address 10.0.0.{number} --capacity 1G"), &token);
+    }
+    host.run("sed -i '/^.nbd.$/a vhost_folder = \"/run/paddock/vhost\"' /etc/paddock/node.toml");
+    host.run("systemctl restart paddock-node && paddock wait --timeout 100s");
+    let folder = host.path("/srv");
+    Reader::write_files(&folder);
+    // Only the memory is compared, so the destination runs on the same host, with a disk of its own.
+    let [mut source, mut destination] =
+        [("source", ""), ("destination", "-S -incoming unix:migration")].map(|(name, arguments)| {
+            let socket = format!("/run/paddock/vhost/{name}");
+            host.run(&format!("paddock disk import image {name} && touch {socket}"));
+            host.run(&format!("until test -S {socket}; do sleep 0.1; done"));
+            let qemu = Reader::command_line(name, &[socket.into()]);
+            host.run(&format!("systemd-run --working-directory /srv {qemu} {arguments}"));
+            Reader::connect(&folder, name)
+        });
+    source.keeps_reading();
+    host.run("! systemctl is-active paddock-keeper");
+    source.begin_migration();
+    source.keeps_reading();
+    let restarts = || host.run("systemctl show --value --property NRestarts paddock-keeper");
+
+    host.run("! systemctl stop paddock-keeper");
+    host.run("systemctl kill --signal KILL paddock-keeper");
+    until("the keeper is back", || restarts() == "1\n");
+    source.keeps_reading();
+    host.run("systemctl kill --signal KILL paddock-node paddock-keeper");
+    until("the keeper is back again", || restarts() == "2\n");
+    source.tell("stop");
+
+    source.arrives_intact_at(&mut destination);
+    until("the keeper has ended", || {
+        !host.attempt("systemctl is-active paddock-keeper", "").status.success()
+    });
+    host.run("dpkg --remove paddock && ! test -e /run/paddock-keeper.sock");
+}
+
+#[test]
 fn the_quick_start_reaches_a_vm_in_six_distinct_commands() {
     let (to_the_vm, _) = QUICK_START.split_once("## Look around").unwrap();
     let lines = blocks(to_the_vm, "sh").flat_map(str::lines).filter(|line| !line.starts_with('#'));
@@ -171,7 +216,7 @@ fn check_that_the_page_stays_off_the_network(host1: &Host, host2: &Host) {
 
 fn check_what_is_installed(host: &Host) {
     let verdict =
-        host.run("systemd-analyze verify --man=no paddock-node.service paddock-gateway.service 2>&1");
+        host.run("systemd-analyze verify --man=no paddock-node.service paddock-gateway.service paddock-keeper.service paddock-keeper.socket 2>&1");
     assert!(!verdict.contains("paddock"), "{verdict}");
     let service = host.run("systemctl show paddock-node");
     for property in ["User=paddock", "StatusText=serving", "UnitFileState=enabled", "WatchdogUSec=1min"] {

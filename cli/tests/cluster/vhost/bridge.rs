@@ -23,6 +23,8 @@ const PLACES: u16 = 16;
 const PLACE_BYTES: u64 = 1 << 20;
 /// What a guest finds where the gateway has written nothing.
 const GARBAGE: u8 = 0xa5;
+/// The flag of a zeroing that need not take space, where it lies in the request's second word.
+const MAY_UNMAP: u64 = 1 << 32;
 
 struct Bridge {
     client: UnixStream,
@@ -105,7 +107,7 @@ impl Bridge {
             0 => (0, vec![GARBAGE; length as usize]),
             1 => (1, self.receive(length as usize)?),
             2 => return Err(io::Error::other("the client has disconnected")),
-            _ => (13, bytes(&[offset / 512, u64::from(length) / 512])),
+            _ => (13, bytes(&[offset / 512, (u64::from(length) / 512) | MAY_UNMAP])),
         };
         let place = (0..PLACES).find(|&place| self.places[usize::from(place)].is_none()).unwrap();
         let answer_bytes = if kind == 0 { data.len() } else { 0 };

@@ -1,5 +1,6 @@
 //! Guests that misuse their queues. Their hypervisor is honest, so they can only write their memory and kick.
 
+use std::fs;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::time::Instant;
@@ -8,12 +9,14 @@ use super::harms_nobody;
 use super::hypervisor::{AVAILABLE, DATA, HEADER, Hypervisor, PAGE, QUEUE_SIZE, USED, bytes, descriptors};
 use crate::nbd::raw::await_hang_up;
 use crate::nbd::small_cluster;
-use crate::rig::until;
+use crate::rig::{USED_BYTES, until};
 
 const READ: u64 = 0;
 const WRITE: u64 = 1;
 const FLUSH: u64 = 4;
 const GET_ID: u64 = 8;
+const DISCARD: u64 = 11;
+const WRITE_ZEROES: u64 = 13;
 const UNKNOWN: u64 = 99;
 
 /// A descriptor's flags, where they lie in its second word.
@@ -80,6 +83,76 @@ fn requests_that_need_no_io_keep_to_the_disk_s_limit() {
         guest.serve(0, round * QUEUE_SIZE);
         assert!(started.elapsed().as_millis() >= 250, "{header:?} took only {:?}", started.elapsed());
     }
+}
+
+#[test]
+fn a_discard_or_a_zeroing_heeds_its_flags() {
+    const BYTES: u32 = 5 << 20;
+    let (done, unsupported, unmap) = (0, 2, 1);
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    guest.memory.write_all_at(&descriptors(0, HEADER, DATA, 16, true), 0).unwrap();
+    let used_bytes = || rig.total(&rig.nodes(), USED_BYTES);
+    let at_first = used_bytes();
+
+    let cases = [
+        (DISCARD, 0, done),
+        (DISCARD, unmap, unsupported),
+        (DISCARD, 2, unsupported),
+        (WRITE_ZEROES, unmap, done),
+        (WRITE_ZEROES, 1 << 31, unsupported),
+        (WRITE_ZEROES, 0, done),
+    ];
+    for (count, (kind, flags, status)) in (1..).zip(cases) {
+        assert!(used_bytes() < at_first + u64::from(BYTES));
+        guest.put(HEADER, &[kind, 0]);
+        guest.put(DATA, &[8, u64::from(BYTES / 512) | flags << 32]);
+        guest.serve(0, count);
+        assert_eq!(guest.bytes_at(HEADER + 16, 1), [status], "request {kind} with flags {flags}");
+    }
+
+    until("the last zeroes take space", || used_bytes() >= at_first + 3 * u64::from(BYTES));
+}
+
+#[test]
+fn a_queue_that_is_stopped_first_answers_its_write_in_flight() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let mut guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    guest.queue(true);
+
+    // A busy machine may take longer for a write than a stop may wait.
+    until("a stop has waited for the write", || {
+        rig.pause(&["g1"]).unwrap();
+        guest.offer(0, guest.answered(0) + 1);
+        guest.ask_for_features();
+        guest.ask_to_stop_queue(0);
+        let before = guest.answered(0);
+        rig.resume(&["g1"]).unwrap();
+        guest.await_answer();
+        guest.await_answer();
+        let has_waited = guest.answered(0) > before;
+        guest.start_queues().unwrap();
+        guest.serve(0, before + 1);
+        has_waited
+    });
+}
+
+#[test]
+fn a_guest_s_memory_is_left_out_of_the_gateway_s_core_dumps() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let _guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+
+    let mappings = fs::read_to_string(format!("/proc/{}/smaps", rig.process("g1").pid.unwrap())).unwrap();
+
+    let (_, from_the_guest_s) = mappings.split_once("memfd:guest").unwrap();
+    let flags = from_the_guest_s.lines().find(|line| line.starts_with("VmFlags:")).unwrap();
+    assert!(flags.split(' ').any(|flag| flag == "dd"), "{flags}");
 }
 
 #[test]
@@ -227,7 +300,7 @@ impl Hypervisor {
     }
 
     #[track_caller]
-    fn serve(&self, queue: u64, count: u16) {
+    pub(super) fn serve(&self, queue: u64, count: u16) {
         self.offer(queue, count);
         until("the requests are answered", || self.answered(queue) == count);
     }

@@ -24,7 +24,10 @@ const GET_VRING_BASE: u32 = 11;
 const SET_VRING_KICK: u32 = 12;
 const SET_VRING_CALL: u32 = 13;
 const SET_PROTOCOL_FEATURES: u32 = 16;
+const GET_CONFIG: u32 = 24;
 
+const SHARED_LOG: u64 = 1 << 1;
+const CONFIG: u64 = 1 << 9;
 const MULTIPLE_QUEUES: u64 = 1 << 12;
 pub(super) const LOG_ALL: u64 = 1 << 26;
 pub(super) const EVENT_INDICES: u64 = 1 << 29;
@@ -63,23 +66,32 @@ impl Hypervisor {
             features: 0,
         };
         it.memory.set_len(MEMORY_BYTES).unwrap();
-        it.start_queues().unwrap();
+        it.await_admission().and_then(|()| it.start_queues()).unwrap();
         it
     }
 
     /// Hands the queues, as they are, to whichever gateway has the socket now.
     pub(super) fn reconnect(&mut self, socket: &Path) -> io::Result<()> {
         self.stream = UnixStream::connect(socket)?;
+        self.await_admission()?;
         self.start_queues()
     }
 
-    pub(super) fn start_queues(&mut self) -> io::Result<()> {
+    /// Asks for the disk's size, which is all that the gateway does not answer before the disk is open.
+    fn await_admission(&mut self) -> io::Result<()> {
         self.stream.set_read_timeout(Some(WAIT_TIMEOUT))?;
+        self.send(SET_PROTOCOL_FEATURES, &[CONFIG | SHARED_LOG], None)?;
+        // Four bytes from the start, with no flags.
+        self.send(GET_CONFIG, &[4 << 32, 0], None)?;
+        self.read_answer()
+    }
+
+    pub(super) fn start_queues(&mut self) -> io::Result<()> {
         self.send(SET_FEATURES, &[self.features | if self.queues > 1 { MULTIPLE_QUEUES } else { 0 }], None)?;
         self.send(SET_MEM_TABLE, &[1, 0, MEMORY_BYTES, 0, 0], Some(&self.memory))?;
-        for (queue, page) in (0..self.queues.into()).map(|queue: u64| (queue, queue * PAGE)) {
+        for queue in 0..self.queues.into() {
             self.send(SET_VRING_NUM, &[queue | u64::from(QUEUE_SIZE) << 32], None)?;
-            self.send(SET_VRING_ADDR, &[queue, page, page + USED, page + AVAILABLE, 0], None)?;
+            self.send_addresses(queue, self.features & LOG_ALL != 0)?;
             self.send(SET_VRING_CALL, &[queue], Some(&self.call))?;
             self.send(SET_VRING_KICK, &[queue], Some(&self.kick))?;
         }
@@ -91,26 +103,57 @@ impl Hypervisor {
         // The second answer shows that the turn which gave the first is over.
         for _ in 0..2 {
             self.send(GET_FEATURES, &[], None)?;
-            self.stream.read_exact(&mut [0; 20])?;
+            self.read_answer()?;
         }
         Ok(())
     }
 
     /// As at the start of a migration. Returns the file in which each page that is written gets a bit.
     pub(super) fn start_log(&mut self) -> File {
-        let (protocol_features, shared_log) = (1 << 30, 1 << 1);
         let log: File = memfd_create("log", MemfdFlags::CLOEXEC).unwrap().into();
         log.set_len(8).unwrap();
-        self.send(SET_FEATURES, &[LOG_ALL | protocol_features], None).unwrap();
-        self.send(SET_PROTOCOL_FEATURES, &[shared_log], None).unwrap();
-        self.send(SET_LOG_BASE, &[8, 0], Some(&log)).unwrap();
-        self.stream.read_exact(&mut [0; 28]).unwrap();
+        self.share_log(&log);
         log
     }
 
+    pub(super) fn share_log(&mut self, log: &File) {
+        let protocol_features = 1 << 30;
+        self.send(SET_LOG_BASE, &[8, 0], Some(log)).unwrap();
+        self.await_answer();
+        self.send(SET_FEATURES, &[LOG_ALL | protocol_features], None).unwrap();
+        for queue in 0..self.queues {
+            self.send_addresses(queue.into(), true).unwrap();
+        }
+        self.await_turn().unwrap();
+    }
+
+    fn send_addresses(&self, queue: u64, is_logged: bool) -> io::Result<()> {
+        let (first, page) = (queue | u64::from(is_logged) << 32, queue * PAGE);
+        self.send(SET_VRING_ADDR, &[first, page, page + USED, page + AVAILABLE, 0], None)
+    }
+
     pub(super) fn stop_queue(&mut self, queue: u64) {
+        self.ask_to_stop_queue(queue);
+        self.await_answer();
+    }
+
+    pub(super) fn ask_for_features(&self) {
+        self.send(GET_FEATURES, &[], None).unwrap();
+    }
+
+    pub(super) fn ask_to_stop_queue(&self, queue: u64) {
         self.send(GET_VRING_BASE, &[queue], None).unwrap();
-        self.stream.read_exact(&mut [0; 20]).unwrap();
+    }
+
+    #[track_caller]
+    pub(super) fn await_answer(&mut self) {
+        self.read_answer().unwrap();
+    }
+
+    fn read_answer(&mut self) -> io::Result<()> {
+        let mut header = [[0; 4]; 3];
+        self.stream.read_exact(header.as_flattened_mut())?;
+        self.stream.read_exact(&mut vec![0; u32::from_le_bytes(header[2]) as usize])
     }
 
     pub(super) fn stop_queues(&mut self) {

@@ -1,13 +1,17 @@
-//! A gateway that ends during a live migration. QEMU then throws its log away, with the marks of some answered reads.
+//! A gateway or a keeper that ends during a live migration. QEMU throws its log away when its socket closes, so the
+//! guest's memory may be written only while something else holds that open. `guest::vhost_faults` has QEMU itself.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use paddock_known_issue::expect_failure;
+use paddock_client::is_ready;
+use rustix::event::PollFlags;
+use rustix::process::{Pid, Signal};
 
-use super::hypervisor::{AVAILABLE, DATA, EVENT_INDICES, HEADER, Hypervisor, LOG_ALL, PAGE, QUEUES, USED};
+use super::hypervisor::{AVAILABLE, DATA, EVENT_INDICES, HEADER, Hypervisor, LOG_ALL, PAGE};
+use crate::nbd::raw::await_hang_up;
 use crate::nbd::small_cluster;
-use crate::rig::{Rig, until};
+use crate::rig::{Rig, send_signal, until};
 
 const ON_DISK: [u8; 512] = [7; 512];
 
@@ -21,80 +25,132 @@ fn a_gateway_that_is_restarted_during_a_migration_has_every_page_sent_again() {
     guest.stop_queues();
 
     assert_eq!(marks_in(&log), u64::MAX);
-    assert_is_served(&mut at_another_hypervisor(guest));
-}
-
-#[test]
-fn a_guest_that_is_migrated_while_its_gateway_is_away_writes_no_stale_page_to_its_disk() {
-    let (rig, guest, _) = guest_that_has_read_during_a_migration();
-    rig.kill(&["g1"]).unwrap();
-    rig.start(&["g1"]).unwrap();
-
-    writes_no_stale_page(&rig, at_another_hypervisor(guest));
-}
-
-/// A hypervisor collects the marks only once it has stopped the last queue.
-#[test]
-fn a_guest_whose_gateway_ends_between_the_stops_of_two_queues_writes_no_stale_page_to_its_disk() {
-    let (rig, mut guest, _) = guest_that_has_read_during_a_migration();
-    guest.stop_queue(0);
-    rig.kill(&["g1"]).unwrap();
-    rig.start(&["g1"]).unwrap();
-
-    writes_no_stale_page(&rig, at_another_hypervisor(guest));
-}
-
-#[test]
-fn a_guest_s_second_disk_is_protected_from_the_stale_pages_of_the_first() {
-    let (rig, _first_disk, _) = guest_that_has_read_during_a_migration();
-    rig.run("disk create second 4M");
-    let mut second_disk = Hypervisor::connect(&rig.vhost_socket("g1", "second"));
-    second_disk.stop_queues();
-    second_disk.clear_queues();
-    second_disk.features = EVENT_INDICES;
-    second_disk.start_queues().unwrap();
-
-    second_disk.start_log();
-    second_disk.await_turn().unwrap();
-
-    assert!(!notes_of(&second_disk).contains(&0), "another hypervisor would be served");
-}
-
-fn writes_no_stale_page(rig: &Rig, mut guest: Hypervisor) {
-    guest.memory.write_all_at(&[0; 512], DATA).unwrap();
-    guest.queue(true);
-    guest.memory.write_all_at(&[2], AVAILABLE + 2).unwrap();
-    reconnect(rig, &mut guest);
-    until("the gateway has said why it serves no queue, or has done the write", || {
-        guest.bytes_at(USED + 2, 1) == [2]
-            || fs::read_to_string(rig.process("g1").log).unwrap().contains("Reset the VM")
-    });
-
-    guest.stop_queues();
-    guest.clear_queues();
-    guest.start_queues().unwrap();
-    read(&mut guest);
-    assert_eq!(guest.bytes_at(DATA, 512), ON_DISK, "the guest has written a stale page");
-}
-
-#[test]
-fn a_guest_whose_migration_fails_while_its_gateway_is_away_is_served_and_can_be_migrated_later() {
-    let (rig, mut guest, _) = guest_that_has_read_during_a_migration();
-
-    restart_the_gateway(&rig, &mut guest);
-
-    assert_eq!(notes_of(&guest), [0; QUEUES as usize]);
+    guest.features &= !LOG_ALL;
     assert_is_served(&mut guest);
 }
 
 #[test]
-fn a_guest_whose_gateway_stays_during_its_migration_is_served_at_the_destination() {
-    let (_rig, mut guest, _) = guest_that_has_read_during_a_migration();
-    assert!(!notes_of(&guest).contains(&0), "every queue says that there are marks to collect");
+fn a_guest_that_is_migrated_while_its_gateway_is_away_has_all_that_it_has_read() {
+    // The gateway may end before the first queue is stopped, between two, or with a stop that it has yet to answer.
+    for (stopped, is_awaiting_an_answer) in [(0, false), (1, false), (0, true)] {
+        let (rig, mut guest, log) = guest_that_has_read_during_a_migration();
+        for queue in 0..stopped {
+            guest.stop_queue(queue);
+        }
+        if is_awaiting_an_answer {
+            rig.pause(&["g1"]).unwrap();
+            guest.ask_to_stop_queue(0);
+        }
 
-    guest.stop_queues();
+        rig.kill(&["g1"]).unwrap();
 
-    assert_is_served(&mut at_another_hypervisor(guest));
+        if is_awaiting_an_answer {
+            guest.await_answer();
+        }
+        for queue in stopped..2 {
+            guest.stop_queue(queue);
+        }
+        assert!(marks_in(&log) & 1 << (DATA / PAGE) != 0, "the read's page is not marked");
+        assert!(!has_hung_up(&guest), "the data of an answered read would be lost with the socket");
+        collect(&log);
+        await_hang_up(&mut guest.stream);
+    }
+}
+
+/// The keeper cannot know whether the gateway had taken a message that it has not answered.
+#[test]
+fn a_hypervisor_is_sent_an_answer_as_soon_as_its_gateway_has_ended() {
+    let (rig, mut guest, _log) = guest_that_has_read_during_a_migration();
+
+    rig.kill(&["g1"]).unwrap();
+
+    guest.await_answer();
+}
+
+/// QEMU may drop the log that they share with either socket.
+#[test]
+fn a_device_that_its_gateway_has_let_go_of_stays_connected_while_another_can_mark_its_log() {
+    let (rig, mut first, log) = guest_that_has_read_during_a_migration();
+    rig.run("disk create second 4M");
+    let mut second = Hypervisor::connect(&rig.vhost_socket("g1", "second"));
+    second.share_log(&log);
+    read(&mut second);
+    collect(&log);
+
+    second.memory.set_len(0).unwrap();
+    second.kick();
+
+    for _ in 0..3 {
+        second.stop_queue(0);
+    }
+    assert!(!has_hung_up(&second));
+    rig.kill(&["g1"]).unwrap();
+    await_hang_up(&mut first.stream);
+    await_hang_up(&mut second.stream);
+}
+
+#[test]
+fn without_a_keeper_a_migrating_guest_s_memory_is_not_written() {
+    let (rig, mut guest) = guest_with_data();
+    rig.kill(&["keeper"]).unwrap();
+    guest.start_log();
+    guest.queue(false);
+    guest.memory.write_all_at(&[1], AVAILABLE + 2).unwrap();
+    let before = guest.bytes_at(0, 1 << 20);
+
+    guest.kick();
+
+    await_pause(&rig);
+    assert!(guest.bytes_at(0, 1 << 20) == before);
+    rig.start(&["keeper"]).unwrap();
+    guest.await_success();
+    assert_eq!(guest.bytes_at(DATA, 512), ON_DISK);
+}
+
+#[test]
+fn a_read_that_is_in_flight_when_a_migration_without_a_keeper_begins_is_answered_only_afterwards() {
+    let (rig, mut guest) = guest_with_data();
+    rig.kill(&["keeper"]).unwrap();
+    let nodes = rig.nodes();
+    rig.pause(&nodes).unwrap();
+    guest.queue(false);
+    guest.kick();
+    guest.await_turn().unwrap();
+
+    guest.start_log();
+    rig.resume(&nodes).unwrap();
+
+    await_pause(&rig);
+    until("the read has its result", || {
+        rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="read"}"#) == 1
+    });
+    assert_eq!(guest.bytes_at(DATA, 512), [0; 512]);
+    guest.start_queues().unwrap();
+    guest.await_success();
+    assert_eq!(guest.bytes_at(DATA, 512), ON_DISK);
+}
+
+#[test]
+fn a_gateway_that_ends_after_a_migration_was_given_up_closes_the_socket_at_once() {
+    let (rig, mut guest, _log) = guest_that_has_read_during_a_migration();
+    guest.start_queues().unwrap();
+
+    rig.kill(&["g1"]).unwrap();
+
+    await_hang_up(&mut guest.stream);
+}
+
+#[test]
+fn a_guest_whose_migration_fails_while_its_gateway_is_away_is_served_and_can_be_migrated_later() {
+    let (rig, mut guest, _log) = guest_that_has_read_during_a_migration();
+    rig.kill(&["g1"]).unwrap();
+
+    let _ = guest.start_queues();
+
+    await_hang_up(&mut guest.stream);
+    restart_the_gateway(&rig, &mut guest);
+    guest.start_log();
+    offer_the_read_again(&mut guest);
 }
 
 /// QEMU starts a paused guest's queues when it reconnects, and does not stop them when the migration ends.
@@ -104,29 +160,31 @@ fn a_paused_guest_whose_pages_have_all_been_sent_again_is_served_at_the_destinat
     guest.features |= LOG_ALL;
     restart_the_gateway(&rig, &mut guest);
     let log = guest.start_log();
-    guest.await_turn().unwrap();
 
-    log.write_all_at(&[0; 8], 0).unwrap();
-    guest.await_turn().unwrap();
+    collect(&log);
 
-    let notes = notes_of(&guest);
-    expect_failure("would be refused", || {
-        assert!(notes == [0; QUEUES as usize], "the guest would be refused")
-    });
+    guest.features &= !LOG_ALL;
+    restart_the_gateway(&rig, &mut guest);
+    offer_the_read_again(&mut guest);
 }
 
-/// Only a mark that the hypervisor has collected is sure to outlast the gateway.
 #[test]
-fn a_guest_that_is_migrated_while_its_gateway_is_away_has_all_that_it_has_read() {
-    let (_rig, _guest, log) = guest_that_has_read_during_a_migration();
+fn a_keeper_that_is_told_to_stop_first_sees_its_migrations_out() {
+    let (rig, mut guest, log) = guest_that_has_read_during_a_migration();
+    let keeper = rig.process("keeper").pid.unwrap();
+    send_signal(Pid::from_raw(keeper).unwrap(), Signal::TERM);
 
-    expect_failure("would be lost", || {
-        let is_uncollected = marks_in(&log) & 1 << (DATA / PAGE) != 0;
-        assert!(!is_uncollected, "the data of an answered read would be lost with the gateway");
+    rig.kill(&["g1"]).unwrap();
+
+    guest.stop_queues();
+    assert!(!has_hung_up(&guest));
+    collect(&log);
+    until("the keeper has ended", || {
+        !fs::read(format!("/proc/{keeper}/cmdline")).is_ok_and(|line| !line.is_empty())
     });
 }
 
-fn guest_that_has_read_during_a_migration() -> (Rig, Hypervisor, File) {
+fn guest_with_data() -> (Rig, Hypervisor) {
     let rig = small_cluster(1);
     rig.offer_vhost("g1", "");
     rig.run("disk create vm 4M");
@@ -137,36 +195,32 @@ fn guest_that_has_read_during_a_migration() -> (Rig, Hypervisor, File) {
     guest.await_success();
     guest.stop_queues();
     guest.clear_queues();
+    guest.memory.write_all_at(&[0; 512], DATA).unwrap();
     guest.features = EVENT_INDICES;
     guest.start_queues().unwrap();
+    (rig, guest)
+}
 
+fn guest_that_has_read_during_a_migration() -> (Rig, Hypervisor, File) {
+    let (rig, mut guest) = guest_with_data();
     let log = guest.start_log();
     read(&mut guest);
+    // The ring's page is marked after the answer shows.
+    guest.await_turn().unwrap();
     (rig, guest, log)
-}
-
-/// Both of a test's hypervisors are one process, so the queues' notes are made to name another.
-fn at_another_hypervisor(mut guest: Hypervisor) -> Hypervisor {
-    for (queue, note) in (0..).zip(notes_of(&guest)).filter(|&(_, note)| note != 0) {
-        guest.memory.write_all_at(&[if note == 2 { 4 } else { 2 }], queue * PAGE + USED).unwrap();
-    }
-    guest.features &= !LOG_ALL;
-    guest
-}
-
-fn notes_of(guest: &Hypervisor) -> Vec<u8> {
-    (0..QUEUES.into()).flat_map(|queue: u64| guest.bytes_at(queue * PAGE + USED, 1)).collect()
 }
 
 fn restart_the_gateway(rig: &Rig, guest: &mut Hypervisor) {
     rig.kill(&["g1"]).unwrap();
     rig.start(&["g1"]).unwrap();
-    reconnect(rig, guest);
-}
-
-fn reconnect(rig: &Rig, guest: &mut Hypervisor) {
     let socket = rig.vhost_socket("g1", "vm");
     until("the hypervisor has reconnected", || guest.reconnect(&socket).is_ok());
+}
+
+fn await_pause(rig: &Rig) {
+    until("the gateway has said why the disk is paused", || {
+        fs::read_to_string(rig.process("g1").log).unwrap().contains("until a keeper answers")
+    });
 }
 
 fn read(guest: &mut Hypervisor) {
@@ -175,13 +229,24 @@ fn read(guest: &mut Hypervisor) {
     guest.await_success();
 }
 
-/// Starts the queues, and has the guest repeat its read.
 fn assert_is_served(guest: &mut Hypervisor) {
-    guest.stop_queues();
-    guest.memory.write_all_at(&[2], AVAILABLE + 2).unwrap();
     guest.start_queues().unwrap();
-    until("the second read is answered", || guest.bytes_at(USED + 2, 1) == [2]);
+    offer_the_read_again(guest);
+}
+
+fn offer_the_read_again(guest: &mut Hypervisor) {
+    guest.memory.write_all_at(&[0; 512], DATA).unwrap();
+    guest.serve(0, 2);
     assert_eq!(guest.bytes_at(HEADER + 16, 1), [0], "the read has failed");
+    assert_eq!(guest.bytes_at(DATA, 512), ON_DISK);
+}
+
+fn has_hung_up(guest: &Hypervisor) -> bool {
+    is_ready(&guest.stream, PollFlags::RDHUP)
+}
+
+fn collect(log: &File) {
+    log.write_all_at(&[0; 8], 0).unwrap();
 }
 
 fn marks_in(log: &File) -> u64 {

@@ -27,6 +27,8 @@ pub struct GatewayConfig {
     // matter more than that tail. The figures are from before the fixes for correctness. See journal/vhost-user.md.
     /// A folder in which each empty file becomes a vhost-user-blk socket for the disk of that name.
     pub vhost_folder: Option<PathBuf>,
+    /// Where `paddock gateway keep` listens. By default `/run/paddock-keeper.sock`, as in the package.
+    pub keeper_socket: Option<PathBuf>,
     /// The most threads that serve disks. By default half of the cores, and at most 8.
     pub workers: Option<NonZeroUsize>,
     // Off by default, because the hang-up is an I/O error for a client that does not reconnect, and the gateway

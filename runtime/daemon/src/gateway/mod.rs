@@ -55,7 +55,8 @@ impl Gateways {
             servers.push(ServerThread { stop: Box::new(|| stopper.stop()), thread });
         }
         if let Some(folder) = &config.vhost_folder {
-            let server = paddock_frontend_vhost::Server::bind(folder, pool.clone())?;
+            let keeper = config.keeper_socket.as_deref().unwrap_or(paddock_keeper::DEFAULT_SOCKET.as_ref());
+            let server = paddock_frontend_vhost::Server::bind(folder, keeper, pool.clone())?;
             let stopper = server.stopper();
             let thread = spawn("vhost-server".into(), || server.run())?;
             servers.push(ServerThread { stop: Box::new(|| stopper.stop()), thread });

@@ -6,9 +6,9 @@ use std::mem::offset_of;
 use std::sync::Arc;
 
 use mio::{Registry, Token};
-use paddock_client::{ClientIdentity, Export, Io, IoError, MAX_REQUEST_BYTES, Outcome, identity};
+use paddock_client::{Export, MAX_REQUEST_BYTES};
 use paddock_types::BLOCK_BYTES;
-use paddock_virtqueue::{DirtyLog, MAX_SEGMENTS, MAX_ZERO_SECTORS, Memory, QueueError, SECTOR_BYTES};
+use paddock_virtqueue::{DirtyLog, MAX_SEGMENTS, MAX_ZERO_SECTORS, Memory, SECTOR_BYTES};
 use vhost::VhostUserMemoryRegionBase;
 use vhost::vhost_user::message::*;
 use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut};
@@ -18,7 +18,6 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 use virtio_queue::QueueT;
 use vm_memory::{GuestAddress, GuestRegionMmap};
 
-use crate::hypervisor::Hypervisor;
 use crate::mapping;
 use crate::queue::{Kick, Queue};
 
@@ -31,7 +30,10 @@ pub(crate) struct Device {
     pub(crate) memory: Memory,
     pub(crate) queues: Vec<Queue>,
     pub(crate) log: DirtyLog,
-    hypervisor: Hypervisor,
+    /// The file in which the log lies.
+    pub(crate) log_file: Option<Arc<File>>,
+    /// The hypervisor has been told the features, which depend on `export`.
+    pub(crate) has_offered_features: bool,
     /// Kept to translate addresses: the hypervisor gives a ring's place in its own address space, not the guest's.
     regions: Vec<VhostUserMemoryRegion>,
     /// The virtio features that the guest has accepted.
@@ -41,18 +43,14 @@ pub(crate) struct Device {
 }
 
 impl Device {
-    pub(crate) fn new(
-        export: Export,
-        hypervisor: ClientIdentity,
-        registry: Arc<Registry>,
-        kick_token: Token,
-    ) -> Self {
+    pub(crate) fn new(export: Export, registry: Arc<Registry>, kick_token: Token) -> Self {
         Self {
             export,
             memory: Memory::default(),
             queues: Vec::new(),
-            log: DirtyLog::new(identity::fingerprint(hypervisor)),
-            hypervisor: Hypervisor::of(hypervisor),
+            log: DirtyLog::default(),
+            log_file: None,
+            has_offered_features: false,
             regions: Vec::new(),
             features: 0,
             registry,
@@ -60,32 +58,14 @@ impl Device {
         }
     }
 
-    /// Passes a result on to [its ring](paddock_virtqueue::Ring::proceed).
-    pub(crate) fn proceed(
-        &mut self,
-        ring: usize,
-        number: u64,
-        result: std::result::Result<Outcome, IoError>,
-    ) -> std::result::Result<Option<Io>, QueueError> {
-        if matches!(result, Ok(Outcome::Data(_))) {
-            self.hypervisor.note_read();
-            if self.log.is_enabled() {
-                self.note_uncollected_marks(true)?;
-            }
-        }
-        self.queues[ring].ring.proceed(number, result, &self.log)
+    /// Whether the log is on, and the device is started. The hypervisor says nothing of its log to one that is stopped.
+    pub(crate) fn is_logging(&self) -> bool {
+        self.log.is_enabled() && self.queues.iter().any(Queue::is_started)
     }
 
-    /// During a migration, notes in the rings that the guest may rely on the marks of another device.
-    pub(crate) fn note_marks_of_other_devices(&self) -> std::result::Result<(), QueueError> {
-        if self.log.is_enabled() && self.hypervisor.may_read_elsewhere() {
-            self.note_uncollected_marks(true)?;
-        }
-        Ok(())
-    }
-
-    fn note_uncollected_marks(&self, has_any: bool) -> std::result::Result<(), QueueError> {
-        self.queues.iter().try_for_each(|it| it.ring.note_uncollected_marks(has_any, &self.memory, &self.log))
+    /// Whether the hypervisor is still in the middle of turning its log on.
+    pub(crate) fn has_unlogged_queue(&self) -> bool {
+        self.queues.iter().any(|queue| queue.is_started() && !queue.is_logged)
     }
 
     fn queue(&mut self, index: u32) -> Result<&mut Queue> {
@@ -177,6 +157,7 @@ impl VhostUserBackendReqHandlerMut for Device {
 
     /// Without `VIRTIO_BLK_F_FLUSH` the guest knows that there is no cache, and sends no flushes.
     fn get_features(&mut self) -> Result<u64> {
+        self.has_offered_features = true;
         let transport =
             [VIRTIO_F_VERSION_1, VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC, VIRTIO_BLK_F_MQ];
         let sizes =
@@ -191,9 +172,6 @@ impl VhostUserBackendReqHandlerMut for Device {
     fn set_features(&mut self, features: u64) -> Result<()> {
         self.features = features;
         self.log.set_enabled(features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0);
-        if !self.log.is_enabled() {
-            self.note_uncollected_marks(false).map_err(unusable)?;
-        }
         Ok(())
     }
 
@@ -269,7 +247,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     fn set_vring_addr(
         &mut self,
         index: u32,
-        _: VhostUserVringAddrFlags,
+        flags: VhostUserVringAddrFlags,
         descriptors: u64,
         used: u64,
         available: u64,
@@ -277,7 +255,9 @@ impl VhostUserBackendReqHandlerMut for Device {
     ) -> Result<()> {
         let [descriptors, used, available] =
             [descriptors, used, available].map(|hypervisor_address| self.guest_address(hypervisor_address));
-        let queue = &mut self.queue(index)?.ring.queue;
+        let queue = self.queue(index)?;
+        queue.is_logged = flags.contains(VhostUserVringAddrFlags::VHOST_VRING_F_LOG);
+        let queue = &mut queue.ring.queue;
         queue.try_set_desc_table_address(descriptors?).map_err(unusable)?;
         queue.try_set_used_ring_address(used?).map_err(unusable)?;
         queue.try_set_avail_ring_address(available?).map_err(unusable)
@@ -291,12 +271,7 @@ impl VhostUserBackendReqHandlerMut for Device {
 
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
         self.queue(index)?;
-        let ring = &self.queues[index as usize].ring;
-        ring.mark_siblings(&self.log);
-        if self.log.is_complete() {
-            // A hypervisor that stops a ring collects the marks.
-            ring.note_uncollected_marks(false, &self.memory, &self.log).map_err(unusable)?;
-        }
+        self.queues[index as usize].ring.mark_siblings(&self.log);
         Ok(VhostUserVringState::new(index, Queue::stop(&mut self.queues, index as usize).into()))
     }
 
@@ -304,16 +279,16 @@ impl VhostUserBackendReqHandlerMut for Device {
         let file = file.ok_or(Error::InvalidOperation("a ring without a kick would have to be polled"))?;
         let kick =
             Kick::watch(file, self.registry.clone(), self.kick_token).map_err(Error::ReqHandlerError)?;
-        if !self.queues.iter().any(|queue| queue.ring.queue.ready()) {
+        if !self.queues.iter().any(Queue::is_started) {
             self.log.note_start(&self.memory);
         }
-        let features = self.features;
+        let (features, memory) = (self.features, self.memory.clone());
         let queue = self.queue(index.into())?;
         queue.ring.queue.set_event_idx(features & (1 << VIRTIO_RING_F_EVENT_IDX) != 0);
         queue.ring.is_alone = features & (1 << VIRTIO_BLK_F_MQ) == 0;
         // Without this feature there is no message that enables a ring, so a ring is enabled from the start.
         queue.ring.enabled |= features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() == 0;
-        Queue::start(&mut self.queues, index.into(), kick, &self.memory, &self.log).map_err(unusable)
+        queue.start(kick, &memory).map_err(unusable)
     }
 
     fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
@@ -335,7 +310,9 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
+        let copy = file.try_clone().map_err(unusable)?;
         self.log.share(mapping::map(file, log.mmap_offset, log.mmap_size).map_err(unusable)?, &self.memory);
+        self.log_file = Some(Arc::new(copy));
         Ok(())
     }
 

@@ -5,11 +5,15 @@
 //! `paddock-client`. The virtqueues are read by `paddock-virtqueue`; this crate adds the sockets, the event files and
 //! the shared memory.
 //!
+//! During a live migration a guest's memory is written only while the keeper, of `paddock-keeper`, has the socket too.
+//!
 //! This front end has one process-wide effect: it installs a SIGBUS handler when it first maps a guest's memory.
 
+mod alarm;
 mod connection;
+mod control;
+mod custody;
 mod device;
-mod hypervisor;
 mod mapping;
 mod messages;
 mod queue;
@@ -34,6 +38,8 @@ pub(crate) enum VhostError {
     RepliesUnread,
     #[error("the hypervisor has taken away memory that it had shared")]
     MemoryLost,
+    #[error("the hypervisor was told that the disk is writable before it turned out to be read-only")]
+    WrongFeatures,
 }
 
 impl From<VhostError> for Disconnect {

@@ -14,6 +14,7 @@ use std::fs::File;
 use std::sync::{Arc, Once, Weak};
 use std::{io, mem, ptr};
 
+use rustix::mm::{Advice, madvise};
 use vm_memory::{FileOffset, MmapRegion};
 
 use crate::VhostError;
@@ -34,11 +35,19 @@ pub(crate) fn map(file: File, offset: u64, bytes: u64) -> io::Result<Arc<MmapReg
     let bytes = bytes.try_into().map_err(io::Error::other)?;
     let mapping =
         Arc::new(MmapRegion::from_file(FileOffset::new(file, offset), bytes).map_err(io::Error::other)?);
+    keep_out_of_core_dumps(&mapping)?;
     MAPPINGS.with_borrow_mut(|mappings| {
         mappings.retain(|other| other.strong_count() > 0);
         mappings.push(Arc::downgrade(&mapping));
     });
     Ok(mapping)
+}
+
+/// A guest's memory holds its tenant's secrets, and dumping it would keep the gateway from restarting for long.
+#[expect(unsafe_code, reason = "`vm-memory` gives no advice on a mapping")]
+fn keep_out_of_core_dumps(mapping: &MmapRegion) -> io::Result<()> {
+    // SAFETY: the range is exactly a live mapping, and this advice changes none of its contents.
+    Ok(unsafe { madvise(mapping.as_ptr().cast(), mapping.size(), Advice::LinuxDontDump) }?)
 }
 
 /// Fails if this thread has accessed lost memory since the last call.

@@ -25,21 +25,25 @@ const VERSION: u32 = 1;
 
 pub(crate) struct Messages {
     /// A second handle on the socket that `handler` reads, to peek at a message before `handler` takes it.
-    stream: UnixStream,
+    pub(crate) stream: Arc<UnixStream>,
     handler: BackendReqHandler<Mutex<Device>>,
     /// The socket on which the device sends requests of its own to the hypervisor.
     back_channel: Option<OwnedFd>,
-    /// The hypervisor has been told to read the configuration since the device was last started.
-    has_announced: bool,
+}
+
+/// A whole message that is still in the socket.
+pub(crate) struct Waiting {
+    /// `None` for a code that vhost-user does not have.
+    pub(crate) request: Option<FrontendReq>,
+    file: Option<OwnedFd>,
 }
 
 impl Messages {
-    pub(crate) fn new(stream: UnixStream, device: Arc<Mutex<Device>>) -> io::Result<Self> {
+    pub(crate) fn new(stream: Arc<UnixStream>, device: Arc<Mutex<Device>>) -> io::Result<Self> {
         Ok(Self {
             handler: BackendReqHandler::from_stream(stream.try_clone()?, device),
             stream,
             back_channel: None,
-            has_announced: false,
         })
     }
 
@@ -47,34 +51,29 @@ impl Messages {
         is_ready(&self.stream, PollFlags::RDHUP)
     }
 
-    /// Returns whether there was a message. The `vhost` crate would spin on an incomplete message, or on a socket
-    /// too full for the reply, so both are ruled out first.
-    pub(crate) fn handle_one(&mut self) -> Result<bool, Disconnect> {
+    /// The next message, once all of it has arrived. The `vhost` crate would spin on an incomplete one.
+    pub(crate) fn waiting(&self) -> Result<Option<Waiting>, Disconnect> {
         if self.has_hung_up() {
             return Err(Disconnect::Left);
         }
-        let Some(([request, _, length], file)) = self.peek() else { return Ok(false) };
+        let Some(([request, _, length], file)) = self.peek() else { return Ok(None) };
         // The crate refuses a longer message by its header alone, so there is no need to wait for its body.
         let length = size_of::<Header>() + (length as usize).min(MAX_MSG_SIZE);
-        if rustix::io::ioctl_fionread(&self.stream).map_err(io::Error::from)? < length as u64 {
-            return Ok(false);
-        }
+        let is_whole = rustix::io::ioctl_fionread(&self.stream).map_err(io::Error::from)? >= length as u64;
+        Ok(is_whole.then(|| Waiting { request: request.try_into().ok(), file }))
+    }
+
+    pub(crate) fn handle(&mut self, message: Waiting) -> Result<(), VhostError> {
+        // The crate would also spin on a socket that is too full for the reply.
         if !is_ready(&self.stream, PollFlags::OUT) {
-            return Err(VhostError::RepliesUnread.into());
+            return Err(VhostError::RepliesUnread);
         }
-        self.handler.handle_request().map_err(VhostError::from)?;
-        match FrontendReq::try_from(request) {
+        self.handler.handle_request()?;
+        if message.request == Some(FrontendReq::SET_BACKEND_REQ_FD) {
             // The crate keeps its copy of this socket private, and has no call that announces a change.
-            Ok(FrontendReq::SET_BACKEND_REQ_FD) => self.back_channel = file,
-            // The disk may have grown while the device was stopped or the gateway was down, and QEMU
-            // does not read the size again by itself.
-            Ok(FrontendReq::SET_VRING_KICK) if !self.has_announced => {
-                self.has_announced = self.announce_change()
-            }
-            Ok(FrontendReq::GET_VRING_BASE) => self.has_announced = false,
-            _ => {}
+            self.back_channel = message.file;
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Has the hypervisor read the device's configuration again. Returns whether the request could be sent.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use paddock_virtqueue::{DirtyLog, Memory, QueueError, Ring, start_ring, stop_ring};
+use virtio_queue::QueueT;
 
 use crate::VhostError;
 
@@ -17,8 +18,10 @@ pub(crate) struct Queue {
     pub(crate) ring: Ring,
     /// The eventfd that interrupts the guest.
     pub(crate) call: Option<File>,
-    /// Set while the ring runs.
+    /// Set from when the hypervisor starts the queue until it stops it. The ring may be paused meanwhile.
     kick: Option<Kick>,
+    /// The hypervisor has asked for the ring's own pages to be logged, which is its last step in turning the log on.
+    pub(crate) is_logged: bool,
 }
 
 /// The eventfd that the guest signals when it has queued requests. It is never read: every signal raises a new
@@ -29,17 +32,36 @@ pub(crate) struct Kick {
 }
 
 impl Queue {
-    /// Starts one of a device's queues.
-    pub(crate) fn start(
-        queues: &mut [Self],
-        index: usize,
-        kick: Kick,
-        memory: &Memory,
-        log: &DirtyLog,
-    ) -> Result<(), QueueError> {
+    /// Takes the hypervisor's start of the queue. Its ring runs from the next [`run_all`](Self::run_all) on.
+    pub(crate) fn start(&mut self, kick: Kick, memory: &Memory) -> Result<(), QueueError> {
         // A running ring may be given a new kick, and must then keep its requests in flight.
-        let was_running = queues[index].kick.replace(kick).is_some();
-        if was_running { Ok(()) } else { start_ring(queues, index, memory, log) }
+        if self.kick.replace(kick).is_none() {
+            // A ring that is stopped before it has run must still know its index.
+            self.ring.start(memory)?;
+            self.ring.stop();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_started(&self) -> bool {
+        self.kick.is_some()
+    }
+
+    /// Runs the rings of all queues that the hypervisor has started. This writes the guest's memory.
+    pub(crate) fn run_all(queues: &mut [Self], memory: &Memory, log: &DirtyLog) -> Result<(), QueueError> {
+        for index in 0..queues.len() {
+            if queues[index].is_started() && !queues[index].ring.queue.ready() {
+                start_ring(queues, index, memory, log)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops all rings, unknown to the hypervisor. When they run again, they repeat what they have not handed back.
+    pub(crate) fn pause_all(queues: &mut [Self]) {
+        for index in 0..queues.len() {
+            stop_ring(queues, index);
+        }
     }
 
     /// Stops one of a device's queues. Returns the ring's index from which to start again.

@@ -102,10 +102,11 @@ fn queue_request(memory: &Memory, input: &mut Input<'_>) {
     let (head, kind) = (index % 4 * 4, input.choose(&[0, 0, 1, 1, 4, 8, 11, 13, 99]));
     let (header_at, mut header) = (HEADERS + u64::from(head) * 16, Vec::new());
     header.put_u64_le(kind);
-    // The sector, and then a discard's own sector and count.
+    // The sector, and then a discard's own sector, count and flags.
     header.put_u64_le(input.integer());
     header.put_u64_le(input.integer());
-    header.put_u64_le(input.integer::<u32>().into());
+    header.put_u32_le(input.integer());
+    header.put_u32_le(input.choose(&[0, 1, 2]));
     put(memory, header_at, &header);
 
     let is_indirect = input.one_in(2);

@@ -1,0 +1,166 @@
+//! What QEMU makes of a gateway, a keeper or a quorum that goes away while its guest reads over vhost-user-blk.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::reader::Reader;
+use crate::nbd::{small_cluster, tool};
+use crate::rig::{Background, Rig, until};
+
+/// The guest reads the first. The second shares its log.
+const DISKS: [&str; 2] = ["vm", "idle"];
+
+#[test]
+fn a_migrating_guest_goes_on_reading_during_the_copy() {
+    migrate(&DISKS, |_, _| {});
+}
+
+#[test]
+fn a_migrating_guest_has_all_that_it_has_read_although_its_gateway_is_killed_during_the_copy() {
+    for disks in [&DISKS[..1], &DISKS] {
+        migrate(disks, |rig, _| rig.kill(&["g1"]).unwrap());
+    }
+}
+
+#[test]
+fn a_migrating_guest_has_all_that_it_has_read_although_its_gateway_is_restarted_during_the_copy() {
+    migrate(&DISKS, |rig, _| {
+        rig.stop(&["g1"]).unwrap();
+        rig.start(&["g1"]).unwrap();
+    });
+}
+
+/// QEMU stops the guest in the same way at the switch-over. Here no pass can end before that.
+#[test]
+fn a_migrating_guest_has_all_that_it_has_read_although_its_gateway_is_killed_at_the_switch_over() {
+    for disks in [&DISKS[..1], &DISKS] {
+        migrate(disks, |rig, source| {
+            rig.kill(&["g1"]).unwrap();
+            source.tell("stop");
+        });
+    }
+}
+
+#[test]
+fn a_migrating_guest_waits_for_a_keeper_that_was_killed_and_is_kept_by_the_next() {
+    migrate(&DISKS, |rig, source| {
+        rig.kill(&["keeper"]).unwrap();
+        await_pause(rig);
+        rig.start(&["keeper"]).unwrap();
+        source.keeps_reading();
+        rig.kill(&["g1"]).unwrap();
+    });
+}
+
+#[test]
+fn a_guest_that_migrates_without_a_keeper_has_all_that_it_has_read_although_its_gateway_is_killed() {
+    let rig = cluster();
+    rig.kill(&["keeper"]).unwrap();
+    let (mut source, mut destination) = begin_migration(&rig, &DISKS);
+    await_pause(&rig);
+
+    rig.kill(&["g1"]).unwrap();
+
+    source.reader.arrives_intact_at(&mut destination.reader);
+    destination.reader.tell("cont");
+    destination.reader.keeps_reading();
+}
+
+/// QEMU never collects the log of such a migration.
+#[test]
+fn a_guest_whose_migration_is_cancelled_after_its_gateway_was_killed_is_served_again() {
+    let rig = cluster();
+    let (mut source, _destination) = begin_migration(&rig, &DISKS);
+    source.reader.keeps_reading();
+    rig.kill(&["g1"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+
+    source.reader.tell("migrate_cancel");
+
+    source.reader.keeps_reading();
+}
+
+#[test]
+fn a_vm_that_reconnects_while_there_is_no_quorum_runs_on_and_is_served_afterwards() {
+    let rig = cluster();
+    let mut vm = Vm::start(&rig, "g1", &DISKS[..1], "");
+    vm.reader.keeps_reading();
+    rig.pause(&["n2", "n3"]).unwrap();
+
+    vm.reader.monitor.ask("yank", &json!({ "instances": [{ "type": "chardev", "id": "d0" }] }));
+
+    let mut await_socket = |wanted: bool| {
+        until("QEMU has noticed", || {
+            let devices = vm.reader.tell("query-chardev");
+            let socket = devices.as_array().unwrap().iter().find(|it| it["label"] == "d0").unwrap();
+            socket["filename"].as_str().unwrap().starts_with("disconnected") != wanted
+        });
+    };
+    await_socket(false);
+    await_socket(true);
+    for command in ["stop", "cont"] {
+        vm.reader.tell(command);
+    }
+    rig.resume(&["n2", "n3"]).unwrap();
+    vm.reader.keeps_reading();
+}
+
+/// Checks that the disk does not pause for the copy, that the guest arrives intact after `fault`, and that it reads on.
+#[track_caller]
+fn migrate(disks: &[&str], fault: impl FnOnce(&Rig, &mut Reader)) {
+    let rig = cluster();
+    let (mut source, mut destination) = begin_migration(&rig, disks);
+    source.reader.keeps_reading();
+    assert_eq!(source.reader.tell("query-migrate")["ram"]["dirty-sync-count"], 1, "the first pass is over");
+
+    fault(&rig, &mut source.reader);
+
+    source.reader.arrives_intact_at(&mut destination.reader);
+    drop(source);
+    rig.start(&["g1"]).unwrap();
+    destination.reader.tell("cont");
+    destination.reader.keeps_reading();
+}
+
+fn cluster() -> Rig {
+    let rig = small_cluster(2);
+    for gateway in ["g1", "g2"] {
+        rig.offer_vhost(gateway, "");
+    }
+    Reader::write_files(rig.dir());
+    rig.run(&format!("disk import {} vm", rig.dir().join("image").display()));
+    rig.run("disk create idle 4M");
+    rig
+}
+
+fn begin_migration(rig: &Rig, disks: &[&str]) -> (Vm, Vm) {
+    let mut source = Vm::start(rig, "g1", disks, "");
+    source.reader.keeps_reading();
+    for disk in disks {
+        rig.run(&format!("disk migrate {disk} --to g2"));
+    }
+    let destination = Vm::start(rig, "g2", disks, "-S -incoming unix:migration");
+    source.reader.begin_migration();
+    (source, destination)
+}
+
+fn await_pause(rig: &Rig) {
+    until("the gateway has said why the disk is paused", || {
+        fs::read_to_string(rig.process("g1").log).unwrap().contains("until a keeper answers")
+    });
+}
+
+struct Vm {
+    reader: Reader,
+    _qemu: Background,
+}
+
+impl Vm {
+    fn start(rig: &Rig, gateway: &str, disks: &[&str], arguments: &str) -> Self {
+        let sockets = Vec::from_iter(disks.iter().map(|disk| rig.vhost_socket(gateway, disk)));
+        let line = format!("{} {arguments}", Reader::command_line(gateway, &sockets));
+        let qemu = Background::spawn(tool(&line).current_dir(rig.dir()));
+        Self { reader: Reader::connect(rig.dir(), gateway), _qemu: qemu }
+    }
+}

@@ -1,0 +1,211 @@
+//! Decides when a hypervisor's messages are answered, and when its rings run.
+//!
+//! QEMU stands still, guest and monitor alike, while it awaits an answer. So no answer waits for the cluster for long,
+//! except the disk's size, which QEMU asks for before its guest runs.
+//!
+//! The rings write the guest's memory. They run only once the disk is open, and during a migration only while the
+//! keeper has the socket.
+
+use std::io;
+use std::mem;
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use mio::event::Event;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use paddock_client::{Disconnect, Export, secondary_token};
+use vhost::vhost_user::message::FrontendReq;
+
+use crate::VhostError;
+use crate::alarm::Alarm;
+use crate::custody::Custody;
+use crate::device::Device;
+use crate::messages::Messages;
+use crate::queue::Queue;
+
+/// How long the first message waits for the disk to be opened or refused. Later it is answered all the same.
+const OPENING_WAIT: Duration = Duration::from_secs(1);
+/// How long the stop of a device waits for its requests in flight. The rest are repeated when it is started again.
+const DRAIN_WAIT: Duration = Duration::from_millis(200);
+/// How often a device looks at what raises no event of its own, such as its link to the keeper.
+const CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// How many messages are answered for one event while the disk is not open.
+const MAX_MESSAGES_PER_EVENT: usize = 64;
+
+pub(crate) struct Control {
+    /// The `vhost` crate requires the mutex. It is never contended, since only one worker locks it.
+    pub(crate) device: Arc<Mutex<Device>>,
+    messages: Messages,
+    custody: Custody,
+    alarm: Alarm,
+    registry: Arc<Registry>,
+    /// The socket's token. The alarm and the kicks of all queues share the secondary token.
+    token: Token,
+    /// Since when the disk is being opened. `None` once it is open.
+    opening_since: Option<Instant>,
+    /// Since when the hypervisor has been stopping the device. `None` once it has started a queue.
+    stopping_since: Option<Instant>,
+    /// The socket may hold a message.
+    has_message: bool,
+    are_rings_paused: bool,
+    has_stopped_rings: bool,
+    /// The hypervisor has been told to read the configuration since the device was last started.
+    has_announced: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Progress {
+    /// Nothing is to be done before the next event.
+    Idle,
+    More,
+    /// A message waits for the requests in flight, so no other may be begun.
+    Draining,
+}
+
+impl Control {
+    pub(crate) fn new(
+        stream: Arc<UnixStream>,
+        disk: &str,
+        keeper: Arc<Path>,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let registry = Arc::new(registry.try_clone()?);
+        let guess = Export { size: 0, read_only: disk.contains('@') };
+        let device = Arc::new(Mutex::new(Device::new(guess, registry.clone(), secondary_token(token))));
+        let (messages, opening_since) = (Messages::new(stream, device.clone())?, Some(Instant::now()));
+        let alarm = Alarm::new(&registry, secondary_token(token))?;
+        alarm.set(OPENING_WAIT)?;
+        registry.register(&mut SourceFd(&messages.stream.as_raw_fd()), token, Interest::READABLE)?;
+        Ok(Self {
+            device,
+            messages,
+            custody: Custody::new(disk, keeper),
+            alarm,
+            registry,
+            token,
+            opening_since,
+            stopping_since: None,
+            has_message: true,
+            are_rings_paused: true,
+            has_stopped_rings: false,
+            has_announced: false,
+        })
+    }
+
+    pub(crate) fn on_event(&mut self, event: &Event) {
+        self.has_message |= event.token() == self.token;
+    }
+
+    pub(crate) fn has_hung_up(&self) -> bool {
+        self.messages.has_hung_up()
+    }
+
+    /// Lets a VM that reconnects while the voters are away set its device up, and so run on without its disk.
+    pub(crate) fn serve_while_pending(&mut self) -> Result<(), Disconnect> {
+        if self.opening_since.is_some_and(|since| since.elapsed() < OPENING_WAIT) {
+            return Ok(());
+        }
+        for _ in 0..MAX_MESSAGES_PER_EVENT {
+            if self.step(false)? == Progress::Idle {
+                return Ok(());
+            }
+        }
+        Ok(self.alarm.set(CHECK_INTERVAL)?)
+    }
+
+    /// The disk is open.
+    pub(crate) fn admit(&mut self, export: Export) -> Result<(), VhostError> {
+        let device = &mut *lock(&self.device);
+        if device.has_offered_features && device.export.read_only != export.read_only {
+            return Err(VhostError::WrongFeatures);
+        }
+        (device.export, self.opening_since, self.has_message) = (export, None, true);
+        Ok(())
+    }
+
+    /// Answers one message at most, and then lets the rings run or pauses them.
+    pub(crate) fn step(&mut self, has_io_in_flight: bool) -> Result<Progress, Disconnect> {
+        let had_message = self.has_message;
+        let progress = if self.opening_since.is_none() && lock(&self.device).log.catch_up() {
+            Progress::More
+        } else if had_message {
+            self.answer_one(has_io_in_flight)?
+        } else {
+            Progress::Idle
+        };
+        self.has_message = progress != Progress::Idle;
+        let is_logging = lock(&self.device).is_logging();
+        if had_message || is_logging {
+            self.run_or_pause_rings()?;
+        }
+        if is_logging || progress == Progress::Draining {
+            self.alarm.set(CHECK_INTERVAL)?;
+        }
+        Ok(progress)
+    }
+
+    /// Whether a ring may have been stopped since the last call, and so have forgotten its requests in flight.
+    pub(crate) fn take_ring_stops(&mut self) -> bool {
+        mem::take(&mut self.has_stopped_rings)
+    }
+
+    pub(crate) fn announce_growth(&mut self, export: Export) -> bool {
+        lock(&self.device).export = export;
+        self.messages.announce_change()
+    }
+
+    fn answer_one(&mut self, has_io_in_flight: bool) -> Result<Progress, Disconnect> {
+        let Some(message) = self.messages.waiting()? else { return Ok(Progress::Idle) };
+        match message.request {
+            Some(FrontendReq::GET_CONFIG) if self.opening_since.is_some() => return Ok(Progress::Idle),
+            Some(FrontendReq::GET_VRING_BASE) => {
+                let is_busy =
+                    has_io_in_flight || lock(&self.device).queues.iter().any(|it| !it.ring.is_idle());
+                if self.stopping_since.get_or_insert_with(Instant::now).elapsed() < DRAIN_WAIT && is_busy {
+                    return Ok(Progress::Draining);
+                }
+                self.has_announced = false;
+            }
+            Some(FrontendReq::SET_VRING_KICK) => self.stopping_since = None,
+            _ => {}
+        }
+        self.has_stopped_rings = true;
+        self.messages.handle(message)?;
+        Ok(Progress::More)
+    }
+
+    fn run_or_pause_rings(&mut self) -> Result<(), VhostError> {
+        let device = &mut *lock(&self.device);
+        let must_pause = !self.custody.follow(&self.messages.stream, device) || self.opening_since.is_some();
+        let were_paused = mem::replace(&mut self.are_rings_paused, must_pause);
+        if !must_pause {
+            Queue::run_all(&mut device.queues, &device.memory, &device.log)?;
+        } else if !were_paused {
+            Queue::pause_all(&mut device.queues);
+            self.has_stopped_rings = true;
+        }
+        // The disk may have grown while the device was stopped or the gateway was down, and QEMU does not read the
+        // size again by itself.
+        let is_started = self.stopping_since.is_none() && device.queues.iter().any(Queue::is_started);
+        if is_started && self.opening_since.is_none() && !self.has_announced {
+            self.has_announced = self.messages.announce_change();
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Control {
+    /// Closing the socket would not remove it from epoll while the keeper has it open.
+    fn drop(&mut self) {
+        let _ = self.registry.deregister(&mut SourceFd(&self.messages.stream.as_raw_fd()));
+    }
+}
+
+pub(crate) fn lock(device: &Mutex<Device>) -> MutexGuard<'_, Device> {
+    device.lock().expect("only the worker locks it, and a panic ends the worker")
+}

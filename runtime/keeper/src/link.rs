@@ -1,0 +1,96 @@
+//! Both ends of the link between a gateway and the keeper. Each link is about one hypervisor's socket and log.
+//!
+//! The gateway sends one byte with the two files, and the keeper confirms with a byte. If the gateway sends a second
+//! byte before it closes the link, the keeper forgets the files. Otherwise it takes the socket over.
+//!
+//! The keeper only peeks. So the files stay in the link, and are open for as long as anybody has its end.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use rustix::io::Errno;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags, recv, recvmsg, send, sendmsg,
+};
+use socket2::{Domain, SockAddr, Socket, Type};
+
+/// The value of every byte on a link.
+const VERSION: u8 = 1;
+pub(crate) const AT_ONCE: SendFlags = SendFlags::DONTWAIT.union(SendFlags::NOSIGNAL);
+
+/// The gateway's end. No call blocks. Dropping it leaves the socket to the keeper.
+pub struct Link {
+    stream: Socket,
+    is_confirmed: bool,
+}
+
+/// What a gateway has handed over.
+pub(crate) struct Files {
+    pub(crate) socket: UnixStream,
+    pub(crate) log: File,
+}
+
+impl Link {
+    /// Gives copies of a hypervisor's socket and log to the keeper that listens at `keeper`.
+    pub fn hand_over(keeper: &Path, socket: &UnixStream, log: &File) -> io::Result<Self> {
+        let stream = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+        stream.connect(&SockAddr::unix(keeper)?)?;
+        let files = [socket.as_fd(), log.as_fd()];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&files));
+        sendmsg(&stream, &[IoSlice::new(&[VERSION])], &mut control, AT_ONCE)?;
+        Ok(Self { stream, is_confirmed: false })
+    }
+
+    /// Whether the keeper has the files. Fails once it is gone.
+    pub fn is_confirmed(&mut self) -> io::Result<bool> {
+        match recv(&self.stream, &mut [0], RecvFlags::DONTWAIT) {
+            Ok((0, _)) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the keeper has hung up")),
+            Ok(_) => self.is_confirmed = true,
+            Err(Errno::AGAIN) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(self.is_confirmed)
+    }
+
+    /// Has the keeper forget the files, because the log is no longer in use.
+    pub fn release(self) {
+        // This fails only if the keeper is gone.
+        let _ = send(&self.stream, &[VERSION], AT_ONCE);
+    }
+}
+
+/// Copies of the files in the keeper's end of a link. `None` if they have yet to arrive.
+pub(crate) fn peek_files(link: &OwnedFd) -> io::Result<Option<Files>> {
+    let (mut version, mut space) = ([0], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+    match recvmsg(link, &mut [IoSliceMut::new(&mut version)], &mut control, flags) {
+        Err(Errno::AGAIN) => return Ok(None),
+        Ok(peeked) if peeked.bytes == 0 => return Err(ErrorKind::UnexpectedEof.into()),
+        outcome => outcome?,
+    };
+    let files = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut files) => files.next().zip(files.next()),
+        _ => None,
+    });
+    match (version, files) {
+        ([VERSION], Some((socket, log))) => Ok(Some(Files { socket: socket.into(), log: log.into() })),
+        _ => Err(io::Error::other("it does not begin with this version, a socket and a log")),
+    }
+}
+
+pub(crate) fn confirm(link: &OwnedFd) {
+    // A gateway that has ended meanwhile needs no confirmation.
+    let _ = send(link, &[VERSION], AT_ONCE);
+}
+
+pub(crate) fn is_released(link: &OwnedFd) -> bool {
+    rustix::io::ioctl_fionread(link).is_ok_and(|bytes| bytes > 1)
+}

@@ -1,0 +1,196 @@
+//! The keeper's one thread: it accepts links, notices gateways that let go, and closes their sockets when that is safe.
+
+use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::net::sockopt::socket_acceptconn;
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+use crate::link::{self, Files};
+use crate::systemd;
+
+/// How often the logs of orphans are read. A disk waits for this long at most, once its marks have been collected.
+const LOG_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A keeper that systemd has started ends after this long without a link. So the next runs the installed program.
+const IDLE_EXIT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {}: {source}\n  next:  stop the other keeper, or choose another path", .path.display())]
+    Listen { path: PathBuf, source: io::Error },
+    #[error("cannot start the keeper: {0}")]
+    Other(#[from] io::Error),
+}
+
+struct Held {
+    link: OwnedFd,
+    stage: Stage,
+}
+
+enum Stage {
+    AwaitingFiles,
+    /// The gateway serves the socket.
+    Served(Files),
+    Orphaned(Files),
+    Finished,
+}
+
+/// Listens at `path`, unless systemd has passed a socket. After SIGTERM or SIGINT it returns once it holds nothing.
+pub fn run(path: &Path) -> Result<(), StartError> {
+    let is_stopping = Arc::new(AtomicBool::new(false));
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal, is_stopping.clone())?;
+    }
+    let mut links = systemd::inherited()?;
+    let passed = links.extract_if(.., |file| socket_acceptconn(file) == Ok(true)).next();
+    let is_started_on_demand = passed.is_some();
+    let listener = match passed {
+        Some(listener) => listener.into(),
+        None => listen(path).map_err(|source| StartError::Listen { path: path.to_owned(), source })?,
+    };
+    listener.set_nonblocking(true)?;
+    let mut held = Vec::from_iter(links.into_iter().map(Held::new));
+    let mut last_busy = Instant::now();
+    loop {
+        let has_events = wait(&listener, &held)?;
+        for (held, _) in held.iter_mut().zip(has_events).filter(|&(_, has_event)| has_event) {
+            held.advance();
+        }
+        close_orphans_with_empty_logs(&mut held);
+        for finished in held.extract_if(.., |it| matches!(it.stage, Stage::Finished)) {
+            if let Err(error) = systemd::remove(&finished.link) {
+                tracing::warn!("cannot reach the service manager: {error}");
+            }
+        }
+        held.extend(accept(&listener));
+        let has_idled = is_started_on_demand && last_busy.elapsed() >= IDLE_EXIT;
+        if !held.is_empty() {
+            last_busy = Instant::now();
+        } else if has_idled || is_stopping.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+    }
+}
+
+fn listen(path: &Path) -> io::Result<UnixListener> {
+    let is_socket = path.symlink_metadata().is_ok_and(|file| file.file_type().is_socket());
+    if is_socket && UnixStream::connect(path).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    {
+        fs::remove_file(path)?;
+    }
+    let listener = UnixListener::bind(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o600))?;
+    Ok(listener)
+}
+
+/// Returns whether each of `held` has an event.
+fn wait(listener: &UnixListener, held: &[Held]) -> io::Result<Vec<bool>> {
+    let mut sources = Vec::from_iter(held.iter().map(|held| match &held.stage {
+        Stage::AwaitingFiles | Stage::Finished => PollFd::new(&held.link, PollFlags::IN),
+        Stage::Served(_) => PollFd::new(&held.link, PollFlags::RDHUP),
+        Stage::Orphaned(files) => PollFd::new(&files.socket, PollFlags::IN),
+    }));
+    sources.push(PollFd::new(listener, PollFlags::IN));
+    let has_orphans = held.iter().any(|it| matches!(it.stage, Stage::Orphaned(_)));
+    let timeout = Timespec::try_from(if has_orphans { LOG_INTERVAL } else { IDLE_INTERVAL }).ok();
+    match poll(&mut sources, timeout.as_ref()) {
+        Ok(_) | Err(Errno::INTR) => Ok(sources.iter().map(|source| !source.revents().is_empty()).collect()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn accept(listener: &UnixListener) -> Option<Held> {
+    let stored = listener.accept().and_then(|(link, _)| {
+        let link = link.into();
+        systemd::store(&link).map(|()| link)
+    });
+    match stored {
+        Ok(link) => return Some(Held::new(link)),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+        Err(error) => {
+            tracing::warn!("cannot take a gateway's link: {error}");
+            // The listener is still ready, so the next wait would end at once.
+            thread::sleep(LOG_INTERVAL);
+        }
+    }
+    None
+}
+
+/// A VM's devices share one log, and QEMU may drop it with any of their sockets. So all of those are closed together,
+/// and none while a gateway may still mark the log.
+fn close_orphans_with_empty_logs(held: &mut [Held]) {
+    let mut by_log = BTreeMap::<_, Vec<&mut Held>>::new();
+    for it in held {
+        if let Stage::Served(files) | Stage::Orphaned(files) = &it.stage {
+            by_log.entry(files.log.metadata().ok().map(|log| (log.dev(), log.ino()))).or_default().push(it);
+        }
+    }
+    for devices in by_log.into_values() {
+        let Some(orphans) = Option::<Vec<_>>::from_iter(devices.iter().map(|it| it.orphan())) else {
+            continue;
+        };
+        if orphans[0].is_log_empty().is_ok_and(|is_empty| is_empty) {
+            devices.into_iter().for_each(Held::finish);
+        }
+    }
+}
+
+impl Held {
+    fn new(link: OwnedFd) -> Self {
+        Self { link, stage: Stage::AwaitingFiles }
+    }
+
+    fn orphan(&self) -> Option<&Files> {
+        if let Stage::Orphaned(files) = &self.stage { Some(files) } else { None }
+    }
+
+    /// Acts on the event that this stage has waited for.
+    fn advance(&mut self) {
+        self.stage = match std::mem::replace(&mut self.stage, Stage::Finished) {
+            Stage::AwaitingFiles => match link::peek_files(&self.link) {
+                Ok(Some(files)) => {
+                    link::confirm(&self.link);
+                    Stage::Served(files)
+                }
+                Ok(None) => Stage::AwaitingFiles,
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => Stage::Finished,
+                Err(error) => {
+                    tracing::warn!("refused a link: {error}");
+                    Stage::Finished
+                }
+            },
+            Stage::Served(_) if link::is_released(&self.link) => Stage::Finished,
+            Stage::Served(files) | Stage::Orphaned(files) if !files.serve() => {
+                files.hang_up();
+                Stage::Finished
+            }
+            Stage::Served(files) => {
+                tracing::info!(
+                    "a gateway has let go of a migrating VM, whose disk waits until its log is collected"
+                );
+                files.answer();
+                Stage::Orphaned(files)
+            }
+            stage @ (Stage::Orphaned(_) | Stage::Finished) => stage,
+        };
+    }
+
+    fn finish(&mut self) {
+        if let Some(files) = self.orphan() {
+            files.hang_up();
+        }
+        self.stage = Stage::Finished;
+    }
+}
