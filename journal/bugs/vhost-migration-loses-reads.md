@@ -1,5 +1,7 @@
 # A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data
 
+[The keeper](../keeper.md) has since cured this, and replaced the notes that are described here.
+
 ## How it showed
 
 Found by a tester of the clients, with QEMU 10.0.2, first under a random load. The source's gateway was stopped or killed while QEMU copied the memory. The migration succeeded, but the buffer of an answered read

@@ -1,0 +1,13 @@
+# Changed tests: the keeper
+
+None of these was changed because it failed. The notes of uncollected marks, which they read or forged, [are gone](../keeper.md).
+
+| Test | What is as strict now |
+| --- | --- |
+| `a_guest_that_is_migrated_while_its_gateway_is_away_has_all_that_it_has_read` | It was expected to fail, and demanded that no answered read have an uncollected mark. It now kills the gateway, and demands that the socket stay open until the mark is collected. `guest::vhost_faults` compares the memory with QEMU. |
+| `*_writes_no_stale_page_to_its_disk`, two tests | The same test has both faults: the gateway ends before the stops, and between two. No page is stale. |
+| `a_guest_s_second_disk_is_protected_from_the_stale_pages_of_the_first` | `a_device_that_its_gateway_has_let_go_of_stays_connected_*`, and QEMU's migrations with two disks. |
+| `a_guest_whose_gateway_stays_during_its_migration_is_served_at_the_destination` | `a_migrating_guest_goes_on_reading_during_the_copy`, with QEMU. |
+| `a_paused_guest_whose_pages_have_all_been_sent_again_*` | It was expected to fail. It now demands that the guest is served. |
+| The test hypervisor | It asks for the disk's size when it connects, since only that answer shows an admission. It turns the log on with QEMU's messages, in QEMU's order. |
+| The bridge, and the audit's hypervisor | They zero with the flag `unmap`, which asks for what zeroing did before. |

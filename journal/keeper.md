@@ -1,0 +1,52 @@
+# The keeper
+
+**The problem.** During a live migration the gateway marks the pages that it writes in QEMU's log. QEMU collects the marks once in each pass, and
+throws them away if the socket closes. A guest whose gateway died near the switch-over [arrived with wrong data](bugs/vhost-migration-loses-reads.md).
+The first fix left a note in the rings, by which the destination refused such a guest. It refused some intact guests too, missed one damaged guest in
+127 and all without event indices, and did nothing for the guest's memory.
+
+## The options
+
+| Option | Result |
+| --- | --- |
+| Serve no ring while the log is on. | Right, but the disk pauses for the whole copy. It is what a gateway does without a keeper. |
+| Answer a read only once its mark is collected. | The same pause, pass by pass: 12 s for one read in an earlier trial. |
+| Offer no log. | QEMU then refuses to migrate, and even to save a paused VM. |
+| Repeat reads at the destination. | Unsound: buffers are reused, and blocks overwritten. |
+| A second process holds the socket open until the log is empty. | Chosen. |
+| That process hands the socket back to the next gateway. | Not built. It would spare the wait for the end of the pass, but must keep all of the device's state, and stay right if either side dies halfway through a message. |
+
+So the rule is: **while the log is on, the rings run only if the keeper has confirmed that it has the socket.** A paused ring is a stopped ring. It forgets what is in flight
+and repeats it later, as after a VM's pause, so no result has to be parked.
+
+## What the keeper says to QEMU
+
+The first design had the keeper answer each message properly. It fails if the gateway dies between reading a message and answering it: QEMU then waits
+with its main lock held, never ends its pass, and the keeper waits for the log for ever. Nobody can tell that state from an idle QEMU. A note from the gateway
+before and after each message only makes the window smaller.
+
+So the keeper follows no conversation. It sends one answer when it takes over, and one for each batch of bytes that arrives, and no answer fits any request.
+By QEMU's source (7.2, 10.0 and later), a wrong answer fails the request and keeps the connection. In a stop, QEMU then reads the ring's index from the guest's memory,
+which is the right one since rings answer in order, and collects the log. A spare answer does no harm, since all are alike. Three things follow:
+
+- **QEMU aborts if a request fails while it turns the log on.** So the gateway hands the socket over only after the last of those, when every queue has the flag for logging.
+- **A cancelled migration never collects its log.** QEMU then gives the rings' addresses without that flag, and the keeper closes when it sees that.
+  It tries every word as the start of such a message, since the gateway may have read half of one.
+- **A VM's devices share one log,** which the last of them to stop collects. So the keeper closes their sockets together, and none while a gateway serves another.
+
+By its source, QEMU from 10.1 on fails a migration if the stop of a device fails, as it does if the socket has closed. That is safe. Only 10.0 was run.
+
+## A keeper that is killed
+
+The gateway sends the socket and the log over a link of their own, and the keeper only peeks at that message. Files that wait in a socket stay open, so systemd's
+descriptor store need hold only the link, and a new keeper finds everything in it. `FDPOLL=0` is needed, or systemd drops the link when the gateway ends.
+A socket unit starts the keeper, and it ends after ten idle seconds. Hosts that never migrate so run none, and an upgrade needs no restart of it.
+
+## A VM that reconnects without a quorum
+
+QEMU awaits each answer with its main lock held, and the gateway gave none before the voters had admitted the client. So the whole VM froze.
+
+Hanging up after a moment was the obvious cure. But QEMU tries only four times when it starts, so a VM that starts during an election would fail, and a running VM
+would lose that moment at each attempt. Since rings can now be paused, the gateway instead answers after one second, with the rings paused until the disk is open.
+Only the disk's size waits. QEMU asks for that when it starts, and not when it reconnects, so a refused VM still fails to start.
+The second lets a refusal come first, for clients that take any answer for an admission.
