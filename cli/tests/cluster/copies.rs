@@ -82,8 +82,12 @@ fn await_last_request(rig: &Rig, kind: &str) {
     });
 }
 
+/// The import heeds SIGHUP even if the tests inherit that signal as ignored, as they do under `nohup`.
 fn import_command(rig: &Rig) -> Command {
-    rig.command(&format!("disk import {} vm", image(rig, 1).display()))
+    let mut command = Command::new("env");
+    command.args(["--default-signal=HUP", PADDOCK, "disk", "import"]).arg(image(rig, 1)).arg("vm");
+    command.env("PADDOCK_CONFIG", rig.admin_config());
+    command
 }
 
 /// Makes the disk `copy` with the snapshot `monday`. Returns the command that applies the diff to `tuesday`,

@@ -1,25 +1,34 @@
-//! Expected failures: the tests that show the README's known issues.
+//! Expected failures: the tests that show the bugs of `docs/known-issues.md`.
 //!
-//! Such a test asserts the right behaviour, and runs like any other. Unlike `#[should_panic]` it may pass, because a
-//! bug that depends on timing does not show in every run.
+//! Such a test asserts the right behaviour, and runs like any other.
 
 use std::any::Any;
-use std::io::{Write, stderr};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::thread;
 
-/// Runs `test`, which is expected to panic with a message that contains `reason`.
+/// Runs `test`, which must panic with a message that contains `reason`.
 ///
 /// # Panics
 ///
-/// If `test` fails for any other reason, such as a scene that could not be staged.
+/// If `test` passes, since the bug is then cured or the test no longer reaches it. Also if it fails for any other
+/// reason, such as a scene that could not be staged.
+#[track_caller]
 pub fn expect_failure(reason: &str, test: impl FnOnce()) {
+    assert!(
+        fails_for(reason, test),
+        "the known issue did not show ({reason}): if it is cured, make this an ordinary test, and delete its entry"
+    );
+}
+
+/// Like [`expect_failure`], for a bug that depends on the timing of real processes, and does not show in every run.
+pub fn tolerate_failure(reason: &str, test: impl FnOnce()) {
+    fails_for(reason, test);
+}
+
+fn fails_for(reason: &str, test: impl FnOnce()) -> bool {
     assert!(!reason.is_empty(), "an expected failure must state its reason");
     match catch_unwind(AssertUnwindSafe(test)) {
-        Ok(()) => report(&format!("the known issue did not show ({reason})")),
-        Err(panic) if message_of(&*panic).contains(reason) => {
-            report(&format!("failed as expected ({reason})"))
-        }
+        Ok(()) => false,
+        Err(panic) if message_of(&*panic).contains(reason) => true,
         Err(panic) => resume_unwind(panic),
     }
 }
@@ -29,15 +38,9 @@ fn message_of(panic: &(dyn Any + Send)) -> &str {
     formatted.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or_default()
 }
 
-/// Writes to the stream itself, since the test harness hides what a passing test prints.
-fn report(outcome: &str) {
-    let line = format!("note: {}: {outcome}\n", thread::current().name().unwrap_or("a test"));
-    stderr().write_all(line.as_bytes()).expect("standard error is open");
-}
-
 #[cfg(test)]
 mod tests {
-    use super::expect_failure;
+    use super::{expect_failure, tolerate_failure};
 
     #[test]
     fn a_failure_for_the_stated_reason_is_expected() {
@@ -47,8 +50,15 @@ mod tests {
     }
 
     #[test]
-    fn a_test_that_passes_does_not_fail() {
+    #[should_panic(expected = "did not show")]
+    fn a_bug_that_does_not_show_is_a_failure() {
         expect_failure("is stale", || {});
+    }
+
+    #[test]
+    fn a_bug_that_depends_on_timing_may_show_or_not() {
+        tolerate_failure("is stale", || {});
+        tolerate_failure("is stale", || panic!("the block is stale"));
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! What the build and the tests need besides Rust. Only what is missing gets installed.
 
+use std::path::PathBuf;
+
 use xshell::{Cmd, Shell, cmd};
 
 /// Each program, and the Debian package that has it.
@@ -31,12 +33,52 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("virsh", "libvirt-clients"),
 ];
 
+/// Later versions of these may need a later Rust, or have new lints.
+const CARGO_TOOLS: [(&str, &str); 2] = [("nextest", "0.9.143"), ("deny", "0.22.3")];
+const PYTHON_TOOLS: [&str; 2] = ["ruff==0.17.9", "mypy==2.5.0"];
+
 pub(crate) fn install_missing(shell: &Shell) -> xshell::Result<()> {
+    install_packages(shell)?;
+    install_rust_tools(shell)?;
+    install_python_tools(shell)
+}
+
+fn install_rust_tools(shell: &Shell) -> xshell::Result<()> {
     for (subcommand, component) in [("fmt", "rustfmt"), ("clippy", "clippy")] {
         if cmd!(shell, "cargo {subcommand} --version").quiet().output().is_err() {
             cmd!(shell, "rustup component add {component}").run()?;
         }
     }
+    for (subcommand, version) in CARGO_TOOLS {
+        if cmd!(shell, "cargo {subcommand} --version").quiet().output().is_err() {
+            cmd!(shell, "cargo install cargo-{subcommand}@{version} --locked").run()?;
+        }
+    }
+    Ok(())
+}
+
+/// The path of a program in the checkout's own Python environment.
+pub(crate) fn python_tool(shell: &Shell, name: &str) -> PathBuf {
+    python_environment(shell).join("bin").join(name)
+}
+
+fn python_environment(shell: &Shell) -> PathBuf {
+    shell.current_dir().join("target/python")
+}
+
+fn install_python_tools(shell: &Shell) -> xshell::Result<()> {
+    let (environment, pip) = (python_environment(shell), python_tool(shell, "pip"));
+    if !pip.exists() {
+        if cmd!(shell, "python3 -c 'import ensurepip'").quiet().output().is_err() {
+            apt_get(shell)?.arg("update").run()?;
+            install(shell, "python3-venv")?;
+        }
+        cmd!(shell, "python3 -m venv {environment}").run()?;
+    }
+    cmd!(shell, "{pip} install --quiet --disable-pip-version-check {PYTHON_TOOLS...}").quiet().run()
+}
+
+fn install_packages(shell: &Shell) -> xshell::Result<()> {
     let missing = PROGRAMS.iter().filter(|(program, _)| !is_installed(program));
     let mut packages: Vec<&str> = missing.map(|&(_, package)| package).collect();
     packages.dedup();
