@@ -107,3 +107,7 @@ and a late heartbeat can move a voter's id only to a logged one that is later. I
 
 A tester attacked the voters' notes with real processes. Two stores were put back to before a write in a blackout 0.8 s after it: the read waited with `DATA_LOST`, and gave older data only in controls that deleted the `heard` files.
 Old, swapped, truncated and damaged `heard` files got no sound drive distrusted in 56 rounds of restarts under load. No host was reverted with its memory.
+
+## Later
+
+[The clock guard](../clock-guard.md) cures this where the virtual machine has a hardware clock that follows the hypervisor.

@@ -41,3 +41,7 @@ A second reader found no gap either. "Only n1 knows more" is a choice of the run
 An outside script plays this with real processes. It once did not fork, although it should. The cause is in the script: it kills the voters that have the new entries, and then heals the network. Their kernel goes on sending
 what their sockets held, and that can be those very entries. In 1 of 24 runs with added output, the cut-off voter had the new disk in its file before the reverted one had even started, and the two went on with it.
 The other 23 forked. With the dead processes' connections kept cut, 30 of 30 forked. So it showed no protection, and the limit stands.
+
+## Later
+
+[The clock guard](../clock-guard.md) cures this where the virtual machine has a hardware clock that follows the hypervisor.

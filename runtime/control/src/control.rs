@@ -77,6 +77,9 @@ impl<M: ControlMachine> ControlThread<M> {
     /// Returns when the process must end, which is normally after its goodbye.
     pub fn run(mut self) -> io::Result<Stop> {
         loop {
+            if let Some(node) = &self.plane.node {
+                node.halt_if_reverted();
+            }
             let stop = self.carry_out_effects();
             self.links.flush();
             if let Some(stop) = stop {

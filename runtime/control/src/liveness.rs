@@ -60,6 +60,9 @@ impl<M: ControlMachine> LivenessThread<M> {
                 has_served_peer |= matches!(event, LinkEvent::Request { .. });
                 self.handle_link_event(event);
             }
+            if let Some(node) = &self.plane.node {
+                node.halt_if_reverted();
+            }
             self.carry_out_effects(self.plane.clock.now());
             self.links.flush();
             if has_served_peer {

@@ -73,6 +73,10 @@ pub trait NodeDriver<M: ControlMachine>: Send + Sync {
 
     fn write_heard_note(&self, note: HeardNote);
 
+    /// Never returns if the host may have been reverted with its memory, since the process is then ending. Each thread
+    /// calls this between reading its messages and sending any.
+    fn halt_if_reverted(&self);
+
     /// How long the drive, or a data thread, has had work and completed none.
     fn store_stalled_for(&self, now: Time) -> Duration;
 }

@@ -51,6 +51,12 @@ pub enum DaemonError {
     Store(#[from] paddock_device::FileError),
     #[error("the store's device failed, so the node stops: {0}")]
     Device(io::Error),
+    #[error(
+        "this virtual machine's hardware clock has jumped, so the node stops\n  \
+         cause: the machine was paused, copied, or reverted to a snapshot, and may have forgotten writes\n  \
+         next:  start the node again; it then verifies its data, as after a loss of power"
+    )]
+    ClockJumped,
     #[error("cannot listen on {address}: {source}")]
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]

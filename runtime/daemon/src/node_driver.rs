@@ -9,11 +9,12 @@ use paddock_control::{ControlPlane, NodeDriver};
 use paddock_process::{StorageEffect, ToNodeControl, ToReplica};
 use paddock_types::{Epoch, SlotId, Time};
 
-use crate::Clock;
 use crate::log_thread::LogJob;
-use crate::notes::{HeardNotes, TrailNote};
+use crate::notes::{ClockGuard, HeardNotes, TrailNote};
 use crate::seed_peers::SeedPeersFile;
 use crate::shared::{DataInput, DataPath};
+use crate::shutdown::Spawner;
+use crate::{Clock, DaemonError};
 
 pub(crate) struct Node {
     pub(crate) clock: Clock,
@@ -21,6 +22,8 @@ pub(crate) struct Node {
     pub(crate) log: mpsc::Sender<LogJob>,
     pub(crate) trail: Arc<TrailNote>,
     pub(crate) heard: Arc<HeardNotes>,
+    pub(crate) clock_guard: Arc<ClockGuard>,
+    pub(crate) spawner: Spawner,
     pub(crate) seed_peers: SeedPeersFile,
     pub(crate) runtime: tokio::runtime::Handle,
 }
@@ -75,6 +78,16 @@ impl NodeDriver<Control> for Node {
 
     fn set_lease(&self, until: Time) {
         self.data.set_lease(until, self.clock);
+    }
+
+    fn halt_if_reverted(&self) {
+        if self.clock_guard.has_jumped() {
+            self.set_lease(Time::ZERO);
+            self.spawner.fail(DaemonError::ClockJumped);
+            loop {
+                thread::park();
+            }
+        }
     }
 
     fn store_stalled_for(&self, now: Time) -> Duration {

@@ -5,11 +5,12 @@ mod libvirt;
 mod migration;
 mod monitor;
 pub(crate) mod reader;
+mod reverted_node;
 mod vhost_faults;
 
 use std::fs;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use paddock_dev::Options;
@@ -21,6 +22,7 @@ use crate::rig::{Rig, options, succeed, until};
 
 const SHARED_MEMORY: &str =
     "-object memory-backend-memfd,id=ram,size=256M,share=on -machine memory-backend=ram";
+const KERNEL_CACHE: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/guest-kernel");
 /// In the order in which the guest expects them.
 const DISKS: [(&str, &str); 2] = [("boot", "64M"), ("root", "256M")];
 
@@ -93,14 +95,18 @@ fn cluster_with_images(options: &Options) -> Rig {
     let rig = Rig::with(options);
     let images = rig.dir().join("images");
     fs::create_dir(&images).unwrap();
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/guest/build-images.sh");
-    succeed(Command::new(script).arg(concat!(env!("CARGO_TARGET_TMPDIR"), "/guest-kernel")).arg(&images));
+    build_images(&images);
     for (disk, size) in DISKS {
         rig.run(&format!("disk create {disk} {size}"));
         let image = images.join(format!("{disk}.raw"));
         succeed(tool("qemu-img convert -n -f raw -O raw").arg(image).arg(rig.uri(disk).to_string()));
     }
     rig
+}
+
+fn build_images(folder: &Path) {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/guest/build-images.sh");
+    succeed(Command::new(script).arg(KERNEL_CACHE).arg(folder));
 }
 
 /// Runs `workload.sh`. It is emulated, so that the test is the same with KVM and without.
@@ -111,7 +117,11 @@ struct Guest {
 
 impl Guest {
     fn boot(rig: &Rig, disks: &str) -> Self {
-        let (output, console) = NamedTempFile::new_in(rig.dir()).unwrap().keep().unwrap();
+        Self::boot_in(rig.dir(), disks)
+    }
+
+    fn boot_in(folder: &Path, disks: &str) -> Self {
+        let (output, console) = NamedTempFile::new_in(folder).unwrap().keep().unwrap();
         let mut qemu = tool("qemu-system-x86_64 -m 256M -smp 2 -nodefaults -no-reboot -display none");
         // With a thread for each processor, the emulator can abort when one of them changes the memory map.
         qemu.args(["-accel", "tcg,thread=single"]);

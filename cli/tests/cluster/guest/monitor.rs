@@ -14,8 +14,13 @@ pub(crate) struct Monitor(BufReader<UnixStream>);
 impl Monitor {
     /// Boots a guest that has one. No other may be running on the same host.
     pub(super) fn boot(rig: &Rig, host: &str, arguments: &str) -> (Guest, Self) {
-        let path = rig.dir().join(format!("{host}.monitor"));
-        let guest = Guest::boot(rig, &format!("-qmp unix:{},server=on,wait=off {arguments}", path.display()));
+        Self::boot_in(rig.dir(), host, arguments)
+    }
+
+    pub(super) fn boot_in(folder: &Path, host: &str, arguments: &str) -> (Guest, Self) {
+        let path = folder.join(format!("{host}.monitor"));
+        let guest =
+            Guest::boot_in(folder, &format!("-qmp unix:{},server=on,wait=off {arguments}", path.display()));
         (guest, Self::connect(&path))
     }
 

@@ -529,7 +529,7 @@ fn an_old_drive_and_a_replaced_host_begin_no_second_history_among_six_voters() {
     expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
-/// Why the test above cannot pass.
+/// Why only the hardware clock can prevent that.
 #[test]
 fn an_old_drive_and_a_replaced_host_cannot_tell_that_from_the_loss_of_a_zone_that_six_voters_must_survive() {
     let endings: [fn(&mut Cluster); 2] = [|it| it.kill([3, 4, 5]), |it| it.power_off([3, 4, 5])];
@@ -656,8 +656,23 @@ fn force_a_replacement_and_start_the_first_host(meanwhile: fn(&mut Cluster, Vec<
     assert_eq!(cluster.quorum_status(1).leader, None);
 }
 
+/// The clock guard ends the reverted process before it has sent anything, and removes its note.
 #[test]
 fn a_voter_that_is_reverted_with_its_memory_begins_no_second_history() {
+    let mut cluster = return_two_voters_of_three(true);
+    cluster.power_off([1]);
+    cluster.start([1]);
+    cluster.run_for(LEASE * 2);
+    assert_eq!(cluster.quorum_status(1).leader, None);
+
+    cluster.start([0]);
+    cluster.create_disk(2, "resumed");
+    assert!(cluster.newest.disk_named("committed").is_some());
+}
+
+/// A limit of the fault model.
+#[test]
+fn one_of_three_voters_whose_revert_is_hidden_from_its_hardware_clock_can_begin_a_second_history() {
     let mut cluster = return_two_voters_of_three(true);
     expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }

@@ -4,6 +4,7 @@
 //! the drive is complete. A missing note is always safe, since it looks like a loss of power. A stale or forged one
 //! is not. So a node keeps notes only in a private folder on a tmpfs, and leaves none behind that it cannot update.
 
+mod clock;
 mod folder;
 pub mod founder;
 mod heard;
@@ -24,6 +25,7 @@ use paddock_membership::VoterBoot;
 use paddock_types::{Epoch, NodeId, Position, StoreId, Watermark};
 use tracing::warn;
 
+pub(crate) use self::clock::ClockGuard;
 use self::folder::Folder;
 pub use self::folder::{give_to, is_in_memory, new_folder, paths, remove};
 pub(crate) use self::heard::HeardNotes;
@@ -34,7 +36,8 @@ use crate::DaemonError;
 const STORE: &str = "store.watermark";
 const VOTER: &str = "log.voter";
 const HEARD: &str = "nodes.heard";
-const NOTES: [&str; 3] = [STORE, VOTER, HEARD];
+const CLOCK: &str = "clock.lead";
+const NOTES: [&str; 4] = [STORE, VOTER, HEARD, CLOCK];
 /// Far more than there are voters.
 const MAX_NEWCOMERS: usize = 32;
 const VOTER_WORDS: usize = 9 + 4 * MAX_NEWCOMERS;
@@ -45,22 +48,34 @@ pub(crate) struct Notes {
     pub(crate) trail: TrailNote,
     pub(crate) voter: VoterNote,
     pub(crate) heard: HeardNotes,
+    pub(crate) clock: ClockGuard,
 }
 
 impl Notes {
     /// The node runs without notes if it has no usable `folder`. Fails if that would leave older notes behind, or if
     /// another process of the node has them.
     pub(crate) fn open(folder: Option<&Path>, credential: &Credential) -> Result<Self, DaemonError> {
+        Self::open_with(folder, credential, clock::lead_of_this_host())
+    }
+
+    fn open_with(
+        folder: Option<&Path>,
+        credential: &Credential,
+        lead: clock::Lead,
+    ) -> Result<Self, DaemonError> {
         let folder = folder.map(Folder::lock).transpose()?.flatten().map(Arc::new);
         let open = |name| Note::open(folder.clone(), name);
         let identity = credential.identity();
         let cluster = u64::from_le_bytes(*credential.authority().0.first_chunk().expect("it has 32 bytes"));
         let owner = [cluster, NodeId::of(&identity.name).0.into(), identity.serial.0];
-        let store = Arc::new(open(STORE)?);
+        let (store, voter) = (Arc::new(open(STORE)?), open(VOTER)?);
+        // What a voter has heard stays true.
+        let clock = ClockGuard::open(open(CLOCK)?, lead, || store.empty().and_then(|()| voter.empty()))?;
         Ok(Self {
+            clock,
             trail: TrailNote::new(Arc::clone(&store)),
             store: StoreNote { note: store, last: None },
-            voter: VoterNote { note: open(VOTER)?, owner },
+            voter: VoterNote { note: voter, owner },
             heard: HeardNotes::new(open(HEARD)?),
         })
     }

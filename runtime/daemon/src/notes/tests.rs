@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown, symlink};
+use std::sync::atomic::AtomicI64;
 
 use paddock_credentials::{Authority, Role};
 use tempfile::TempDir;
@@ -19,13 +20,16 @@ const NOBODY: u32 = 65534;
 struct Host {
     memory: TempDir,
     credential: Credential,
+    /// How many milliseconds its hardware clock is ahead of its kernel's.
+    lead: Arc<AtomicI64>,
 }
 
 impl Host {
     fn new() -> Self {
         let memory = TempDir::new_in("/dev/shm").unwrap();
         set_mode(memory.path(), 0o1777);
-        Self { memory, credential: Authority::generate().unwrap().issue(Role::Node, "n1").unwrap() }
+        let credential = Authority::generate().unwrap().issue(Role::Node, "n1").unwrap();
+        Self { memory, credential, lead: Arc::default() }
     }
 
     fn folder(&self) -> PathBuf {
@@ -33,7 +37,16 @@ impl Host {
     }
 
     fn start(&self) -> Result<Notes, DaemonError> {
-        Notes::open(Some(&self.folder()), &self.credential)
+        let lead = self.lead.clone();
+        Notes::open_with(
+            Some(&self.folder()),
+            &self.credential,
+            Box::new(move || Some(lead.load(Ordering::Relaxed))),
+        )
+    }
+
+    fn shift_hardware_clock(&self, millis: i64) {
+        self.lead.fetch_add(millis, Ordering::Relaxed);
     }
 
     fn run_and_crash(&self) {
@@ -60,6 +73,37 @@ fn notes_outlive_the_process_but_not_the_host() {
     remove(&host.folder());
     assert!(!host.folder().exists());
     assert_eq!(host.finds(), (None, None));
+}
+
+#[test]
+fn notes_are_not_believed_once_the_hardware_clock_has_jumped_whether_or_not_a_process_saw_that() {
+    for (jump, is_seen) in [(2000, true), (2000, false), (-2000, true), (86_400_000, false)] {
+        let host = Host::new();
+        host.run_and_crash();
+        let running = host.start().unwrap();
+        host.shift_hardware_clock(jump);
+        if is_seen {
+            assert!(running.clock.has_jumped() && running.clock.has_jumped());
+        }
+        drop(running);
+        assert_eq!(host.finds(), (None, None));
+
+        host.run_and_crash();
+        assert_eq!(host.finds(), (Some(COMMITS), Some(LOG)), "one jump costs the notes twice");
+    }
+}
+
+#[test]
+fn a_hardware_clock_that_drifts_has_not_jumped() {
+    let host = Host::new();
+    host.run_and_crash();
+    let running = host.start().unwrap();
+    for _ in 0..100 {
+        host.shift_hardware_clock(1100);
+        assert!(!running.clock.has_jumped());
+    }
+    drop(running);
+    assert_eq!(host.finds(), (Some(COMMITS), Some(LOG)));
 }
 
 #[test]

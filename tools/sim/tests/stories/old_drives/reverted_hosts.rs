@@ -162,9 +162,34 @@ fn a_reverted_node_stops_when_the_log_shows_what_it_has_forgotten() {
     assert!(cluster.comes_within(cluster.lease() / 2, |cluster| cluster.control(reverted).is_none()));
 }
 
+/// What the clock guard does: the threads that vote and send heartbeats halt at their first turn. The data thread may
+/// go on for any time before the process ends, and the next process finds no notes.
+fn halt_for_the_clock(cluster: &mut Cluster, reverted: HostId) {
+    cluster.pause(reverted, &[Thread::Control, Thread::Liveness]);
+}
+
+fn restart_for_the_clock(cluster: &mut Cluster, reverted: HostId) {
+    cluster.stop(reverted, Ending::PowerLoss);
+    cluster.start(reverted);
+}
+
 /// Whoever is left sees exactly a run with no write, one silent node, and a gateway that has died.
 #[test]
 fn right_although_a_host_is_reverted_before_it_has_sent_a_heartbeat_since_the_write() {
+    for restarts_before_the_read in [true, false] {
+        let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(|_, _| {});
+        halt_for_the_clock(&mut cluster, reverted);
+        cluster.stop(guest.gateway, Ending::Kill);
+        if restarts_before_the_read {
+            restart_for_the_clock(&mut cluster, reverted);
+        }
+        awaits(&mut cluster, block, |cluster| cluster.resume(partner));
+    }
+}
+
+/// A limit of the fault model.
+#[test]
+fn a_revert_that_is_hidden_from_the_hardware_clock_and_that_no_voter_can_see_gives_older_data() {
     let (mut cluster, guest, block, [_, partner]) = revert_a_replica(|_, _| {});
     cluster.stop(guest.gateway, Ending::Kill);
     expect_failure("promise 2", || awaits(&mut cluster, block, |cluster| cluster.resume(partner)));
@@ -423,19 +448,22 @@ fn what_a_voter_has_noted_before_a_restart_reaches_the_log() {
 
 /// No memory and no drive is left with a trace of the heartbeat, so it might as well have been lost.
 #[test]
-fn a_reverted_node_is_not_trusted_although_the_voters_lose_power_just_as_they_hear_it() {
-    let (mut cluster, _, block, [reverted, _]) = revert_a_replica(|cluster, node| {
+fn a_read_waits_for_the_last_copy_although_the_voters_lose_power_just_as_they_hear_a_node_that_is_then_reverted()
+ {
+    let (mut cluster, _, block, [reverted, partner]) = revert_a_replica(|cluster, node| {
         let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.nodes_but(&[node]));
         cluster.wait_until(|cluster| cluster.has_intercepted(heartbeats));
         cluster.release(heartbeats);
         cluster.run_for(MOMENT / 10);
         cluster.stop_all(&cluster.nodes_but(&[node]), Ending::PowerLoss);
     });
-    cluster.stop(reverted, Ending::Kill);
-    cluster.nodes_but(&[reverted]).into_iter().for_each(|node| cluster.launch(node));
-    cluster.start(reverted);
-    let is_trusted = is_trusted(&cluster, reverted, block);
-    expect_failure("is trusted", || assert!(!is_trusted, "the reverted drive is trusted"));
+    halt_for_the_clock(&mut cluster, reverted);
+    cluster.nodes_but(&[reverted, partner]).into_iter().for_each(|node| cluster.launch(node));
+    restart_for_the_clock(&mut cluster, reverted);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(cluster.lease());
+    assert!(!cluster.has_ended(read), "the read has done without the only copy of the write");
 }
 
 /// Promise 4: the round trip needs a majority of the voters, and no leader.
