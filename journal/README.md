@@ -17,6 +17,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Witnesses](witnesses.md) | How can one seat be sure of another's disk, and what if it is wrong? (Replaced by the next.) |
 | [Voter recovery](voter-recovery.md) | When may a restarted voter vote, if no clock and no closed link can be believed? |
 | [The clock guard](clock-guard.md) | How does a node notice that its virtual machine was reverted with its memory? |
+| [Admins without a quorum](admins-without-a-quorum.md) | Whom may a node answer while it cannot know who was revoked? |
 | [The learner](learner.md) | How does a gateway follow the log without Raft, and how is raft-rs kept in one place? |
 | [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? (Replaced by [the rejoin rule](../docs/design.md#the-rejoin-rule).) |
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |

@@ -202,6 +202,13 @@ impl Command {
                 let revocation =
                     context.client()?.revoke(&Revocation { role: role.into(), name, through }, force)?;
                 context.show(&revocation, format!("revoked {role} {}", revocation.name));
+                if !revocation.unaware_nodes.is_empty() {
+                    eprintln!(
+                        "these nodes have not heard of that, so the revoked credential can still mislead them: {}\n  \
+                         next:  keep its holder off the cluster's network until `paddock wait` has returned",
+                        crate::format::list(&revocation.unaware_nodes)
+                    );
+                }
             }
             Self::Revoked => {
                 let revocations = context.client()?.revocations()?;

@@ -19,6 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[command(after_help = "\
 After a cold start with too many voters missing, the rest cannot prove that their drives were not put
 back from an older copy, so they wait. Starting the missing nodes is always the better cure.
+Run this as root on a node's host: it needs a node's credential beside the admin's.
 
 Example:
   paddock status    Names this command when it is needed
@@ -62,7 +63,8 @@ impl ForceQuorum {
         } else if 2 * silent.len() >= voters.len() {
             return nothing_to_force("half the voters or more are silent");
         }
-        self.confirmation.ask(risk_of_forcing(&voters), "force-quorum")?;
+        let (risk, answer) = risk_of_forcing(&voters);
+        self.confirmation.ask(risk, &answer)?;
         client.force_quorum(&paddock_admin_types::ForceQuorum { voters })?;
 
         let deadline = Instant::now() + ELECTION_TIMEOUT;
@@ -84,26 +86,30 @@ impl ForceQuorum {
 ///
 /// Even then this is never called safe. With one whole log to spare, the voters would not be waiting. So a single drive
 /// that only seems whole can lose events, and nothing tells such a drive from one whose host has merely rebooted.
-fn risk_of_forcing(voters: &[VoterStatus]) -> String {
+///
+/// Also returns what the operator must type. Where events may be lost, that is the name of each voter that is given up.
+fn risk_of_forcing(voters: &[VoterStatus]) -> (String, String) {
     let is_whole = |voter: &VoterStatus| voter.process.as_ref().is_some_and(|process| process.has_whole_log);
     let missing = names(voters, |voter| !is_whole(voter));
     let is_changing = voters.iter().flat_map(|voter| &voter.process).any(|it| it.knows_of_other_voters);
     if 2 * missing.len() > voters.len() || is_changing {
         let change = if is_changing { " A change of voters was under way." } else { "" };
-        return format!(
+        let risk = format!(
             "This is not safe.{change} These voters are silent or have lost their event logs, and may have been the \
              only ones to know of the latest changes: {}. Disks and snapshots may vanish, and acknowledged writes may \
              be lost. If their hosts ever run again with the drives that they had, they can go on as a second cluster.",
             missing.join(", ")
         );
+        return (risk, format!("give up {}", missing.join(" ")).trim_end().to_owned());
     }
-    format!(
+    let risk = format!(
         "Paddock cannot tell whether this is safe. That depends on the drives of {}. If one was put back from an older \
          copy or has lost writes, the cluster may forget its latest changes. If one is a copy of another host's drive \
          and that host ever runs again, it can go on with the other voters as a second cluster. Either way, \
          acknowledged writes may be lost. If neither is so, nothing is.",
         names(voters, is_whole).join(", ")
-    )
+    );
+    (risk, "force-quorum".to_owned())
 }
 
 fn names(voters: &[VoterStatus], is_wanted: impl Fn(&VoterStatus) -> bool) -> Vec<String> {
@@ -193,7 +199,8 @@ mod tests {
             };
             risk_of_forcing(&Vec::from_iter((0..6).map(voter)))
         };
-        assert!(risk(false).starts_with("Paddock cannot tell whether this is safe."));
-        assert!(risk(true).starts_with("This is not safe."));
+        assert!(risk(false).0.starts_with("Paddock cannot tell whether this is safe."));
+        assert!(risk(true).0.starts_with("This is not safe."));
+        assert_eq!([risk(false).1, risk(true).1], ["force-quorum", "give up n3 n4 n5"]);
     }
 }

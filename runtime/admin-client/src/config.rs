@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 pub struct AdminConfig {
     /// Relative to this file's folder.
     pub credential: PathBuf,
+    /// Any node's credential, relative to this file's folder. Commands work without a quorum only if they can read it.
+    #[serde(default = "default_node_credential")]
+    pub node_credential: PathBuf,
     /// Some nodes, as `host:port`. Any one that has a quorum will do.
     pub nodes: Vec<String>,
     // Off unless set, because it needs a file that the admin may write; `AdminConfig::new` sets it. With it commands
@@ -29,7 +32,8 @@ impl AdminConfig {
     const FILE: &str = "admin.toml";
 
     pub fn new(nodes: Vec<String>, socket: PathBuf) -> Self {
-        Self { credential: "admin.pem".into(), nodes, remember: Some("admin.nodes".into()), socket }
+        let (node_credential, remember) = (default_node_credential(), Some("admin.nodes".into()));
+        Self { credential: "admin.pem".into(), node_credential, nodes, remember, socket }
     }
 
     pub fn path_in(folder: &Path) -> PathBuf {
@@ -47,7 +51,7 @@ impl AdminConfig {
         if config.nodes.is_empty() {
             return Err(unusable(&"it lists no nodes"));
         }
-        for file in config.remember.iter_mut().chain([&mut config.credential]) {
+        for file in config.remember.iter_mut().chain([&mut config.credential, &mut config.node_credential]) {
             *file = path.with_file_name("").join(&file);
         }
         Ok(config)
@@ -69,6 +73,10 @@ impl AdminConfig {
     pub fn save(&self, path: &Path) -> io::Result<()> {
         paddock_durable::replace(path, toml::to_string_pretty(self).map_err(io::Error::other)?)
     }
+}
+
+fn default_node_credential() -> PathBuf {
+    "node.pem".into()
 }
 
 fn default_socket() -> PathBuf {

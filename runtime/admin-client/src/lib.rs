@@ -33,7 +33,7 @@ use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
     Boot, Disk, DiskSize, EpochRecord, ForceQuorum, Health, Kind, KnownCredentials, Limits, Location, Loss,
     MaintenancePlan, MaintenanceReservation, NewDisk, NewNode, NewToken, Node, NodeChange, Preview, Problem,
-    Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
+    Revocation, Revoked, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for voters to find each other after a restart.
@@ -89,11 +89,19 @@ impl Client {
         // between calls. A node that still had one open would carry the request out when it regained its
         // quorum, after the caller had been told that it failed.
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let node = Credential::load(&config.node_credential).ok();
+        let node_proof =
+            node.filter(|it| it.authority() == credential.authority()).and_then(|it| it.node_proof());
         let credential = Arc::new(credential);
         let contacts = Arc::new(Contacts::new(config.nodes, config.remember));
         Ok(Self {
             runtime: Arc::new(runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?),
-            transport: Arc::new(Transport::new(Arc::clone(&credential), revoked, Arc::clone(&contacts))),
+            transport: Arc::new(Transport::new(
+                Arc::clone(&credential),
+                node_proof,
+                revoked,
+                Arc::clone(&contacts),
+            )),
             contacts,
             socket: config.socket,
             credential,
@@ -314,16 +322,16 @@ impl Client {
     }
 
     /// Refused if the cluster does not know the subject, unless forced. Returns all that is revoked of it now.
-    pub fn revoke(&self, revocation: &Revocation, force: bool) -> Result<Revocation> {
-        let revoked =
+    pub fn revoke(&self, revocation: &Revocation, force: bool) -> Result<Revoked> {
+        let revoked: Revoked =
             self.send(&Request::new(Method::POST, format!("/revocations?force={force}")).with(revocation))?;
-        self.transport.distrust(std::slice::from_ref(&revoked));
+        self.transport.distrust(&[Revocation { through: revoked.through, ..revocation.clone() }]);
         Ok(revoked)
     }
 
     /// What the nodes know that bears on a new credential for the subject, if one answers. It needs no quorum.
     pub fn serials_for(&self, subject: &str) -> Option<KnownSerials> {
-        let Answers { bodies, is_unconfirmed } = self.ask_all(&Request::get("/self/credentials"));
+        let Answers { bodies, is_unconfirmed, .. } = self.ask_all(&Request::get("/self/credentials"));
         let answers = Vec::from_iter(bodies.iter().flat_map(|answer| parse::<KnownCredentials>(answer)));
         let limit = if is_unconfirmed { Serial::now().0 } else { u64::MAX };
         Some(KnownSerials {
@@ -374,9 +382,9 @@ impl Client {
         match self.ask(&self.contacts, &Request::get(path), QUORUM_TIMEOUT) {
             Err(problem) if problem.kind == Kind::Unreachable => {
                 let request = Request::get(format!("{path}?last_known=true"));
-                let Answers { bodies, is_unconfirmed } = self.ask_all(&request);
+                let Answers { bodies, is_unconfirmed, refusal } = self.ask_all(&request);
                 let newest = bodies.iter().flat_map(|answer| parse(answer)).max_by_key(recency);
-                Ok((newest.ok_or(problem)?, is_unconfirmed))
+                Ok((newest.ok_or(refusal.unwrap_or(problem))?, is_unconfirmed))
             }
             answer => Ok((answer?, false)),
         }

@@ -19,7 +19,7 @@ use http_body_util::{BodyExt, Full};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
-use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODES_HEADER, SEEN_HEADER};
+use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODE_PROOF_HEADER, NODES_HEADER, SEEN_HEADER};
 use paddock_admin_types::{Kind, KnownCredentials, Problem, Revocation, Role};
 use paddock_credentials::{
     Credential, Identity, MIN_VOTERS_FOR_TWO_WITNESSES, RevokedNode, RevokedNodes, Testimony,
@@ -51,6 +51,8 @@ type Http = hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Fu
 
 pub(crate) struct Transport {
     credential: Arc<Credential>,
+    /// Shows that this client can read a node's credential.
+    node_proof: Option<String>,
     http: Http,
     revoked: Arc<RevokedNodes>,
     /// The nodes that are asked who is revoked.
@@ -76,6 +78,8 @@ pub(crate) struct Answers {
     pub(crate) bodies: Vec<Bytes>,
     /// No two nodes agree on who is revoked, although there should be two. So a revoked one may have answered.
     pub(crate) is_unconfirmed: bool,
+    /// Why a node that runs gave no answer.
+    pub(crate) refusal: Option<Problem>,
 }
 
 /// Why one node could not answer for the cluster, so that another has to be asked.
@@ -126,11 +130,16 @@ impl Request {
 }
 
 impl Transport {
-    pub(crate) fn new(credential: Arc<Credential>, revoked: RevokedNodes, witnesses: Arc<Contacts>) -> Self {
+    pub(crate) fn new(
+        credential: Arc<Credential>,
+        node_proof: Option<String>,
+        revoked: RevokedNodes,
+        witnesses: Arc<Contacts>,
+    ) -> Self {
         let revoked = Arc::new(revoked);
         let list = Arc::clone(&revoked);
         let http = http_client(credential.client_config_without(move |node| list.contains(node)));
-        Self { credential, http, revoked, witnesses, last_inquiry: Mutex::default() }
+        Self { credential, node_proof, http, revoked, witnesses, last_inquiry: Mutex::default() }
     }
 
     /// Stops believing the nodes among these subjects.
@@ -179,7 +188,8 @@ impl Transport {
         let tls = self
             .credential
             .client_config_without(move |node| revoked.is_confirmed(shown.get_or_init(|| node.clone())));
-        let response = exchange(&http_client(tls), address, &Request::get(CREDENTIALS_PATH)).await.ok()?;
+        let response =
+            self.exchange(&http_client(tls), address, &Request::get(CREDENTIALS_PATH)).await.ok()?;
         let KnownCredentials { revocations, min_bases, .. } = serde_json::from_slice(response.body()).ok()?;
         self.witnesses.add(voters_named(&response));
         Some((witness.get()?.clone(), nodes_among(&revocations, &min_bases)))
@@ -264,8 +274,15 @@ impl Transport {
             .iter()
             .take(MAX_BROADCAST_NODES)
             .map(|address| time::timeout(timeout, self.attempt(contacts, address, request)));
-        let outcomes = futures_util::future::join_all(attempts).await;
-        Answers { bodies: outcomes.into_iter().flatten().flatten().flatten().collect(), is_unconfirmed }
+        let mut answers = Answers { bodies: Vec::new(), is_unconfirmed, refusal: None };
+        for outcome in futures_util::future::join_all(attempts).await.into_iter().flatten() {
+            match outcome {
+                Ok(Ok(body)) => answers.bodies.push(body),
+                Err(NodeFailure::CannotServe(problem)) => answers.refusal = Some(problem),
+                Ok(Err(_)) | Err(NodeFailure::NoResponse(_)) => {}
+            }
+        }
+        answers
     }
 
     /// Asks one node. The inner result is the cluster's answer, which may be a refusal.
@@ -308,7 +325,7 @@ impl Transport {
         request: &Request,
     ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
         let Some(addressee) = request.addressee.clone() else {
-            return exchange(&self.http, address, request).await;
+            return self.exchange(&self.http, address, request).await;
         };
         let stranger = Arc::new(OnceLock::new());
         let (shown, revoked) = (Arc::clone(&stranger), Arc::clone(&self.revoked));
@@ -318,26 +335,30 @@ impl Transport {
             }
             node.name != addressee || revoked.contains(node)
         });
-        let response = exchange(&http_client(tls), address, request).await;
+        let response = self.exchange(&http_client(tls), address, request).await;
         stranger.get().map_or(response, |name| Err(format!("{name} answers there").into()))
     }
-}
 
-async fn exchange(
-    http: &Http,
-    address: &str,
-    request: &Request,
-) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
-    let mut builder = http::Request::builder()
-        .method(&request.method)
-        .uri(format!("https://{address}/v1{}", request.path))
-        .header(CONTENT_TYPE, "application/json")
-        .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.idempotency_key));
-    if let Some(seen) = request.seen {
-        builder = builder.header(SEEN_HEADER, seen);
+    async fn exchange(
+        &self,
+        http: &Http,
+        address: &str,
+        request: &Request,
+    ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
+        let mut builder = http::Request::builder()
+            .method(&request.method)
+            .uri(format!("https://{address}/v1{}", request.path))
+            .header(CONTENT_TYPE, "application/json")
+            .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.idempotency_key));
+        if let Some(seen) = request.seen {
+            builder = builder.header(SEEN_HEADER, seen);
+        }
+        if let Some(proof) = self.node_proof.as_ref().filter(|_| request.needs_no_quorum()) {
+            builder = builder.header(NODE_PROOF_HEADER, proof);
+        }
+        let (head, body) = http.request(builder.body(Full::new(request.body.clone()))?).await?.into_parts();
+        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
     }
-    let (head, body) = http.request(builder.body(Full::new(request.body.clone()))?).await?.into_parts();
-    Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
 }
 
 fn voters_named(response: &Response<Bytes>) -> &str {

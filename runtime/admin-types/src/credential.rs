@@ -41,6 +41,16 @@ super::json! {
         pub through: Option<u64>,
     }
 
+    /// A revocation that has taken effect.
+    pub struct Revoked {
+        pub role: Role,
+        pub name: String,
+        /// The highest serial that is revoked.
+        pub through: Option<u64>,
+        /// If a node was revoked, the other nodes that have yet to hear of that. It can still mislead those.
+        pub unaware_nodes: Vec<String>,
+    }
+
     /// What one node knows. It may be behind.
     pub struct KnownCredentials {
         /// No token, and no credential that the cluster has seen, has a higher serial.

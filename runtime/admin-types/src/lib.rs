@@ -14,7 +14,7 @@ mod problem;
 mod status;
 
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
-pub use credential::{KnownCredentials, NewToken, Revocation, Role, Token};
+pub use credential::{KnownCredentials, NewToken, Revocation, Revoked, Role, Token};
 pub use disk::{Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk, Snapshot, Unfinished};
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};
@@ -37,6 +37,9 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// A request header, with the position that the client saw before it asked for a change. The change is refused if
 /// what it names has been opened or changed since.
 pub const SEEN_HEADER: &str = "paddock-seen";
+/// A request header that shows that the client can read a node's credential. Without a quorum, a node cannot know
+/// whether an admin was revoked, so it answers only requests that have this.
+pub const NODE_PROOF_HEADER: &str = "paddock-node-proof";
 /// A header on every response, with the voters' addresses separated by spaces. It tells a client which other
 /// nodes to try.
 pub const NODES_HEADER: &str = "paddock-nodes";

@@ -10,7 +10,7 @@ use paddock_consensus::{QuorumStatus, RunningVoter};
 use paddock_control::Unavailable;
 use paddock_credentials::{Authority, Identity, WebTokenVerifier};
 use paddock_event_loop::caller_of;
-use paddock_membership::{Caller, EpochRecord, Event, GatewayProcess, Outcome, ProposalId, View};
+use paddock_membership::{EpochRecord, Event, GatewayProcess, Outcome, ProposalId, View};
 use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToNodeControl};
 use paddock_replica::ScrubProgress;
@@ -53,6 +53,10 @@ impl Handle {
         self.0.plane.views.is_revoked(identity)
     }
 
+    pub fn accepts_node_proof(&self, proof: &[u8]) -> bool {
+        self.0.credential.accepts_node_proof(proof)
+    }
+
     pub async fn until_revoked(&self, identity: &Identity) {
         let caller = caller_of(identity);
         self.0.plane.views.until(|view| view.check_caller(Some(&caller)).is_err()).await;
@@ -89,10 +93,8 @@ impl Handle {
     }
 
     /// Passes on the operator's statement that the waiting voters were not restored from old copies (voter-recovery rule).
-    pub fn force_quorum(&self, seen: Vec<RunningVoter>, caller: Option<Caller>) {
-        self.0
-            .plane
-            .try_call(|task, now| task.handle_node_input(now, ToNodeControl::ForceQuorum { seen, caller }));
+    pub fn force_quorum(&self, seen: Vec<RunningVoter>) {
+        self.0.plane.try_call(|task, now| task.handle_node_input(now, ToNodeControl::ForceQuorum { seen }));
     }
 
     /// The progress of this node's scrub. With `start`, it first scrubs the event log and begins a pass over the store.

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
 use paddock_admin_types::{Health, Status};
+use paddock_admin_types::{NODE_PROOF_HEADER, Revoked, VoterState, VoterStatus};
 use paddock_credentials::{Authority, Credential, RevokedNode, Role, Serial};
 use paddock_daemon::Config;
 use paddock_known_issue::expect_failure;
@@ -33,6 +34,17 @@ impl Site {
     fn add_admin(&self, name: &str) -> Api {
         self.run_with(&self.run("token create --role admin"), &join_admin(name));
         Api::new(&self.path(&format!("{name}/admin.pem")), self.founder)
+    }
+
+    /// The first admin's folder is n1's, and so has a node's credential.
+    fn await_answer_without_quorum(&self) {
+        let admin = Api::new(&self.path("n1/admin.pem"), self.founder);
+        let proof = Credential::load(&self.path("n1/node.pem")).unwrap().node_proof().unwrap();
+        let header = format!("{NODE_PROOF_HEADER}: {proof}");
+        until("n1 answers", || {
+            TcpStream::connect(self.founder).is_ok()
+                && admin.call("GET /self/epochs", &[&header], "").0 == 200
+        });
     }
 
     fn signal(&self, names: &[&str], signal: Signal) {
@@ -153,9 +165,7 @@ fn a_node_that_is_behind_gives_nothing_to_a_revoked_admin_or_a_withdrawn_token()
 
     site.signal(&["n2", "n3"], Signal::STOP);
     site.start("node", "n1");
-    until("n1 answers", || {
-        TcpStream::connect(site.founder).is_ok() && thief.call("GET /self/epochs", &[], "").0 == 200
-    });
+    site.await_answer_without_quorum();
 
     assert_ne!(thief.call("POST /tokens", &[], ADMIN_TOKEN).0, 200);
     assert!(site.refusal(&leaked, &join_admin("again")).contains("no quorum"));
@@ -165,25 +175,6 @@ fn a_node_that_is_behind_gives_nothing_to_a_revoked_admin_or_a_withdrawn_token()
 
 #[test]
 fn a_node_that_is_behind_refuses_a_revoked_admin_what_needs_no_quorum() {
-    expect_failure("the revoked admin is answered", || {
-        let mut site = Site::with_nodes(3);
-        let thief = site.add_admin("thief");
-        site.stop("n1");
-        site.run("credential revoke admin thief --yes");
-
-        site.signal(&["n2", "n3"], Signal::STOP);
-        site.start("node", "n1");
-        let admin = Api::new(&site.path("n1/admin.pem"), site.founder);
-        until("n1 answers", || {
-            TcpStream::connect(site.founder).is_ok() && admin.call("GET /self/epochs", &[], "").0 == 200
-        });
-
-        assert!(thief.call("GET /status?last_known=true", &[], "").0 != 200, "the revoked admin is answered");
-    });
-}
-
-#[test]
-fn a_node_that_is_behind_and_alone_starts_no_scrub_for_a_revoked_admin() {
     let mut site = Site::with_nodes(3);
     let thief = site.add_admin("thief");
     site.stop("n1");
@@ -191,11 +182,59 @@ fn a_node_that_is_behind_and_alone_starts_no_scrub_for_a_revoked_admin() {
 
     site.signal(&["n2", "n3"], Signal::STOP);
     site.start("node", "n1");
-    until("n1 answers", || {
-        TcpStream::connect(site.founder).is_ok() && thief.call("GET /self/epochs", &[], "").0 == 200
-    });
+    site.await_answer_without_quorum();
 
-    assert_eq!(thief.call("POST /self/scrub", &[], "").1["code"], "no_quorum");
+    let reads = [
+        "/status?last_known=true",
+        "/nodes?last_known=true",
+        "/self/epochs",
+        "/self/credentials",
+        "/page/overview",
+    ];
+    let changes = ["POST /self/scrub", "POST /self/force-quorum"].map(str::to_owned);
+    for request in reads.map(|path| format!("GET {path}")).into_iter().chain(changes) {
+        for headers in [&[][..], &["paddock-node-proof: Zm9yZ2Vk"]] {
+            let (status, answer) = thief.call(&request, headers, "");
+            assert_eq!((status, &answer["code"]), (503, &json!("no_quorum")), "{request}");
+        }
+    }
+    let said = site.refusal("", "--config thief/admin.toml status");
+    assert!(said.contains("silent: n2 and n3") && said.contains("node.pem"), "{said}");
+}
+
+/// The voters that run have forgotten that the revocation was committed, or never had it.
+#[test]
+fn a_quorum_is_forced_only_with_a_node_s_credential() {
+    let mut site = Site::with_nodes(3);
+    let thief = site.add_admin("thief");
+    site.stop("n1");
+    site.run("credential revoke admin thief --yes");
+    for node in ["n2", "n3"] {
+        site.stop(node);
+    }
+    for node in ["n1", "n2"] {
+        let config = Config::load(&site.path(&format!("{node}/node.toml"))).unwrap();
+        std::fs::remove_dir_all(config.node.unwrap().notes.unwrap()).unwrap();
+        site.start("node", node);
+    }
+    let is_waiting = |voter: &&VoterStatus| voter.state == VoterState::Waiting;
+    site.await_answer_without_quorum();
+    until("both voters wait", || site.status().voters.iter().filter(is_waiting).count() == 2);
+
+    let request = json!({ "voters": site.status().voters }).to_string();
+    assert_ne!(thief.call("POST /self/force-quorum", &[], &request).0, 200);
+    assert!(!site.status().quorum);
+
+    site.run("force-quorum --yes");
+    assert!(site.run("credential revoked").contains("thief"));
+}
+
+#[test]
+fn the_revocation_of_a_node_names_the_nodes_that_have_not_heard_of_it() {
+    let mut site = Site::with_nodes(6);
+    site.stop("n5");
+    let revoked: Revoked = serde_json::from_str(&site.run("--json credential revoke node n6 --yes")).unwrap();
+    assert_eq!(revoked.unaware_nodes, ["n5"]);
 }
 
 #[test]

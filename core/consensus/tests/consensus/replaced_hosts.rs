@@ -300,7 +300,7 @@ fn a_voter_that_has_heard_of_a_forced_replacement_helps_no_candidate_that_counts
         cluster.run_for(seconds(3));
         let seen = cluster.quorum_status(0).running.clone();
         cluster.cut_off(&[2]);
-        cluster.tell(0, |process, now| process.control.force_quorum(now, seen, None));
+        cluster.tell(0, |process, now| process.control.force_quorum(now, seen));
         cluster.create_disk(0, "committed");
         cluster.power_off([0, 1, 4]);
         cluster.run_for(seconds(1));
@@ -333,7 +333,7 @@ fn a_paused_leader_cannot_commit_on_an_acknowledgement_of_a_host_that_has_been_r
     cluster.run_for(seconds(3));
     let seen = cluster.quorum_status(1).running.clone();
     cluster.cut_off(&[2]);
-    cluster.tell(1, |process, now| process.control.force_quorum(now, seen, None));
+    cluster.tell(1, |process, now| process.control.force_quorum(now, seen));
     cluster.create_disk(1, "committed");
 
     cluster.cuts.clear();
@@ -385,7 +385,7 @@ fn a_voter_with_an_old_drive_does_not_recover_on_the_word_of_a_host_that_has_bee
         cluster.power_off([1]);
         cluster.cut_off(&[0]);
         for voter in [0, 2] {
-            cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone(), None));
+            cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone()));
         }
         cluster.run_for(millis(100));
         cluster.kill([2]);
@@ -434,7 +434,7 @@ fn a_replaced_host_does_not_vouch_for_a_voter_that_has_lost_what_it_committed_wi
         let seen = cluster.quorum_status(0).running.clone();
         cluster.cut_off(&[0]);
         for voter in cluster.all() {
-            cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone(), None));
+            cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone()));
         }
         cluster.create_disk(1, "committed");
         cluster.power_off([1, 2]);
@@ -466,7 +466,7 @@ fn a_voter_that_forgot_a_forced_replacement_with_its_drive_does_not_help_to_elec
     cluster.power_off([2]);
     cluster.cut_off(&[4]);
     for voter in [0, 1, 4] {
-        cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone(), None));
+        cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone()));
     }
     cluster.run_for(seconds(1));
 
@@ -501,7 +501,7 @@ fn a_voter_that_was_wiped_and_forced_after_a_forced_replacement_does_not_help_to
     cluster.power_off([2]);
     cluster.cut_off(&[4]);
     for voter in [0, 1, 4] {
-        cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone(), None));
+        cluster.tell(voter, |process, now| process.control.force_quorum(now, seen.clone()));
     }
     cluster.run_for(seconds(1));
 
@@ -607,7 +607,7 @@ fn a_forced_replacement_that_restarts_before_anything_is_ordered_still_revokes_t
     // Only the newcomer hears the command. The others restart too, and so forget its proposals.
     let seen = cluster.quorum_status(2).running.clone();
     cluster.cut_off(&[2]);
-    cluster.tell(2, |process, now| process.control.force_quorum(now, seen, None));
+    cluster.tell(2, |process, now| process.control.force_quorum(now, seen));
     cluster.run_for(millis(100));
     cluster.kill(cluster.all());
     cluster.cuts.clear();

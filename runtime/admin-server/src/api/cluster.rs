@@ -108,18 +108,13 @@ impl Cluster {
         Ok(view)
     }
 
-    /// For a request that needs no quorum. Refuses a caller whom any voter in reach knows to be revoked.
-    pub(super) async fn confirm_caller(&self) -> Result<(), ApiError> {
-        self.quorum_status().await.map(drop)
-    }
-
     /// Goes only by what this node knows.
     pub(crate) fn check_caller(&self) -> Result<(), ApiError> {
         Ok(self.handle.view().check_caller(self.caller.as_ref())?)
     }
 
     /// Asks the voters, and learns of their revocations before it checks the caller.
-    async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, ApiError> {
+    pub(super) async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, ApiError> {
         let status = self.handle.quorum_status().await?;
         timeout(FETCH_TIMEOUT, self.handle.view_at(status.last_revocation)).await.map_err(|_| behind())?;
         self.check_caller()?;

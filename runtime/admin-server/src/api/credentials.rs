@@ -1,21 +1,23 @@
 //! Join tokens, which let hosts in, and revocations, which shut them out.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use paddock_admin_types::{Kind, KnownCredentials, NewToken, Problem, Revocation, Token};
+use paddock_admin_types::{Kind, KnownCredentials, NewToken, Problem, Revocation, Revoked, Token};
 use paddock_credentials::{Identity, Invitation, Role, Serial, check_name};
-use paddock_membership::{Command, View};
-use paddock_types::{GatewayId, NodeId};
+use paddock_membership::{Command, View, store_of};
+use paddock_types::{GatewayId, NodeId, Position};
 use serde::Deserialize;
+use tokio::time::sleep;
 use utoipa::IntoParams;
 
-use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader};
+use super::cluster::{Cluster, Freshness, IdempotencyKey, IdempotencyKeyHeader};
 use super::{ApiError, JsonResult};
 
 /// Later tokens get serials above every revocation's, and those must still fit a JSON number.
 const MAX_SERIAL: u64 = 1 << 52;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -89,7 +91,6 @@ pub(super) async fn revocations(State(cluster): State<Cluster>) -> JsonResult<Ve
 /// Show what this node knows of serials and revocations. It needs no quorum
 #[utoipa::path(get, path = "/self/credentials", responses((status = OK, body = KnownCredentials)))]
 pub(super) async fn known(State(cluster): State<Cluster>) -> JsonResult<KnownCredentials> {
-    cluster.confirm_caller().await?;
     let view = cluster.handle.view();
     let min_bases =
         view.revoked().map(|(subject, _)| (subject.to_owned(), view.min_basis(subject))).collect();
@@ -103,14 +104,14 @@ pub(super) async fn known(State(cluster): State<Cluster>) -> JsonResult<KnownCre
 /// Revoke a subject's credentials and the tokens that it made, and cut its open connections
 #[utoipa::path(
     post, path = "/revocations", request_body = Revocation,
-    params(Unknown, IdempotencyKeyHeader), responses((status = OK, body = Revocation))
+    params(Unknown, IdempotencyKeyHeader), responses((status = OK, body = Revoked))
 )]
 pub(super) async fn revoke(
     State(cluster): State<Cluster>,
     Query(Unknown { force }): Query<Unknown>,
     key: IdempotencyKey,
     Json(request): Json<Revocation>,
-) -> JsonResult<Revocation> {
+) -> JsonResult<Revoked> {
     valid_name(&request.name)?;
     // A revocation through the limit leaves all later tokens above it.
     let highest = MAX_SERIAL.max(cluster.view().await?.highest_serial());
@@ -136,7 +137,28 @@ pub(super) async fn revoke(
     };
     let committed = cluster.command(key.with(&request), revoke).await?;
     let through = committed.revoked().find(|&(subject, _)| subject == role.subject(name));
-    Ok(Json(Revocation { through: through.map(|(_, through)| through), ..request }))
+    let unaware_nodes = match role {
+        Role::Node => await_nodes(&cluster, committed.last_revocation(), name).await?,
+        Role::Gateway | Role::Admin => Vec::new(),
+    };
+    let through = through.map(|(_, through)| through);
+    Ok(Json(Revoked { role: request.role, name: request.name, through, unaware_nodes }))
+}
+
+/// Waits up to a lease for the running nodes to install the log up to `position`. Names all that have not, but `revoked`.
+async fn await_nodes(cluster: &Cluster, position: Position, revoked: &str) -> Result<Vec<String>, ApiError> {
+    let began = Instant::now();
+    loop {
+        let report = cluster.report(Freshness { last_known: true }).await?;
+        let has_heard =
+            |node| store_of(&report.reports, node).is_some_and(|store| store.installed >= position);
+        let others = report.view.members().filter(|(_, member)| member.name != revoked);
+        let unaware = Vec::from_iter(others.filter(|&(node, _)| !has_heard(node)).map(|(_, member)| member));
+        if began.elapsed() >= report.heartbeat_wait() || !unaware.iter().any(|it| it.state.is_present()) {
+            return Ok(unaware.into_iter().map(|member| member.name.clone()).collect());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn revocations_in(view: &View) -> Vec<Revocation> {

@@ -1,4 +1,5 @@
 //! The `/self` routes. They concern only the node that answers, and so need no quorum, except to start a scrub.
+//! `outages.rs` says who may use them without one.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -17,7 +18,6 @@ use super::{ApiError, JsonResult};
 /// List the latest epochs that this node has installed, consecutively
 #[utoipa::path(get, path = "/self/epochs", responses((status = OK, body = [EpochRecord])))]
 pub(super) async fn epochs(State(cluster): State<Cluster>) -> JsonResult<Vec<EpochRecord>> {
-    cluster.confirm_caller().await?;
     // Epoch 0 is the empty cluster, which only its founder has seen.
     let records = cluster.handle.epochs().await?.into_iter().filter(|record| record.epoch.0 > 0);
     let describe = |record: paddock_membership::EpochRecord| EpochRecord {
@@ -28,26 +28,24 @@ pub(super) async fn epochs(State(cluster): State<Cluster>) -> JsonResult<Vec<Epo
     Ok(Json(records.map(describe).collect()))
 }
 
-/// Let the waiting voters vote without proof that their logs are current
+/// Let the waiting voters vote without proof that their logs are current. It needs the header `Paddock-Node-Proof`
 #[utoipa::path(post, path = "/self/force-quorum", request_body = ForceQuorum, responses((status = OK)))]
 pub(super) async fn force_quorum(
     State(cluster): State<Cluster>,
     Json(request): Json<ForceQuorum>,
 ) -> Result<(), ApiError> {
-    cluster.confirm_caller().await?;
     let process = |voter: &VoterStatus| {
         let process = voter.process.as_ref()?;
         let session = Session(u64::from_str_radix(&process.session, 16).ok()?);
         Some(RunningVoter { node: NodeId::of(&voter.node), session, has_whole_log: process.has_whole_log })
     };
-    cluster.handle.force_quorum(request.voters.iter().filter_map(process).collect(), cluster.caller);
+    cluster.handle.force_quorum(request.voters.iter().filter_map(process).collect());
     Ok(())
 }
 
 /// Show the progress of this node's scrub
 #[utoipa::path(get, path = "/self/scrub", responses((status = OK, body = Scrub)))]
 pub(super) async fn scrub(State(cluster): State<Cluster>) -> JsonResult<Scrub> {
-    cluster.confirm_caller().await?;
     scrub_progress(&cluster, false).await
 }
 
@@ -76,7 +74,6 @@ async fn scrub_progress(Cluster { handle, .. }: &Cluster, start: bool) -> JsonRe
 /// Show which boot of its host this node runs in
 #[utoipa::path(get, path = "/self/boot", responses((status = OK, body = Boot)))]
 pub(super) async fn boot(State(cluster): State<Cluster>) -> JsonResult<Boot> {
-    cluster.confirm_caller().await?;
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").map_err(|error| {
         Problem::new(Kind::Failed, "no_boot_id", "the node cannot read its host's boot id").because(error)
     })?;
@@ -87,7 +84,6 @@ pub(super) async fn boot(State(cluster): State<Cluster>) -> JsonResult<Boot> {
 /// Show where this node serves the web page
 #[utoipa::path(get, path = "/self/page", responses((status = OK, body = WebPageAddress)))]
 pub(super) async fn page(State(cluster): State<Cluster>) -> JsonResult<WebPageAddress> {
-    cluster.confirm_caller().await?;
     let handle = &cluster.handle;
     let own = || handle.view().member_named(handle.name())?.1.address.parse::<SocketAddr>().ok();
     let address = handle.metrics_address().map(|address| match own() {

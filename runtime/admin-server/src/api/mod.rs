@@ -13,6 +13,7 @@ mod local;
 mod loss;
 mod maintenance;
 mod nodes;
+mod outages;
 mod snapshots;
 mod status;
 mod strictness;
@@ -59,16 +60,19 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
         .merge(unlisted)
         .layer(middleware::from_fn_with_state(Arc::new(description()), strictness::refuse_undescribed))
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
-        .layer(middleware::map_response(error::explain_rejection))
-        .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header));
+        .layer(middleware::map_response(error::explain_rejection));
     loop {
         // A node with no view had nothing to tell. Hanging up sends the client to the next node.
         let AdminConnection { stream, admin, opened_at: Some(opened_at) } = listener.accept().await else {
             continue;
         };
         let caller = caller_of(&admin);
-        let router =
-            router.clone().with_state(Cluster { handle: handle.clone(), caller: Some(caller), opened_at });
+        let cluster = Cluster { handle: handle.clone(), caller: Some(caller), opened_at };
+        let router = router
+            .clone()
+            .layer(middleware::from_fn_with_state(cluster.clone(), outages::guard))
+            .layer(middleware::map_response_with_state(handle.clone(), add_nodes_header))
+            .with_state(cluster);
         let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin.clone()), router));
         let mut http = http1::Builder::new();
         // One request for each connection, since only the handshake shows how old a request can be.

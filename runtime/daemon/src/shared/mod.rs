@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use paddock_consensus::Control;
 use paddock_control::ControlPlane;
-use paddock_credentials::{Authority, WebTokenVerifier};
+use paddock_credentials::{Authority, Credential, WebTokenVerifier};
 use paddock_event_loop::Stopwatch;
 
 pub(crate) use self::data_path::{DataInput, DataPath, FIRST_THREAD, MAX_DATA_THREADS};
@@ -26,6 +26,8 @@ pub(crate) struct Shared {
     pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
     pub(crate) metrics_address: Option<SocketAddr>,
     pub(crate) pages: OnceLock<PageHandler>,
+    /// As it was at the start.
+    pub(crate) credential: Arc<Credential>,
     pub(crate) web_token_verifier: WebTokenVerifier,
 }
 

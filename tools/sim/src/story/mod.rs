@@ -331,7 +331,7 @@ impl Cluster {
 
     pub fn force_quorum(&mut self, through: HostId) {
         let seen = self.quorum_status(through).running;
-        self.world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum { seen, caller: None }));
+        self.world.enqueue(through, Input::NodeControl(ToNodeControl::ForceQuorum { seen }));
     }
 
     pub fn run_for(&mut self, span: Duration) {
