@@ -28,12 +28,12 @@ Such damage is not counted, so it gives no warning of a failing drive. `paddock 
 `a_scrub_makes_up_for_corruption_in_both_copies_of_all_that_only_a_start_reads`, `a_scrub_repairs_each_copy_of_the_superblock`, `a_loss_of_power_at_any_step_of_that_rewrite_loses_nothing`.
 The conformance suite also begins scrubs at random among its writes and losses of power.
 
-## What remains
+## On a nearly full file system
 
-While less than about 336 MiB of the file system are free, the rewrite pauses, and `scrub` still finds no damage. `a_scrub_makes_up_for_a_corrupt_manifest_although_the_file_system_is_nearly_full` is expected to fail.
-We tried to rewrite regardless. That cured it, and the store's tests passed. We did not keep it: by reading, a large manifest would then use up the overflow area, which deleting needs. A rewrite only where it fits was not built.
+At first the rewrite paused while less than about 336 MiB were free, and `scrub` still found no damage. We feared that a large manifest would use up the overflow area, which deleting needs.
+But that area has 400 bytes for each object, and a rewrite takes 128. So the rewrite now pauses only at the area's last quarter, and `scrub` then fails. Ten scrubs of 60,000 objects with no space free still leave room for a removal.
 
 ## Attack
 
 A second tester cut the power, killed or stopped all three nodes during scrubs in 206 rounds, with one copy rotten, on a whole device, ext4 and XFS. No acknowledged block was wrong. 1,445 scrubs of full devices all ended.
-That tester found what remains. Not tried: btrfs, slow drives, and a loss of power that garbles one superblock while the other is rotten.
+That tester found that pause. Not tried: btrfs, slow drives, and a loss of power that garbles one superblock while the other is rotten.

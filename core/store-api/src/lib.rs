@@ -18,4 +18,4 @@ pub use device::{Action, Device, FileSystemSpace, Io, IoId, Outcome, PAGE_BYTES,
 pub use error::{Identity, OpenError};
 pub use memory::MemoryDevice;
 pub use op::{Done, Op, OpError, Requester};
-pub use store::BlockStore;
+pub use store::{BlockStore, ScrubPreparation};

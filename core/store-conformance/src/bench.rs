@@ -5,12 +5,12 @@ use std::io;
 
 use paddock_store_api::{Action, BlockStore, Device, Done, Identity, MemoryDevice, Op, OpError, Outcome};
 use paddock_types::{
-    BlockRange, Blocks, Content, Digest, Generation, NodeId, ObjectId, ReserveAccess, SlotId, Stamp, StoreId,
-    Time, Version,
+    BlockRange, Blocks, Content, Digest, Generation, LayerId, NodeId, ObjectId, ReserveAccess, SlotId, Stamp,
+    StoreId, Time, Version,
 };
 
 use crate::Engine;
-use crate::model::{SlotModel, build_at, object};
+use crate::model::{SlotModel, build_at, data_of, object};
 
 pub const MIB: u64 = 1 << 20;
 pub const FIRST: BlockRange = BlockRange { start: 0, end: 1 };
@@ -96,6 +96,19 @@ impl<E: Engine> Bench<E> {
         })
     }
 
+    /// What lies beneath the marks of the object's counterparts in these layers.
+    pub fn read_beneath(
+        &mut self,
+        ObjectId { slot, index, .. }: ObjectId,
+        layers: &[LayerId],
+        range: BlockRange,
+    ) -> Result<Blocks, OpError> {
+        match self.attempt(Op::ReadBeneath { slot, layers: layers.into(), index, range })? {
+            Done::Blocks(blocks) => Ok(blocks),
+            Done::Ok => panic!("a read gave no blocks"),
+        }
+    }
+
     pub fn digests(&self, SlotId(slot): SlotId) -> BTreeMap<ObjectId, Digest> {
         let digests: BTreeMap<_, _> =
             self.store.objects(object(slot, 0, 0)..=object(slot, u64::MAX, u32::MAX)).collect();
@@ -105,7 +118,7 @@ impl<E: Engine> Bench<E> {
 
     /// Reads a whole slot, and checks that all data is what its stamp stands for.
     pub fn contents(&mut self, slot: SlotId) -> Result<SlotModel, OpError> {
-        let mut model = SlotModel { assignment: self.store.assignment(slot), blocks: BTreeMap::new() };
+        let mut model = SlotModel { assignment: self.store.assignment(slot), ..SlotModel::default() };
         for object in self.digests(slot).into_keys() {
             let blocks = self.read(object, BlockRange::OBJECT)?;
             let mut versions = blocks.versions();
@@ -115,6 +128,18 @@ impl<E: Engine> Bench<E> {
             );
             let written = blocks.iter().filter(|&(_, version, _)| version != Version::UNWRITTEN);
             model.blocks.extend(written.map(|(block, version, _)| ((object, block), version)));
+            if blocks.has_damage() {
+                let beneath = self.read_beneath(object, &[object.layer], BlockRange::OBJECT)?;
+                for ((block, version, data), mark) in beneath.iter().zip(blocks.versions()) {
+                    assert!(
+                        data.is_none_or(|data| data == data_of(version.stamp, block)),
+                        "wrong data beneath"
+                    );
+                    if version != mark && version != Version::UNWRITTEN {
+                        model.beneath.insert((object, block), version);
+                    }
+                }
+            }
         }
         assert_eq!(self.digests(slot), model.digests());
         Ok(model)

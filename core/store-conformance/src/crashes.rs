@@ -35,7 +35,7 @@ pub(crate) fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_st
                 let found = bench.contents(slot).unwrap();
                 check_reads(slot, model.clone(), history);
                 assert!(
-                    is_explained(slot, model.clone(), history, &found, &shown),
+                    is_explained(slot, model.clone(), history, &found, &shown, SlotModel::eq),
                     "slot {slot} is in no fit state"
                 );
                 *model = found;
@@ -76,7 +76,17 @@ pub(crate) fn a_crash_and_a_corrupt_page_together_lose_no_stamp_silently<E: Engi
                 } else {
                     unanswered(history)
                 };
-                assert!(is_explained(slot, SlotModel::default(), &answered, &found, &BTreeMap::new()));
+                // An inspection does not look beneath marks.
+                let is_same =
+                    |a: &SlotModel, b: &SlotModel| (a.assignment, &a.blocks) == (b.assignment, &b.blocks);
+                assert!(is_explained(
+                    slot,
+                    SlotModel::default(),
+                    &answered,
+                    &found,
+                    &BTreeMap::new(),
+                    is_same
+                ));
             }
         }
     });
@@ -86,7 +96,7 @@ pub(crate) fn a_crash_and_a_corrupt_page_together_lose_no_stamp_silently<E: Engi
 fn stamps(inspection: &Inspected, slot: SlotId) -> Option<SlotModel> {
     assert_ne!(inspection.lost, Losses::All);
     let mut found =
-        SlotModel { assignment: inspection.assignments.get(&slot).copied(), blocks: BTreeMap::new() };
+        SlotModel { assignment: inspection.assignments.get(&slot).copied(), ..SlotModel::default() };
     let mut digests = BTreeMap::new();
     for (&object, InspectedObject { digest, versions }) in inspection.objects.range(whole_slot(slot)) {
         digests.insert(object, *digest);
@@ -161,6 +171,7 @@ fn is_explained(
     history: &History,
     found: &SlotModel,
     shown: &BTreeMap<ObjectId, Digest>,
+    is_same: impl Fn(&SlotModel, &SlotModel) -> bool,
 ) -> bool {
     let ops = accepted(slot, history);
     let mut durable_digests = HashSet::new();
@@ -168,7 +179,7 @@ fn is_explained(
         durable_digests.extend(model.digests());
         let shown_was_durable =
             shown.iter().all(|(&object, &digest)| durable_digests.contains(&(object, digest)));
-        if model == *found && shown_was_durable && were_never_acknowledged(found, &ops[kept..]) {
+        if is_same(&model, found) && shown_was_durable && were_never_acknowledged(found, &ops[kept..]) {
             return true;
         }
         if let Some((op, _)) = ops.get(kept) {

@@ -10,6 +10,7 @@ pub mod bench;
 mod corruption;
 mod crashes;
 mod engine;
+mod marks;
 pub mod model;
 mod operations;
 mod races;
@@ -77,6 +78,9 @@ suite! {
     operations::a_foreign_device_is_refused_untouched,
     operations::formatting_can_be_cut_short_anywhere,
     operations::a_gateway_s_flood_of_reads_delays_neither_a_commit_nor_another_gateway_s_read,
+    marks::what_a_mark_replaces_stays_beneath_it_until_data_replaces_both,
+    marks::a_read_beneath_marks_finds_the_highest_older_version_in_any_layer,
+    marks::bytes_that_were_unreadable_when_their_mark_came_are_kept_and_checked,
     tags::new_data_gets_its_tag_and_a_copy_keeps_it_in_any_layer_and_slot,
     tags::data_that_has_changed_on_its_way_is_refused_whole,
     tags::of_two_writes_under_one_stamp_the_same_one_wins_in_either_order,

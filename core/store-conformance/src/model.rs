@@ -15,6 +15,8 @@ pub const DIGEST_KEY: DigestKey = DigestKey(*b"the suite's key.");
 pub struct SlotModel {
     pub assignment: Option<Epoch>,
     pub blocks: BTreeMap<(ObjectId, u16), Version>,
+    /// What lies beneath each mark that has replaced something.
+    pub beneath: BTreeMap<(ObjectId, u16), Version>,
 }
 
 impl SlotModel {
@@ -23,23 +25,12 @@ impl SlotModel {
         let before = (self.assignment, self.blocks.len());
         let mut replaced = false;
         match *op {
-            Op::Write { object, ref blocks, .. } => {
+            Op::Write { object, ref blocks, .. } | Op::Replace { object, ref blocks, .. } => {
                 for (block, version, _) in blocks.iter() {
-                    let version = tagged(object.index, block, version);
-                    if version > self.version(object, block) {
-                        self.blocks.insert((object, block), version);
+                    let (new, old) = (tagged(object.index, block, version), self.version(object, block));
+                    if new > old || (new < old && matches!(op, Op::Replace { .. })) {
+                        self.set((object, block), old, new);
                         replaced = true;
-                    }
-                }
-            }
-            Op::Replace { object, ref blocks, .. } => {
-                for (block, version, _) in blocks.iter() {
-                    let version = tagged(object.index, block, version);
-                    replaced |= version != self.version(object, block);
-                    if version == Version::UNWRITTEN {
-                        self.blocks.remove(&(object, block));
-                    } else {
-                        self.blocks.insert((object, block), version);
                     }
                 }
             }
@@ -47,7 +38,10 @@ impl SlotModel {
                 *self = Self { assignment: Some(assignment), ..Self::default() }
             }
             Op::DropSlot { assignment, .. } if self.assignment == Some(assignment) => *self = Self::default(),
-            Op::DropLayer { layer, .. } => self.blocks.retain(|(object, _), _| object.layer != layer),
+            Op::DropLayer { layer, .. } => {
+                self.blocks.retain(|(object, _), _| object.layer != layer);
+                self.beneath.retain(|(object, _), _| object.layer != layer);
+            }
             Op::Prune { object, range, into } => {
                 for block in range.iter() {
                     let version = self.version(object, block);
@@ -61,6 +55,19 @@ impl SlotModel {
             _ => {}
         }
         replaced || before != (self.assignment, self.blocks.len())
+    }
+
+    fn set(&mut self, block: (ObjectId, u16), old: Version, new: Version) {
+        if !new.is_damaged() {
+            self.beneath.remove(&block);
+        } else if !old.is_damaged() && old != Version::UNWRITTEN {
+            self.beneath.insert(block, old);
+        }
+        if new == Version::UNWRITTEN {
+            self.blocks.remove(&block);
+        } else {
+            self.blocks.insert(block, new);
+        }
     }
 
     pub fn version(&self, object: ObjectId, block: u16) -> Version {
@@ -84,7 +91,8 @@ impl SlotModel {
     }
 
     pub fn data_bytes(&self) -> u64 {
-        (self.blocks.values().filter(|version| version.has_data()).count() * BLOCK_BYTES) as u64
+        (self.blocks.values().chain(self.beneath.values()).filter(|version| version.has_data()).count()
+            * BLOCK_BYTES) as u64
     }
 }
 

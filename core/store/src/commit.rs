@@ -73,13 +73,15 @@ pub(crate) struct Written {
     pub(crate) tags: SmallVec<[Tag; 2]>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Run {
     pub(crate) range: BlockRange,
     /// Untagged if it has data. See [`Written::tags`].
     pub(crate) version: Version,
     /// The data went straight to the extent or its shadow, and is not in the write-ahead log.
     pub(crate) in_place: bool,
+    /// The version is a mark, and the blocks' bytes stay beneath it.
+    pub(crate) keeps_bytes: bool,
 }
 
 /// Says that the commits up to this one were completely written. A flaw in them is then corruption, which
@@ -95,11 +97,14 @@ impl Written {
     pub(crate) fn blocks(&self) -> impl Iterator<Item = (u16, Entry, bool)> {
         let mut tags = self.tags.iter().copied();
         self.runs.iter().flat_map(|run| run.range.iter().map(move |block| (block, run))).map(
-            move |(block, &Run { version, in_place, .. })| {
+            move |(block, &Run { version, in_place, keeps_bytes, .. })| {
                 let tag = version.has_data().then(|| tags.next()).flatten().unwrap_or(version.tag);
                 (
                     block,
-                    Entry { version: Version { tag, ..version }, has_bytes: version.has_data() },
+                    Entry {
+                        version: Version { tag, ..version },
+                        has_bytes: version.has_data() || keeps_bytes,
+                    },
                     in_place,
                 )
             },

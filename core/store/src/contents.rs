@@ -116,6 +116,9 @@ impl Contents {
         let is_small = written.blocks().nth(MAX_DELTAS_PER_WRITE).is_none();
         for (block, entry, _) in written.blocks() {
             self.set_entry(object, record, block, entry, is_small);
+            if entry.has_bytes && entry.version.is_damaged() {
+                continue;
+            }
             self.strays.pages.remove(&(object, block));
             let Some(page) = record.extent.map(|extent| extent.page(block)) else { continue };
             if !entry.version.has_data() {

@@ -81,7 +81,7 @@ impl Validator {
     fn written(&self, Written { record, runs, tags, .. }: &Written) -> bool {
         let with_data = runs.iter().filter(|run| run.version.has_data());
         self.record(*record)
-            && runs.iter().all(|run| run.range.is_valid())
+            && runs.iter().all(|run| run.range.is_valid() && (!run.keeps_bytes || run.version.is_damaged()))
             && runs.iter().flat_map(|run| parts_of(run.range)).all(|part| record.page(part).is_some())
             && tags.len() == with_data.map(|run| usize::from(run.range.count())).sum()
             && (tags.is_empty() || record.extent.is_some())

@@ -16,6 +16,8 @@ pub(super) struct Read<'a> {
     pub(super) layers: &'a [LayerId],
     pub(super) index: ObjectIndex,
     pub(super) range: BlockRange,
+    /// Each mark stands for what lies beneath it.
+    pub(super) is_beneath: bool,
 }
 
 /// The highest version of each block of a range.
@@ -78,7 +80,7 @@ impl Store {
     /// The top layer, and those parts of the others that the answer can come from.
     fn deciding_runs(&mut self, read: &Read) -> Result<Runs, Obstacle> {
         let below = read.below();
-        if !below.is_worth_remembering() {
+        if read.is_beneath || !below.is_worth_remembering() {
             return Ok(throughout(read.layers, read.range));
         }
         loop {
@@ -87,7 +89,12 @@ impl Store {
                 return Ok(runs);
             }
             let range = whole_parts(read.range);
-            let ResolvedRead { winners, .. } = self.find(read, &throughout(below.layers, range), range)?;
+            let ResolvedRead { winners, sequence, .. } =
+                self.find(read, &throughout(below.layers, range), range)?;
+            // A layer may have ceased to win by a replacement, for which the read must then wait.
+            if sequence > self.wal.durable.sequence {
+                return Ok(throughout(read.layers, read.range));
+            }
             let written =
                 |winner: &Winner| (winner.entry.version != Version::UNWRITTEN).then_some(winner.object.layer);
             self.chains.learn(below, range, winners.iter().map(written));
@@ -114,6 +121,8 @@ impl Store {
         let mut winners: SmallVec<[Winner; 1]> = smallvec![Winner::default(); range.count().into()];
         for (object, record, run) in records {
             let entries = self.contents.entries(record, run);
+            let entries =
+                run.iter().zip(entries).map(|(block, entry)| self.shown(read, (object, block), entry));
             for (winner, entry) in winners[usize::from(run.start - range.start)..].iter_mut().zip(entries) {
                 if entry.version > winner.entry.version {
                     *winner = Winner { object, extent: record.extent, entry };
@@ -121,6 +130,20 @@ impl Store {
             }
         }
         Ok(ResolvedRead { range, winners, sequence })
+    }
+
+    /// The entry as the read sees it. Bytes beneath a mark count as damaged until they have been checked.
+    fn shown(&self, read: &Read, block: (ObjectId, u16), entry: Entry) -> Entry {
+        if !entry.version.is_damaged() {
+            return entry;
+        }
+        match (self.contents.index.beneath.get(&block), read.is_beneath) {
+            (Some(_), false) => Entry { has_bytes: false, ..entry },
+            (Some(&version), true) if entry.has_bytes => Entry { version: version.damaged(), ..entry },
+            (Some(&version), true) => Entry { version, ..entry },
+            (None, true) if !entry.has_bytes => Entry::default(),
+            (None, _) => entry,
+        }
     }
 }
 

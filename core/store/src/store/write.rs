@@ -47,11 +47,13 @@ pub(super) struct Plan {
     runs: SmallVec<[(Run, usize); 1]>,
     /// One for each block with data.
     tags: SmallVec<[Tag; 2]>,
+    /// The changes to what lies beneath marks.
+    beneath: Vec<Change>,
 }
 
 impl Plan {
     pub(super) fn new(key: DigestKey, object: ObjectId, old: Record) -> Self {
-        Self { key, object, old, new: old, runs: SmallVec::new(), tags: SmallVec::new() }
+        Self { key, object, old, new: old, runs: SmallVec::new(), tags: SmallVec::new(), beneath: Vec::new() }
     }
 
     pub(super) fn replace(
@@ -64,14 +66,17 @@ impl Plan {
     ) {
         let Self { key, object, new, runs, tags, .. } = self;
         new.replace(*key, *object, block, old.version, version);
-        new.data_blocks = new.data_blocks + u16::from(version.has_data()) - u16::from(old.has_bytes);
+        let keeps_bytes = version.is_damaged() && old.has_bytes;
+        new.data_blocks =
+            new.data_blocks + u16::from(version.has_data() || keeps_bytes) - u16::from(old.has_bytes);
         tags.extend(version.has_data().then_some(version.tag));
         let version = if version.has_data() { Version::untagged(version.stamp) } else { version };
+        let next = Run { range: BlockRange::new(block, block + 1), version, in_place, keeps_bytes };
         match runs.last_mut() {
-            Some((run, _)) if (run.range.end, run.version, run.in_place) == (block, version, in_place) => {
+            Some((run, _)) if run.range.end == block && *run == (Run { range: run.range, ..next }) => {
                 run.range.end += 1
             }
-            _ => runs.push((Run { range: BlockRange::new(block, block + 1), version, in_place }, data_at)),
+            _ => runs.push((next, data_at)),
         }
     }
 
@@ -241,7 +246,8 @@ impl Store {
             (_, PageState::Unreadable) => return self.fail_unreadable(object, None),
             _ => return Attempt::Later,
         };
-        if self.contents.entries(old, range)[0] == read {
+        let is_mark = self.contents.index.beneath.contains_key(&(object, block));
+        if self.contents.entries(old, range)[0] == read && !is_mark {
             let entry = Entry { version: Version { content: found, ..read.version }, ..read };
             let mut record = old;
             record.replace(self.contents.digest_key, object, block, read.version, entry.version);
@@ -270,6 +276,7 @@ impl Store {
                     && !entry.has_bytes
                     && old.extent.is_none_or(|extent| self.contents.pending(extent.page(block)).is_none());
                 plan.replace(block, entry, version, data_at, in_place);
+                plan.beneath.extend(self.change_beneath((object, block), entry, version));
             }
             data_at += usize::from(version.has_data()) * BLOCK_BYTES;
         }
@@ -277,6 +284,14 @@ impl Store {
             run.in_place &= self.is_large(run.range.bytes());
         }
         plan
+    }
+
+    /// What must be recorded when `new` replaces a block's entry. A mark over a mark keeps what lay beneath that.
+    fn change_beneath(&self, block: (ObjectId, u16), old: Entry, new: Version) -> Option<Change> {
+        let was = self.contents.index.beneath.get(&block).copied();
+        let replaced = (old.has_bytes || old.version.content == Content::Zero).then_some(old.version);
+        let is = was.filter(|_| old.version.is_damaged()).or(replaced).filter(|_| new.is_damaged());
+        (is != was).then_some(Change::Beneath(block, is))
     }
 
     fn is_large(&self, bytes: usize) -> bool {
@@ -300,7 +315,10 @@ impl Store {
         !self.contents.freed.is_empty() || in_checkpoint || self.space.expects_more()
     }
 
-    pub(super) fn apply_plan(&mut self, plan: Plan, range: BlockRange, data: &Bytes) {
+    pub(super) fn apply_plan(&mut self, mut plan: Plan, range: BlockRange, data: &Bytes) {
+        for change in plan.beneath.drain(..) {
+            self.change(change);
+        }
         let Plan { object, old, new, .. } = plan;
         self.space.limits.has_written = true;
         self.note_change(object, range, old, new);

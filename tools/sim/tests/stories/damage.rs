@@ -318,20 +318,43 @@ fn reconcile(cluster: &mut Cluster, block: Block) {
 
 #[test]
 fn a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host() {
-    let (mut cluster, hostile, first) = monday(seven_nodes());
-    let block = first.plus(1);
-    for (node, word) in cluster.replicas(block).into_iter().zip(["tuesday", "wednesday", "thursday"]) {
-        assert!(cluster.forge(hostile.gateway, node, cluster.forgery(block, word)).is_done());
-    }
-    cluster.allow_forgeries(block);
-    // After a take-over, the consistency check would settle the block.
-    cluster.close(hostile);
-    cluster.wait_until(|cluster| cluster.disk(block).attached_to().is_none());
-    let guest = cluster.open(cluster.gateway(2), block);
+    // In one of these orders the first read misses the highest tag.
+    for first_silent in 0..3 {
+        let (mut cluster, hostile, first) = monday(seven_nodes());
+        let (block, mut replicas) = (first.plus(1), cluster.replicas(first));
+        cluster.intercept_all(Traffic::Resyncs);
+        for (node, word) in replicas.into_iter().zip(["tuesday", "wednesday", "thursday"]) {
+            assert!(cluster.forge(hostile.gateway, node, cluster.forgery(block, word)).is_done());
+        }
+        cluster.allow_forgeries(block);
+        cluster.close(hostile);
+        cluster.wait_until(|cluster| cluster.disk(block).attached_to().is_none());
+        let guest = cluster.open(cluster.gateway(2), block);
 
-    let words =
-        cluster.replicas(block).map(|silent| cluster.read_from(&cluster.nodes_but(&[silent]), guest, block));
-    assert_eq!(words, [words[0]; 3]);
+        replicas.rotate_left(first_silent);
+        let words = replicas.map(|silent| cluster.read_from(&cluster.nodes_but(&[silent]), guest, block));
+        assert_eq!(words, [words[0]; 3]);
+    }
+}
+
+#[test]
+fn a_scrub_says_so_if_it_has_no_space_for_the_index() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [node, ..] = cluster.replicas(block);
+    let skips_index = |cluster: &mut Cluster| {
+        cluster.run_for(minutes(1));
+        cluster.scrub(node);
+        cluster.run_for(minutes(1));
+        let progress = cluster.scrub_progress(node);
+        assert!(progress.requested && !progress.running);
+        progress.has_skipped_index
+    };
+    cluster.fill_drive(node);
+    assert!(!skips_index(&mut cluster));
+    cluster.exhaust_drive(node);
+    assert!(skips_index(&mut cluster));
+    cluster.free_drive(node);
+    assert!(!skips_index(&mut cluster));
 }
 
 #[test]
