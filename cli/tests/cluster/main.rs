@@ -3,6 +3,7 @@
 mod admin;
 mod api;
 mod attaching;
+mod audit;
 mod bench;
 mod cleanup;
 mod copies;
