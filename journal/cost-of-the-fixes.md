@@ -1,6 +1,6 @@
 # What the fixes for correctness cost
 
-Each file in [bugs/](bugs/README.md) has the cost of its own fix, and the README lists [the new waits](../README.md#waits-that-are-the-price-of-a-right-answer).
+Each file in [bugs/](bugs/README.md) has the cost of its own fix, and the README lists [the new waits](../docs/known-issues.md#waits-that-are-the-price-of-a-right-answer).
 This is what they cost together.
 
 ## Speed

@@ -5,7 +5,7 @@ and answer while nodes and gateways are killed, paused, cut off and given old or
 and shares no code with it, nor with [the audit](../tools/audit/README.md). It has 34 scenarios, and first shows on 24 planted faults that it can fail. In its second mode, which has
 eight of them, every kill stands for a loss of power.
 
-"Held" says only that these runs did not break a promise. The README's [known issues](../README.md#known-issues) break others too.
+"Held" says only that these runs did not break a promise. The README's [known issues](../docs/known-issues.md) break others too.
 
 ## At `cdf07e0`, before the fixes
 
@@ -121,8 +121,8 @@ The scripts of all seven sections ran, and those for old drives and voters also 
 | Runs | What happened | Outcome |
 | --- | --- | --- |
 | 8 | The script could not stage its bug any more, because a cure had changed a command or an encoding. | Each one's ported copy behaved. |
-| 2 | With loss of power and one empty drive, three nodes waited for `force-quorum`. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). |
-| 1 | Small writes filled a whole device. | [A known issue](../README.md#misleading-answers-to-the-operator). |
+| 2 | With loss of power and one empty drive, three nodes waited for `force-quorum`. | [An accepted wait](../docs/known-issues.md#waits-that-are-the-price-of-a-right-answer). |
+| 1 | Small writes filled a whole device. | [A known issue](../docs/known-issues.md#misleading-answers-to-the-operator). |
 
 Two passes prove nothing. The script for a stale epoch behaves although [that bug is open](bugs/acknowledged-under-a-stale-epoch.md), and a copy that reads a block first still shows it.
 And of eight further attacks on a voter's note, all of which failed, the revert with memory should have succeeded, since [it has no cure](bugs/voter-reverted-with-its-memory.md). Why it did not was not found.
@@ -243,10 +243,10 @@ The scripts of all seven sections ran, those for old drives and voters also with
 | --- | --- | --- |
 | 7 | Six scripts can no longer stage their bugs, and one of them ran in both modes. Tokens need a quorum, an idle VM's hold does not expire, a node refuses another cluster's log, and events have a new encoding. Wiped voters that have their notes need no `force-quorum`, and a node refuses notes that it cannot update. | Each one's ported copy behaved. |
 | 1 | The slot had healed before the script's second `accept-loss`, which was refused. | Its ported copy behaved. |
-| 2 | With loss of power and one empty drive, three nodes waited for `force-quorum`. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). In a further run of each, that and `accept-loss` gave the waiting guest all its data. |
+| 2 | With loss of power and one empty drive, three nodes waited for `force-quorum`. | [An accepted wait](../docs/known-issues.md#waits-that-are-the-price-of-a-right-answer). In a further run of each, that and `accept-loss` gave the waiting guest all its data. |
 | 2 | A script and its copy: cut-off replicas served under the last epoch for 5 s. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
 | 2 | A script and its copy: a voter that was reverted with its memory began a second history. | [It has no cure](bugs/voter-reverted-with-its-memory.md). |
-| 1 | Small writes filled a whole device. | [A known issue](../README.md#misleading-answers-to-the-operator). |
+| 1 | Small writes filled a whole device. | [A known issue](../docs/known-issues.md#misleading-answers-to-the-operator). |
 
 Nine ported copies also ran against `cdf07e0`, and showed their bugs there. That for voters at new addresses did so only in its variant that renumbers hosts, since the other needs a newer option. Two more cannot run there:
 one needs the new encoding, and the other the notes. The former does get its forged attachment, so its pass is not an empty one.
@@ -292,7 +292,7 @@ The twenty more scenarios ran once each with seed 8920, and the one through a pr
 | V6, V7, V23 | `mix_with_old_drives` with loss of power, seed 8911 | **Every guest got `EIO` although only one drive was bad.** A node came back on an old copy of its drive, and another had lost power around its last rejoin. Status showed `DATA_LOST`, and `accept-loss` cut the guests off. | New, and [broken by a fix's cost](bugs/drive-that-is-put-back-spreads-an-orphan.md#cost). A staged case gave `EIO` in 6 of 6 runs, and in none of 4 at `e61fb9a5`. |
 | V17 | `requests` | The gateway hung up, as at `9870e01`. | [Broken by a fix's cost](bugs/overlapping-connections-are-hung-up-on.md). |
 | V3 | `minority_with_two_replicas` | As at `9870e01`. | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
-| V23 | `unnoticed_old_drive` with loss of power, seed 8911 | The old drive was noticed for once, so a read waited for `accept-loss`. The checker allows that, but waited for the read before it gave the command. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). A staged case waits at `e61fb9a5` too, and reads the right data after the command. |
+| V23 | `unnoticed_old_drive` with loss of power, seed 8911 | The old drive was noticed for once, so a read waited for `accept-loss`. The checker allows that, but waited for the read before it gave the command. | [An accepted wait](../docs/known-issues.md#waits-that-are-the-price-of-a-right-answer). A staged case waits at `e61fb9a5` too, and reads the right data after the command. |
 | V23 | `mix_with_moves` with loss of power, seed 8912 | A migration's source refused its guest. The replay of the seed shows that the guest had closed its only connection. | [The checker's fault](#two-failures-that-the-checker-caused). |
 | None | `old_drives` with loss of power, seed 8911 | Inconclusive: a node answered none of the checker's direct reads, which all carry one generation. The guest was being hung up on meanwhile, and a reconnection can raise the generation. | Taken for a race in the checker; not proved. |
 | V23 | The mix through a proxy, seed 8920 | After two zones had been wiped, `accept-loss` barred a snapshot's reader. Its gateway had been stopped three times around an earlier read. | Taken for a reader that closed unseen, as at `e61fb9a5`; not proved. A staged case gives that refusal at both commits. |
@@ -353,9 +353,9 @@ That for a backlog was left out, since it needs stores on a real drive.
 | 1 | Damage that a gateway forged on its own disk made `wait` fail, and status named the disk but not the gateway. That breaks V61. The script behaved at `81323db`. | [A known issue](bugs/wait-passes-with-lost-blocks.md#what-remains). |
 | 7 | Six scripts can no longer stage their bugs, for reasons that were met at `81323db`, and one of them ran in both modes. | The earlier ports were not at hand. Six new ones behaved, but were neither reviewed nor run against the old program. |
 | 1 | The script for a gateway that never said hello uses an old encoding of events. | **Not checked.** A new port proves nothing, since its control attaches no disk either. |
-| 2 | With loss of power and one empty drive, three nodes waited for `force-quorum`. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). In a further run of each, that and `accept-loss` gave the waiting guest all its data. |
+| 2 | With loss of power and one empty drive, three nodes waited for `force-quorum`. | [An accepted wait](../docs/known-issues.md#waits-that-are-the-price-of-a-right-answer). In a further run of each, that and `accept-loss` gave the waiting guest all its data. |
 | 1 | A voter that was reverted with its memory began a second history. | [It has no cure](bugs/voter-reverted-with-its-memory.md). |
-| 1 | Small writes filled a whole device. | [A known issue](../README.md#misleading-answers-to-the-operator). |
+| 1 | Small writes filled a whole device. | [A known issue](../docs/known-issues.md#misleading-answers-to-the-operator). |
 
 The script for a stale epoch behaved, which proves nothing, as at `6f78de8`. Nor was it checked that the scripts which forge frames still fit the protocol.
 
@@ -381,7 +381,7 @@ The outside scripts of sections 1 to 5 ran, and those for old drives also with l
 | 1 | Damage that a gateway forged on its own disk made `wait` fail, and status did not name the gateway. That breaks V61. | [A known issue](bugs/wait-passes-with-lost-blocks.md#what-remains). |
 | 4 | The scripts can no longer stage their bugs. | The ports from `b65583a3` behaved. They are still not reviewed. |
 | 1 | The script for a gateway that never said hello uses an old encoding of events. | **Not checked.** |
-| 2 | With loss of power and one empty drive, the cluster waited for the operator. | [An accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer). In a further run of each, with the operator's commands, the waiting guest got all its data. |
+| 2 | With loss of power and one empty drive, the cluster waited for the operator. | [An accepted wait](../docs/known-issues.md#waits-that-are-the-price-of-a-right-answer). In a further run of each, with the operator's commands, the waiting guest got all its data. |
 
 **Not run:** the twenty more scenarios, the scripts of sections 6 and 7, those for voters with loss of power, and the attacks on a voter's note.
 
@@ -486,8 +486,8 @@ The outside scripts of all seven sections ran, and those for old drives and vote
 | --- | --- | --- |
 | 1 | Cut-off replicas served under the last epoch for 4.8 s (V3). | [Open](bugs/acknowledged-under-a-stale-epoch.md). |
 | 1 | Forged damage made `wait` fail (V61). | [A known issue](bugs/wait-passes-with-lost-blocks.md#what-remains). |
-| 1 | Small writes filled a whole device. | [A known issue](../README.md#misleading-answers-to-the-operator). |
-| 2 | With loss of power and one empty drive, the cluster waited. | Taken for [the accepted wait](../README.md#waits-that-are-the-price-of-a-right-answer), and not followed up. |
+| 1 | Small writes filled a whole device. | [A known issue](../docs/known-issues.md#misleading-answers-to-the-operator). |
+| 2 | With loss of power and one empty drive, the cluster waited. | Taken for [the accepted wait](../docs/known-issues.md#waits-that-are-the-price-of-a-right-answer), and not followed up. |
 | 3 | libfaketime was missing. | They behaved once it was installed. |
 | 1 | The script for an accepted loss crashed, as it did in 2 of 9 more runs. In those two the slot had healed before its second `accept-loss`. | A port behaved. |
 | 4 | Three scripts can no longer stage their bugs, and one ran in both modes. | Two ports behaved. The third is the runbook above. |

@@ -2,7 +2,7 @@
 
 One file for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
 [changed-tests/](../changed-tests) lists the tests that were changed after they failed, with their reviews.
-What is open, or remains of a fix, is also [a known issue](../../README.md#known-issues).
+What is open, or remains of a fix, is also [a known issue](../../docs/known-issues.md).
 
 ## Open
 

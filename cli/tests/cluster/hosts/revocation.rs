@@ -15,7 +15,7 @@ use paddock_admin_types::{Health, Status};
 use paddock_admin_types::{NODE_PROOF_HEADER, Revoked, VoterState, VoterStatus};
 use paddock_credentials::{Authority, Credential, RevokedNode, Role, Serial};
 use paddock_daemon::Config;
-use paddock_known_issue::expect_failure;
+use paddock_known_issue::assert_limit;
 use paddock_net::Lane;
 use paddock_types::NodeId;
 use rustix::process::Signal;
@@ -679,9 +679,9 @@ fn a_node_that_answers_alone_gives_a_credential_no_basis_unless_the_operator_say
 }
 
 #[test]
-fn an_admin_who_can_reach_only_a_revoked_node_and_never_heard_of_that_does_not_believe_it() {
+fn an_admin_who_can_reach_only_a_revoked_node_and_never_heard_of_that_believes_it() {
     in_own_process(|| {
-        expect_failure("the revoked node is believed", || {
+        assert_limit("the revoked node is believed", || {
             let mut site = Site::with_nodes(4);
             site.add_admin("away");
             site.stop("n4");

@@ -3,7 +3,7 @@
 use std::mem;
 
 use paddock_consensus::{Exit, LivenessMessage, Tuning};
-use paddock_known_issue::expect_failure;
+use paddock_known_issue::assert_limit;
 use paddock_membership::Session;
 use paddock_types::{GatewayId, Peer};
 
@@ -524,12 +524,12 @@ fn a_voter_that_was_wiped_and_forced_after_a_forced_replacement_does_not_help_to
 }
 
 #[test]
-fn an_old_drive_and_a_replaced_host_begin_no_second_history_among_six_voters() {
+fn an_old_drive_and_a_host_that_was_given_up_can_begin_a_second_history_among_six_voters() {
     let mut cluster = return_four_voters_of_six(true, |cluster| cluster.kill([3, 4, 5]));
-    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    assert_limit("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
-/// Why only the hardware clock can prevent that.
+/// Why no rule can prevent that.
 #[test]
 fn an_old_drive_and_a_replaced_host_cannot_tell_that_from_the_loss_of_a_zone_that_six_voters_must_survive() {
     let endings: [fn(&mut Cluster); 2] = [|it| it.kill([3, 4, 5]), |it| it.power_off([3, 4, 5])];
@@ -670,14 +670,13 @@ fn a_voter_that_is_reverted_with_its_memory_begins_no_second_history() {
     assert!(cluster.newest.disk_named("committed").is_some());
 }
 
-/// A limit of the fault model.
 #[test]
 fn one_of_three_voters_whose_revert_is_hidden_from_its_hardware_clock_can_begin_a_second_history() {
     let mut cluster = return_two_voters_of_three(true);
-    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    assert_limit("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
-/// Why the test above cannot pass.
+/// Why only the hardware clock can prevent that.
 #[test]
 fn a_voter_that_is_reverted_with_its_memory_cannot_tell_that_from_a_crash_that_it_must_survive() {
     let [reverted, mut killed] = [true, false].map(return_two_voters_of_three);
@@ -729,16 +728,16 @@ fn six_voters_survive_one_that_is_reverted_with_its_memory() {
 
 /// The operator takes voters 2 and 3 for dead, although they are only cut off.
 #[test]
-fn voters_that_a_forced_replacement_never_reached_do_not_elect_the_first_host() {
+fn voters_that_a_forced_replacement_never_reached_can_elect_the_first_host() {
     let mut cluster = return_three_voters_of_five(true);
-    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    assert_limit("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
 /// The copy is current, and looks like a reboot. So the command counts two whole logs of three.
 #[test]
-fn a_voter_that_a_forced_copy_never_reached_does_not_elect_the_original() {
+fn a_voter_that_a_forced_copy_never_reached_can_elect_the_original() {
     let mut cluster = return_two_killed_voters_of_three(true);
-    expect_failure("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
+    assert_limit("two entries were installed at one position", move || cluster.run_for(LEASE * 2));
 }
 
 #[test]
