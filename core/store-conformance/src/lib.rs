@@ -11,6 +11,7 @@ mod corruption;
 mod crashes;
 mod engine;
 mod marks;
+mod merges;
 pub mod model;
 mod operations;
 mod races;
@@ -28,21 +29,21 @@ pub use seeds::for_seeds;
 
 /// Lists the suite. The test functions are private, so one that is missing here is reported as dead code.
 macro_rules! suite {
-    ($($module:ident::$test:ident,)*) => {
+    ($(#[$doc:meta])* $name:ident: $($module:ident::$test:ident,)*) => {
         #[doc(hidden)]
-        pub mod tests {
+        pub mod $name {
             $(pub fn $test<E: crate::Engine>() {
                 crate::$module::$test::<E>();
             })*
         }
 
-        /// Defines a `#[test]` for each test of the suite, on the given [`Engine`].
+        $(#[$doc])*
         #[macro_export]
-        macro_rules! conformance_tests {
+        macro_rules! $name {
             ($engine:ty) => {
                 $(#[test]
                 fn $test() {
-                    $crate::tests::$test::<$engine>();
+                    $crate::$name::$test::<$engine>();
                 })*
             };
         }
@@ -50,6 +51,8 @@ macro_rules! suite {
 }
 
 suite! {
+    /// Defines a `#[test]` for each test that every [`Engine`] must pass.
+    conformance_tests:
     races::background_work_does_not_write_under_a_slow_read,
     races::damage_found_late_does_not_mark_a_newer_write_as_damaged,
     races::recovering_a_zero_write_does_not_erase_a_later_write,
@@ -85,17 +88,33 @@ suite! {
     tags::data_that_has_changed_on_its_way_is_refused_whole,
     tags::of_two_writes_under_one_stamp_the_same_one_wins_in_either_order,
     space::stamps_without_data_count_against_the_capacity,
-    space::stamps_without_data_count_against_the_file_system,
     space::one_gateway_s_reservations_leave_most_of_the_free_space_to_the_others,
     space::abandoned_writes_reserve_space_for_their_blocks_only_once,
     space::a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter_of_it,
-    space::heavy_overwriting_on_a_full_file_system_leaves_enough_overflow_space_to_delete,
     space::a_full_store_still_overwrites_writes_back_zeroes_and_deletes,
     space::reserved_space_goes_to_no_other_write_until_it_is_released_or_expires,
-    space::a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned,
     space::a_block_that_is_copied_and_pruned_shows_in_one_of_its_layers_all_the_time,
     space::an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coalesce_interleave,
+    space::discarding_a_whole_disk_takes_next_to_no_space,
+}
+
+suite! {
+    /// Defines the tests of an [`Engine`] that keeps a sparse file, and whose coalesces copy data.
+    sparse_file_tests:
+    space::stamps_without_data_count_against_the_file_system,
+    space::heavy_overwriting_on_a_full_file_system_leaves_enough_overflow_space_to_delete,
+    space::a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned,
     space::a_store_is_full_before_its_file_system_is_and_grows_again_with_it,
     space::zeroed_and_deleted_data_leaves_the_device,
-    space::discarding_a_whole_disk_takes_next_to_no_space,
+}
+
+suite! {
+    /// Defines the tests of an [`Engine`] that [merges](Engine::MERGES).
+    merge_tests:
+    merges::a_merge_keeps_each_block_s_higher_version_and_frees_the_other,
+    merges::a_merge_neither_reads_nor_writes_data,
+    merges::a_full_store_merges,
+    merges::a_merge_keeps_the_best_data_beneath_a_mark,
+    merges::an_object_shows_in_exactly_one_layer_until_and_after_its_merge_is_durable,
+    merges::a_merge_records_the_entry_that_it_relies_on,
 }

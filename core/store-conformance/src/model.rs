@@ -52,6 +52,21 @@ impl SlotModel {
                     }
                 }
             }
+            Op::Merge { object, into } if into != object.layer => {
+                let moved =
+                    Vec::from_iter(self.blocks.extract_if((object, 0)..=(object, u16::MAX), |_, _| true));
+                for (from @ (_, block), version) in moved {
+                    let to = (ObjectId { layer: into, ..object }, block);
+                    let both = [Some(version), self.blocks.get(&to).copied()].into_iter().flatten();
+                    let beneath =
+                        [self.beneath.remove(&from), self.beneath.remove(&to)].into_iter().flatten();
+                    let winner = both.clone().fold(version, Version::max);
+                    let best = both.chain(beneath).filter(|it| !it.is_damaged()).max();
+                    self.beneath.extend(best.filter(|_| winner.is_damaged()).map(|best| (to, best)));
+                    self.blocks.insert(to, winner);
+                    replaced = true;
+                }
+            }
             _ => {}
         }
         replaced || before != (self.assignment, self.blocks.len())

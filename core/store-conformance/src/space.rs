@@ -25,7 +25,7 @@ fn scatter_zeroes<E: Engine>(bench: &mut Bench<E>, mut before_each: impl FnMut(&
         before_each(bench);
         bench.attempt(write(object(0, 0, index), 0..1, version(1, Zero))) == Err(OpError::Full)
     };
-    (0..20_000).find(is_refused).expect("the store refuses at last")
+    (0..100_000).find(is_refused).expect("the store refuses at last")
 }
 
 pub(crate) fn stamps_without_data_count_against_the_capacity<E: Engine>() {
@@ -218,7 +218,7 @@ pub(crate) fn a_block_that_is_copied_and_pruned_shows_in_one_of_its_layers_all_t
 
 /// The steps of a coalesce, a guest's overwrite and the device's work interleave at random, until the power fails.
 pub(crate) fn an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coalesce_interleave<E: Engine>() {
-    for_each_seed(200, |seed| {
+    for_each_seed::<E>(200, |seed| {
         let mut random = Rng::with_seed(seed);
         let mut bench = Bench::<E>::on(MemoryDevice::new(seed), settings::<E>(64 * MIB));
         let (source, into, steps) = (object(0, 1, 0), object(0, 0, 0), [0..1, 1..3, 500..564]);

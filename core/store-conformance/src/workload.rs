@@ -10,7 +10,10 @@ use paddock_types::{
 use crate::Engine;
 use crate::bench::{Bench, MIB, read, settings, version, write};
 use crate::model::{build_at, object};
-use crate::seeds::{SEEDS_WITH_PRUNES, SEEDS_WITH_REPLACEMENTS, SEEDS_WITH_STREAMS, SEEDS_WITH_VARIED_CACHE};
+use crate::seeds::{
+    SEEDS_WITH_MERGES, SEEDS_WITH_PRUNES, SEEDS_WITH_REPLACEMENTS, SEEDS_WITH_STREAMS,
+    SEEDS_WITH_VARIED_CACHE,
+};
 
 pub(crate) const SLOTS: [SlotId; 3] = [SlotId(0), SlotId(1), SlotId(2)];
 
@@ -23,6 +26,7 @@ pub(crate) struct Workload<E: Engine> {
     streams: Vec<u16>,
     prunes: bool,
     replaces: bool,
+    merges: bool,
 }
 
 impl<E: Engine> Workload<E> {
@@ -44,6 +48,7 @@ impl<E: Engine> Workload<E> {
             streams,
             prunes,
             replaces: seed >= SEEDS_WITH_REPLACEMENTS,
+            merges: E::MERGES && seed >= SEEDS_WITH_MERGES,
             random,
             bench: Bench::<E>::on(device, settings),
             history: Vec::new(),
@@ -143,6 +148,7 @@ impl<E: Engine> Workload<E> {
                     reserve_access: ReserveAccess::Ordinary,
                 }
             }
+            37..49 if self.merges => Op::Merge { object, into: LayerId(self.random.u64(..4)) },
             37..52 if self.prunes => {
                 let range = if self.random.bool() { range } else { BlockRange::OBJECT };
                 Op::Prune { object, range, into: LayerId(layer.0 ^ 1) }

@@ -61,19 +61,22 @@ pub struct Log {
     /// What the start must write before anything else. `None` once it has.
     repairs: Option<Vec<(Page, Bytes)>>,
     has_lost_commits: bool,
+    last_frame: Vec<Page>,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// At least one. The beginning of a checkpoint may add another.
     pub commits_in_flight: usize,
-    /// An idle log seals its last commit within this time.
+    /// An idle log seals its last commit within this time. A delay saves each of a series of lone commits its own seal,
+    /// which is 4 KiB of 13. It is off because one bad page can make an unsealed commit look torn, if the power fails
+    /// meanwhile. Turn it on where wear matters more than that (journal/page-store.md).
     pub seal_after: Duration,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { commits_in_flight: 4, seal_after: Duration::from_millis(100) }
+        Self { commits_in_flight: 4, seal_after: Duration::ZERO }
     }
 }
 
@@ -120,6 +123,7 @@ impl Log {
             rewrites_superblocks: false,
             repairs: Some(SUPERBLOCKS.map(|page| (page, superblock.encode())).into()),
             has_lost_commits: false,
+            last_frame: Vec::new(),
         }
     }
 
@@ -139,7 +143,7 @@ impl Log {
         let replayed =
             recovery::replay_ring(reader, superblock, &log.root, &mut log.journal, repairs, replay)?;
         log.commits = Commits::new(Ring::new(superblock, log.root.run), replayed.commit);
-        log.has_lost_commits = replayed.has_lost_commits;
+        (log.has_lost_commits, log.last_frame) = (replayed.has_lost_commits, replayed.last_frame);
         Ok(log)
     }
 
@@ -147,6 +151,11 @@ impl Log {
     /// start erases the evidence, so [`note`](Self::note) the loss first.
     pub fn has_lost_commits(&self) -> bool {
         self.has_lost_commits
+    }
+
+    /// The pages of the last frame that recovery has found. Nothing else shows that the commit before it was whole.
+    pub fn last_frame(&self) -> &[Page] {
+        &self.last_frame
     }
 
     /// Repairs what recovery found damaged, and begins a new run with a checkpoint. Draw `entropy` at random. The other

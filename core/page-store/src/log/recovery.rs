@@ -18,6 +18,7 @@ struct Found {
     sealed: u64,
     /// The first page of the ring that could not be read.
     unreadable: Option<Page>,
+    last_frame: Vec<Page>,
 }
 
 /// How far the replay of the ring has come.
@@ -25,6 +26,8 @@ pub(super) struct Replayed {
     pub(super) commit: u64,
     /// A later commit is known to have been durable, and both its frames are gone.
     pub(super) has_lost_commits: bool,
+    /// The pages of the last whole frame.
+    pub(super) last_frame: Vec<Page>,
 }
 
 /// Gives the records of each commit that counts to `replay` and to the journal. Those are all the sealed commits, and
@@ -52,7 +55,7 @@ pub(super) fn replay_ring(
     let has_lost_commits = last < found.sealed;
     match found.unreadable {
         Some(page) if has_lost_commits => Err(OpenError::Unreadable { offset: page * PAGE }),
-        _ => Ok(Replayed { commit: last, has_lost_commits }),
+        _ => Ok(Replayed { commit: last, has_lost_commits, last_frame: found.last_frame }),
     }
 }
 
@@ -71,6 +74,8 @@ impl Found {
             let Some((frame, pages)) = Frame::assemble(&pieces[start..])? else { continue };
             let newest = frame.commit.as_ref().map_or(frame.durable, |commit| commit.number);
             found.add(frame)?;
+            found.last_frame =
+                (start..start + pages).map(|at| ring.page(root.ring_start + at as u64)).collect();
             while found.commits.contains_key(&(last + 1)) {
                 last += 1;
             }

@@ -38,7 +38,7 @@ impl SealTimer {
     }
 
     pub(super) fn is_due(&self) -> bool {
-        self.state == State::Due
+        self.state == State::Due || self.period.is_zero()
     }
 
     pub(super) fn deadline(&self) -> Time {

@@ -2,13 +2,12 @@
 
 use fastrand::Rng;
 use paddock_page_store::format::{PAGE, ROOTS, SUPERBLOCKS};
-use paddock_page_store::log::Settings;
 use paddock_store_api::{MemoryDevice, OpenError, PAGE_BYTES, SECTOR_BYTES};
 use paddock_store_conformance::bench::Dying;
 use paddock_store_conformance::{Flaky, corrupt_page};
 
 use crate::for_each_seed;
-use crate::rig::{Rig, Started};
+use crate::rig::{Rig, Started, lazy_seals};
 
 /// Crashes a running log again and again. Each time the device gets the fault on one page, sometimes after a start that
 /// was cut short. The store must start, keep the commits up to `kept`, and have at most one bad block.
@@ -59,7 +58,7 @@ fn a_crash_and_an_unreadable_page_lose_no_sealed_commit() {
 
 #[test]
 fn an_unreadable_page_of_data_is_no_sign_of_tearing() {
-    let mut rig = Rig::with(1, 16, Settings::default());
+    let mut rig = Rig::with(1, 16, lazy_seals());
     rig.put(1, 0);
     rig.drain();
     let &(page, _) = rig.store.toy.state.blocks.values().next().unwrap();
@@ -70,7 +69,7 @@ fn an_unreadable_page_of_data_is_no_sign_of_tearing() {
 
 #[test]
 fn a_start_repairs_the_copy_that_it_found_bad() {
-    let mut rig = Rig::with(1, 16, Settings::default());
+    let mut rig = Rig::with(1, 16, lazy_seals());
     rig.put(0, 20_000);
     rig.lose_power();
     rig.put(0, 20_000);
@@ -108,7 +107,7 @@ fn widespread_rot_leaves_a_true_earlier_state_or_an_unrecoverable_log() {
 
 #[test]
 fn the_loss_of_both_frames_of_a_commit_is_reported() {
-    let mut rig = Rig::with(1, 16, Settings::default());
+    let mut rig = Rig::with(1, 16, lazy_seals());
     for _ in 0..4 {
         rig.put(1, 0);
         rig.drain();

@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use paddock_page_store::format::{PAGE, SUPERBLOCKS};
-use paddock_page_store::log::Settings;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, lazy_seals};
 
 fn rig() -> Rig {
-    Rig::with(1, 64, Settings::default())
+    Rig::with(1, 64, lazy_seals())
 }
 
 #[test]

@@ -97,7 +97,7 @@ impl Rig {
     /// A rig whose ring and depth depend on the seed.
     pub(crate) fn new(seed: u64) -> Self {
         let mut random = Rng::with_seed(seed);
-        let settings = Settings { commits_in_flight: random.usize(1..=4), ..Settings::default() };
+        let settings = Settings { commits_in_flight: random.usize(1..=4), ..lazy_seals() };
         Self::with(seed, random.choice([1, 4, 12, 40]).unwrap(), settings)
     }
 
@@ -244,4 +244,9 @@ impl Rig {
         let store = Started::open(&mut self.device, self.store.settings).unwrap();
         self.resume(store);
     }
+}
+
+/// Leaves commits unsealed for as long as the tests let no time pass.
+pub(crate) fn lazy_seals() -> Settings {
+    Settings { seal_after: std::time::Duration::from_millis(100), ..Settings::default() }
 }

@@ -5,10 +5,11 @@ use paddock_store::{Inspection, Keys, Settings, Store};
 use paddock_store_api::{Identity, MemoryDevice, OpenError};
 use paddock_store_conformance::bench::{FIRST, MIB};
 use paddock_store_conformance::model::DIGEST_KEY;
-use paddock_store_conformance::{Engine, Inspected, InspectedObject, conformance_tests};
+use paddock_store_conformance::{Engine, Inspected, InspectedObject, conformance_tests, sparse_file_tests};
 use paddock_types::{BlockRange, ObjectId, StoreId};
 
 conformance_tests!(Extents);
+sparse_file_tests!(Extents);
 
 pub(crate) struct Extents;
 
@@ -17,7 +18,11 @@ impl Engine for Extents {
     type Store = Store;
 
     const MAX_COMMITS_IN_FLIGHT: u64 = 1;
-    const COMMIT_MARKER_OFFSETS: &[u64] = &[8 * 4096];
+    const MERGES: bool = false;
+
+    fn commit_marker_offsets(_: &MemoryDevice) -> Vec<u64> {
+        vec![8 * 4096]
+    }
 
     fn settings(identity: Identity, fresh_id: StoreId, capacity_bytes: u64) -> Settings {
         Settings::new(identity, fresh_id, Keys { digests: DIGEST_KEY, ..Keys::PREDICTABLE }, capacity_bytes)

@@ -1,0 +1,393 @@
+//! The [`Store`]. An operation goes through the [`queue`] to [`operations`], which change the [`state`] within the
+//! limits of [`space`]. The [`upkeep`] does the rest in the background.
+
+mod inspect;
+mod open;
+mod operations;
+mod plan;
+mod queue;
+mod read_queue;
+mod reads;
+mod replies;
+mod settings;
+mod space;
+mod state;
+mod uncommitted;
+mod upkeep;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use paddock_store_api::{
+    Action, BlockStore, Device, Done, FileSystemSpace, Io, IoId, Op, OpError, OpenError, Outcome, PAGE_BYTES,
+    Requester, ScrubPreparation,
+};
+use paddock_types::{
+    BlockRange, Digest, DigestKey, DriveProof, Epoch, HistoryMark, Losses, ObjectId, ReserveAccess, SlotId,
+    Time, Utilization, Watermark,
+};
+use slab::Slab;
+
+pub use self::inspect::{InspectedBlock, Inspection};
+use self::operations::Operations;
+use self::queue::{Job, Queue};
+use self::reads::{Finished, Piece, Reads};
+use self::replies::Replies;
+pub use self::settings::Settings;
+use self::space::Space;
+use self::state::State;
+use self::upkeep::{Chore, Upkeep};
+use crate::format::{PAGE, Page, SUPERBLOCKS};
+use crate::index::Status;
+use crate::index::cache::LeafRead;
+use crate::log;
+
+/// How often a file that was refused space asks again, and freed space is looked at.
+const TICK: Duration = Duration::from_secs(1);
+
+/// Blocks and their versions on one device, each block written once, to any free page.
+///
+/// Use it through [`BlockStore`]. Everything that is submitted between two polls for I/O goes into one commit.
+#[derive(Debug)]
+pub struct Store {
+    state: State,
+    space: Space,
+    upkeep: Upkeep,
+    queue: Queue,
+    reads: Reads,
+    replies: Replies,
+    /// As of the operations submitted, which may still be in the queue.
+    assignments: BTreeMap<SlotId, Epoch>,
+    relies_on: HistoryMark,
+    ios: Slab<Purpose>,
+    cached_leaves: u64,
+    /// The page to read, to see whether the drive reads at all. It alternates, since one may be bad itself.
+    probe: Option<Page>,
+    probes: usize,
+    is_preparing_scrub: bool,
+    next_tick: Time,
+    /// Something has happened that a waiting job may need.
+    should_retry: bool,
+    /// Something has happened that the background work may need.
+    should_advance: bool,
+}
+
+/// What a device operation is for.
+#[derive(Clone, Copy, Debug)]
+enum Purpose {
+    Log(log::Job),
+    Data(Piece),
+    Leaf(LeafRead),
+    Probe,
+    Growth,
+    Upkeep(Chore),
+}
+
+impl Store {
+    /// Panics if a sum or a count is wrong. Unlike [`BlockStore::check_invariants`], it looks at the whole index.
+    pub fn check_index(&self) {
+        self.state.map.index.check_invariants();
+    }
+
+    fn operations(&mut self) -> (&mut Queue, Operations<'_>) {
+        let Self { state, space, upkeep, reads, replies, queue, .. } = self;
+        (queue, Operations { state, space, upkeep, reads, replies, relies_on: self.relies_on })
+    }
+
+    fn enqueue(&mut self, job: Job) {
+        // Jobs that are already waiting get any newly freed space first.
+        if self.should_retry {
+            self.advance();
+        }
+        let (queue, mut operations) = self.operations();
+        queue.push(&mut operations, job);
+        self.should_advance = true;
+    }
+
+    fn answer(&mut self, read: Finished) {
+        if read.verdicts.is_empty() {
+            self.replies.push(0, (read.token, Ok(Done::Blocks(read.answer))));
+        } else {
+            self.enqueue(Job::Judge(read));
+        }
+    }
+
+    /// One pass over the waiting jobs and the background work.
+    fn advance(&mut self) {
+        while std::mem::take(&mut self.should_retry) | std::mem::take(&mut self.should_advance) {
+            self.state.map.cache.begin_pass();
+            self.state.is_starved = false;
+            self.upkeep.collect(&mut self.state, self.reads.oldest());
+            self.is_preparing_scrub &= self.upkeep.checkpoints.is_in_a_hurry();
+            let (queue, mut operations) = self.operations();
+            queue.retry(&mut operations);
+            let was_behind = self.upkeep.flusher.is_behind(&self.state.map.index);
+            self.upkeep.advance(&mut self.state, &self.space);
+            self.state.map.cache.trim(self.cached_leaves);
+            // A flush that needs no write has no outcome to bring the next pass.
+            self.should_retry = was_behind && !self.upkeep.flusher.is_behind(&self.state.map.index);
+        }
+    }
+
+    fn hand_out(&mut self, purpose: Purpose, action: Action) -> Io {
+        Io { id: IoId(self.ios.insert(purpose)), action }
+    }
+}
+
+impl BlockStore for Store {
+    type Settings = Settings;
+
+    const MIN_OVERFLOW_BYTES: u64 = 0;
+
+    fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
+        let (state, checkpoints) = open::open(device, &settings)?;
+        let mut replies = Replies::default();
+        replies.catch_up(state.log.durable());
+        let space = Space::new(&state, &settings, open::max_pages(device));
+        Ok(Self {
+            upkeep: Upkeep::new(
+                checkpoints,
+                &settings,
+                space.capacity_bytes(&state),
+                device.fixed_bytes().is_some(),
+            ),
+            space,
+            queue: Queue::default(),
+            reads: Reads::new(state.key(), settings.read_depth_bytes),
+            replies,
+            assignments: state.map.index.assignments().clone(),
+            relies_on: HistoryMark::default(),
+            state,
+            ios: Slab::new(),
+            cached_leaves: settings.cache_bytes / PAGE,
+            probe: None,
+            probes: 0,
+            is_preparing_scrub: false,
+            next_tick: Time::ZERO,
+            should_retry: false,
+            should_advance: true,
+        })
+    }
+
+    fn submit_for(&mut self, requester: Requester, token: u64, mut op: Op) {
+        match op {
+            Op::Write { object, ref mut blocks, .. } | Op::Replace { object, ref mut blocks, .. } => {
+                assert!(blocks.is_valid() && blocks.is_complete(), "blocks were not validated");
+                match blocks.verified(self.state.key(), object.index) {
+                    Some(tagged) => *blocks = tagged,
+                    None => {
+                        self.space.release(requester, object, blocks);
+                        return self.replies.push(0, (token, Err(OpError::Corrupt)));
+                    }
+                }
+            }
+            Op::Reserve { ref versions, .. } => {
+                assert!(versions.is_valid(), "a space reservation was not validated")
+            }
+            Op::Read { range, .. } | Op::ReadBeneath { range, .. } | Op::Prune { range, .. } => {
+                assert!(range.is_valid(), "a range was not validated");
+            }
+            Op::BeginAssignment { slot, assignment } => _ = self.assignments.insert(slot, assignment),
+            Op::DropSlot { slot, assignment } if self.assignment(slot) == Some(assignment) => {
+                self.assignments.remove(&slot);
+            }
+            Op::DropSlot { .. } => op = Op::Barrier,
+            Op::Boot { .. } => self.upkeep.lost_leaves.begin_boot(),
+            _ => {}
+        }
+        self.enqueue(Job::Op { token, requester, op });
+    }
+
+    fn poll_done(&mut self) -> Option<(u64, Result<Done, OpError>)> {
+        self.replies.pop()
+    }
+
+    fn has_done(&self) -> bool {
+        self.replies.has_ready()
+    }
+
+    fn expire(&mut self, now: Time) {
+        self.state.log.expire(now);
+        self.space.expire(&self.state, now);
+        if self.state.map.cache.begin_round(now) {
+            self.probes += 1;
+            self.probe = Some(SUPERBLOCKS[self.probes % SUPERBLOCKS.len()]);
+        }
+        if now >= self.next_tick {
+            (self.next_tick, self.should_advance) = (now + TICK, true);
+            self.space.retry_growth(&self.state);
+            self.upkeep.tick(&self.state);
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        self.state.log.deadline().min(self.state.map.cache.deadline())
+    }
+
+    fn prepare_scrub(&mut self) {
+        self.state.map.begin_scrub();
+        self.state.log.rewrite_superblocks();
+        self.upkeep.begin_scrub();
+        (self.is_preparing_scrub, self.should_advance) = (true, true);
+    }
+
+    fn scrub_preparation(&self) -> ScrubPreparation {
+        if self.is_preparing_scrub { ScrubPreparation::Running } else { ScrubPreparation::Done }
+    }
+
+    fn assignment(&self, slot: SlotId) -> Option<Epoch> {
+        self.assignments.get(&slot).copied()
+    }
+
+    fn slots(&self) -> impl Iterator<Item = (SlotId, Epoch)> {
+        self.assignments.iter().map(|(&slot, &assignment)| (slot, assignment))
+    }
+
+    fn objects(&self, range: RangeInclusive<ObjectId>) -> impl Iterator<Item = (ObjectId, Digest)> {
+        self.state.objects(range)
+    }
+
+    fn slot_digest(&self, slot: SlotId) -> Digest {
+        self.state.slot_digest(slot)
+    }
+
+    fn digest_key(&self) -> DigestKey {
+        self.state.key()
+    }
+
+    fn watermark(&self) -> Watermark {
+        self.state.watermark()
+    }
+
+    fn rely_on(&mut self, mark: HistoryMark) {
+        self.relies_on = mark;
+    }
+
+    fn proof(&self) -> DriveProof {
+        let &Status { complete_before, is_closed, relies_on, .. } = self.state.status();
+        DriveProof { complete_before, last: is_closed.then(|| self.watermark()), is_closed, relies_on }
+    }
+
+    fn lost(&self) -> Losses {
+        self.upkeep.lost_leaves.listed(&self.state)
+    }
+
+    fn has_lost_stamps(&self, slot: SlotId) -> bool {
+        self.state.status().losses.contains(slot)
+    }
+
+    fn unreadable(&self, slot: SlotId) -> impl Iterator<Item = (ObjectId, BlockRange)> {
+        self.upkeep.lost_leaves.unreadable(&self.state, slot)
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.state.map.index.totals().data_pages * PAGE
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.space.capacity_bytes(&self.state)
+    }
+
+    fn fill(&self) -> Utilization {
+        self.space.fill(&self.state)
+    }
+
+    fn free_bytes(&self, reserve_access: ReserveAccess) -> u64 {
+        self.space.free_bytes(&self.state, reserve_access)
+    }
+
+    fn poll_io(&mut self) -> Option<Io> {
+        self.advance();
+        let read = |page| Action::Read { offset: page * PAGE, length: PAGE_BYTES };
+        let (purpose, action) = if let Some((job, write)) = self.state.log.poll_io() {
+            // The commit may have closed, which makes room, and may have used up the ring.
+            self.should_retry |= !self.queue.is_empty();
+            self.should_advance |= self.state.log.wants_checkpoint();
+            (Purpose::Log(job), write)
+        } else if let Some(leaf) = self.state.map.cache.poll_read() {
+            (Purpose::Leaf(leaf), read(leaf.page()))
+        } else if let Some((piece, action)) = self.reads.poll() {
+            (Purpose::Data(piece), action)
+        } else if let Some(page) = self.probe.take() {
+            (Purpose::Probe, read(page))
+        } else {
+            (Purpose::Growth, self.space.poll_growth(&self.state)?)
+        };
+        Some(self.hand_out(purpose, action))
+    }
+
+    fn poll_background_io(&mut self) -> Option<Io> {
+        let (purpose, action) = match self.state.log.poll_background_io() {
+            Some((job, action)) => (Purpose::Log(job), action),
+            None => {
+                self.upkeep.poll(&mut self.state).map(|(chore, action)| (Purpose::Upkeep(chore), action))?
+            }
+        };
+        Some(self.hand_out(purpose, action))
+    }
+
+    fn complete(&mut self, id: IoId, outcome: Outcome) {
+        let purpose = self.ios.remove(id.0);
+        let is_growth = matches!(purpose, Purpose::Growth);
+        assert!(
+            is_growth || !matches!(outcome, Outcome::NoSpace(_)),
+            "the file system took granted space back"
+        );
+        match purpose {
+            Purpose::Log(job) => {
+                let before = self.state.log.durable();
+                self.state.log.complete(job);
+                let durable = self.state.log.durable();
+                if durable > before {
+                    self.state.catch_up();
+                    self.replies.catch_up(durable);
+                    self.reads.catch_up(durable).into_iter().for_each(|read| self.answer(read));
+                }
+            }
+            Purpose::Data(piece) => {
+                self.reads.complete(piece, outcome).into_iter().for_each(|read| self.answer(read))
+            }
+            Purpose::Leaf(read) => self.state.map.finish_read(read, outcome),
+            Purpose::Probe => self.state.map.cache.finish_probe(matches!(outcome, Outcome::Read(_))),
+            Purpose::Growth => self.space.complete_growth(&mut self.state, &outcome),
+            Purpose::Upkeep(chore) => self.upkeep.complete(&mut self.state, chore),
+        }
+        self.should_retry = true;
+    }
+
+    fn set_background_depth(&mut self, depth: u64) {
+        self.upkeep.depth = depth;
+    }
+
+    // The store uses only space that it has been granted, so it never waits for its file system.
+
+    fn fail_ops_awaiting_space(&mut self, _: impl Fn(u64) -> bool) {}
+
+    fn set_file_system_space(&mut self, _: FileSystemSpace) {}
+
+    fn waits_for_space(&self) -> bool {
+        false
+    }
+
+    fn wanted_overflow_bytes(&self) -> u64 {
+        0
+    }
+
+    fn backlog_bytes(&self) -> u64 {
+        0
+    }
+
+    fn check_invariants(&self) {
+        self.state.check_invariants();
+        self.space.check_invariants();
+        self.queue.check_invariants();
+        if self.queue.is_empty() {
+            assert_eq!(
+                &self.assignments,
+                self.state.map.index.assignments(),
+                "an assignment never took effect"
+            );
+        }
+    }
+}

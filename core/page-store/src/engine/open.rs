@@ -1,0 +1,147 @@
+//! Recovers a store from its device, or formats the device for one.
+
+use std::io;
+
+use paddock_store_api::{Action, Device, OpenError};
+use paddock_types::{Losses, StoreId};
+
+use super::Settings;
+use super::space::MIN_STEP_BYTES;
+use super::space::limits::pages_for;
+use super::state::State;
+use super::upkeep::Checkpoints;
+use crate::allocator::Allocator;
+use crate::format::{HEAD_PAGES, PAGE, Superblock};
+use crate::index::change::Change;
+use crate::index::group::MAX_PAGES;
+use crate::index::map::Map;
+use crate::index::replay::Replayed;
+use crate::index::sweep::Progress;
+use crate::index::{Index, Status};
+use crate::log::{self, Log};
+
+/// A device that is too small for this much is refused, unless the settings ask for less.
+const MIN_CAPACITY_BYTES: u64 = 16 << 20;
+/// The ring takes this share of the capacity, but a thin file's stays small.
+const RING_SHARE: u64 = 256;
+const MIN_RING_PAGES: u64 = 128;
+
+/// What is on a device.
+pub(super) struct Found {
+    pub(super) superblock: Superblock,
+    pub(super) replayed: Replayed,
+    pub(super) log: Log,
+}
+
+/// The size of a block device, or the most that a file may grow to.
+pub(super) fn max_pages(device: &dyn Device) -> u64 {
+    (device.fixed_bytes().unwrap_or(device.max_file_bytes()) / PAGE).min(MAX_PAGES)
+}
+
+/// See [`BlockStore::open`](paddock_store_api::BlockStore::open).
+pub(super) fn open(device: &mut dyn Device, settings: &Settings) -> Result<(State, Checkpoints), OpenError> {
+    let Found { superblock, replayed, log } = find(device, settings)?;
+    let Replayed { index, sweep, taken, retired, .. } = replayed;
+    let pages = size(device, settings, &superblock, index.status().pages)?;
+    let mut allocator = Allocator::new(taken, superblock.first_free_page()..pages);
+    let held = log.journal_pages().map(|page| page..page + 1).chain(retired.iter().cloned());
+    for pages in held {
+        allocator.is_free(pages.clone()).then(|| allocator.hold(pages)).ok_or(OpenError::Inconsistent)?;
+    }
+    let is_new = sweep.progress() == Progress::default();
+    let mut state = State::new(superblock, log, allocator, Map::new(index, &superblock));
+    let losses = if state.log.has_lost_commits() { Losses::All } else { state.status().losses.clone() };
+    state.note(&[Change::Status(Status { pages, losses, ..state.status().clone() })]);
+    if !is_consistent(&state, is_new) {
+        return Err(OpenError::Inconsistent);
+    }
+
+    if device.fixed_bytes().is_none() {
+        // This also fills the holes of a file that was copied. XFS refuses it when full, even if there are none.
+        match device.perform(&Action::Grow { offset: 0, length: pages * PAGE }) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull && !is_new => {}
+            outcome => _ = outcome?,
+        }
+    }
+    let mut checkpoints = Checkpoints::new(sweep, settings);
+    checkpoints.start(&mut state, device, settings.fresh_id.0)?;
+    retired.into_iter().for_each(|pages| state.allocator.release(pages));
+    Ok((state, checkpoints))
+}
+
+impl Found {
+    /// Writes nothing.
+    pub(super) fn recover(
+        device: &mut dyn Device,
+        superblock: Superblock,
+        settings: log::Settings,
+    ) -> Result<Self, OpenError> {
+        let mut replayed = Replayed::new(superblock.keys.digests, max_pages(device));
+        let log = Log::recover(device, &superblock, settings, &mut replayed)?;
+        Ok(Self { superblock, replayed, log })
+    }
+
+    fn blank(device: &dyn Device, settings: &Settings, store: StoreId) -> Self {
+        let share = if settings.is_thin && device.fixed_bytes().is_none() {
+            0
+        } else {
+            settings.capacity_bytes / PAGE
+        };
+        let ring_pages =
+            (share.min(max_pages(device)) / RING_SHARE).max(MIN_RING_PAGES).min(settings.ring_bytes / PAGE);
+        let superblock = Superblock { identity: settings.identity, store, keys: settings.keys, ring_pages };
+        Self {
+            superblock,
+            replayed: Replayed::new(settings.keys.digests, 0),
+            log: Log::blank(&superblock, settings.log),
+        }
+    }
+}
+
+fn find(device: &mut dyn Device, settings: &Settings) -> Result<Found, OpenError> {
+    let superblock = match Superblock::find(device) {
+        Err(OpenError::Blank) if !device.may_be_formatted()? => return Err(OpenError::Foreign),
+        Err(OpenError::Blank) => return Ok(Found::blank(device, settings, settings.fresh_id)),
+        found => found?,
+    };
+    superblock.check(settings.identity, &settings.keys)?;
+    match Found::recover(device, superblock, settings.log) {
+        Err(OpenError::Unrecoverable) => {
+            tracing::warn!(
+                "the store's metadata is corrupt beyond repair, so it is formatted and will be rebuilt"
+            );
+            // Every checksum depends on the id, so a new one voids all that the old store wrote.
+            let is_same = settings.fresh_id == superblock.store;
+            Ok(Found::blank(device, settings, StoreId(settings.fresh_id.0.wrapping_add(is_same.into()))))
+        }
+        found => found,
+    }
+}
+
+/// How many pages the store has from now on: all of a block device, and of a file as many as it had.
+fn size(
+    device: &dyn Device,
+    settings: &Settings,
+    superblock: &Superblock,
+    recorded: u64,
+) -> Result<u64, OpenError> {
+    let (max, with) = (max_pages(device), |bytes: u64| {
+        superblock.first_free_page() + pages_for(bytes.min(settings.capacity_bytes).min(MAX_PAGES * PAGE))
+    });
+    let needed = if recorded > 0 { recorded } else { with(MIN_CAPACITY_BYTES) };
+    match device.fixed_bytes() {
+        _ if max < needed => Err(OpenError::TooSmall { found: max * PAGE, needed: needed * PAGE }),
+        Some(_) => Ok(max),
+        None if recorded > 0 => Ok(recorded),
+        None if settings.is_thin => Ok(with(2 * MIN_STEP_BYTES)),
+        None => Ok(with(u64::MAX).min(max)),
+    }
+}
+
+/// What checksums cannot show. Whatever would need the leaves is left out.
+fn is_consistent(state: &State, is_new: bool) -> bool {
+    let index: &Index = &state.map.index;
+    let is_taken = |page| page >= HEAD_PAGES && state.allocator.is_taken(page..page + 1);
+    (is_new || index.leaf_pages().all(is_taken))
+        && state.allocator.free_pages() >= state.log.checkpoint_pages()
+}

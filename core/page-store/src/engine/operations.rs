@@ -1,0 +1,377 @@
+//! Carries out each operation in one step, or says why that cannot be done yet.
+
+use std::iter;
+use std::ops::RangeInclusive;
+
+use paddock_store_api::{Done, Op, OpError, Requester};
+use paddock_types::{
+    BlockRange, Blocks, Content, Epoch, HistoryMark, LayerId, Losses, ObjectId, ReserveAccess, SlotId, Time,
+    Version, whole_layer, whole_slot,
+};
+
+use super::plan::{Plan, Winner, merged};
+use super::queue::{Attempt, Job};
+use super::reads::{Finished, Reads, Request, Verdict, Wanted};
+use super::replies::Replies;
+use super::space::{Admission, Space};
+use super::state::{Cause, Need, State};
+use super::upkeep::{Upkeep, tidy};
+use crate::index::Status;
+use crate::index::cache::Obstacle;
+use crate::index::change::Change;
+use crate::index::group::{Entry, whole_groups};
+use crate::index::map::Lookup;
+
+/// What operations work on.
+pub(super) struct Operations<'a> {
+    pub(super) state: &'a mut State,
+    pub(super) space: &'a mut Space,
+    pub(super) upkeep: &'a mut Upkeep,
+    pub(super) reads: &'a mut Reads,
+    pub(super) replies: &'a mut Replies,
+    /// The latest entry that any job relies on.
+    pub(super) relies_on: HistoryMark,
+}
+
+/// Why an operation has not taken effect.
+enum Stop {
+    Later,
+    Failed(OpError),
+}
+
+impl From<Obstacle> for Stop {
+    fn from(obstacle: Obstacle) -> Self {
+        match obstacle {
+            Obstacle::Loading => Self::Later,
+            Obstacle::Unreadable => Self::Failed(OpError::Unreadable),
+        }
+    }
+}
+
+/// The commit after which an operation has succeeded, or zero.
+type Step = Result<u64, Stop>;
+
+impl Operations<'_> {
+    pub(super) fn attempt(&mut self, job: &mut Job) -> Attempt {
+        let (token, step) = match *job {
+            Job::Op { token, requester, ref op } => {
+                let step = match request(op) {
+                    Some(request) => match self.read(token, requester, request) {
+                        Ok(()) => return Attempt::Over,
+                        Err(stop) => Err(stop),
+                    },
+                    None => self.change(requester, op),
+                };
+                match (op, &step) {
+                    (Op::Close, &Ok(commit)) => {
+                        *job = Job::Seal { token, commit };
+                        return Attempt::Later;
+                    }
+                    (_, Err(Stop::Failed(OpError::Unreadable))) => {
+                        needs(op).for_each(|(id, range)| self.state.map.retry(id, range));
+                    }
+                    _ => {}
+                }
+                (token, step)
+            }
+            Job::Judge(ref mut read) => return self.judge(read),
+            Job::Seal { token, commit } => {
+                (token, if commit <= self.state.log.sealed() { Ok(0) } else { Err(Stop::Later) })
+            }
+        };
+        match step {
+            Ok(commit) => self.replies.push(commit, (token, Ok(Done::Ok))),
+            // A loss or an unreadable leaf is recorded before anybody hears of it.
+            Err(Stop::Failed(error @ (OpError::LostStamps | OpError::Unreadable))) => {
+                self.replies.push(self.state.awaited(), (token, Err(error)));
+            }
+            Err(Stop::Failed(error)) => self.replies.push(0, (token, Err(error))),
+            Err(Stop::Later) => return Attempt::Later,
+        }
+        Attempt::Over
+    }
+
+    /// Begins to read the leaves that the job will need.
+    pub(super) fn read_ahead(&mut self, job: &Job) {
+        if let Job::Op { op, .. } = job {
+            needs(op).for_each(|(id, range)| self.state.map.read_ahead(id, range));
+        }
+    }
+
+    fn read(&mut self, token: u64, reader: Requester, request: Request) -> Result<(), Stop> {
+        if self.state.status().losses.contains(request.slot) {
+            return Err(Stop::Failed(OpError::LostStamps));
+        }
+        let resolved = request.resolve(self.state)?;
+        if let Some(read) = self.reads.begin(self.state, token, reader, resolved) {
+            self.replies.push(0, (token, Ok(Done::Blocks(read.answer))));
+        }
+        Ok(())
+    }
+
+    fn change(&mut self, requester: Requester, op: &Op) -> Step {
+        let status = |this: &Self| Status { relies_on: this.relies_on, ..this.state.status().clone() };
+        match *op {
+            Op::Write { object, ref blocks, reserve_access } => {
+                self.write((requester, reserve_access), object, blocks, Winner::Higher)
+            }
+            Op::Replace { object, ref blocks, reserve_access } => {
+                self.write((requester, reserve_access), object, blocks, Winner::Given)
+            }
+            Op::Reserve { object, ref versions, reserve_access, pruned, is_copy, until } => {
+                let pruned = pruned.filter(|_| is_copy || reserve_access == ReserveAccess::Ordinary);
+                self.reserve((requester, reserve_access), (object, versions), (pruned, is_copy), until)
+            }
+            Op::Release { object, ref versions } => {
+                self.space.release(requester, object, versions);
+                Ok(0)
+            }
+            Op::Merge { object, into } => self.merge(object, into),
+            Op::Prune { object, range, into } => self.prune(object, range, into),
+            Op::Barrier => Ok(self.state.awaited()),
+            Op::GiveUpUnreadable { object } => self.give_up_unreadable(object),
+            Op::Read { .. } | Op::ReadBeneath { .. } | Op::Refute { .. } => {
+                unreachable!("reads change nothing")
+            }
+            _ if !self.state.has_room() => Err(Stop::Later),
+            Op::BeginAssignment { slot, assignment } => Ok(self.empty(slot, Some(assignment))),
+            Op::DropSlot { slot, .. } => Ok(self.empty(slot, None)),
+            Op::DropLayer { slot, layer } => {
+                Ok(self.commit_relying(BlockRange::OBJECT, vec![drop_of(whole_layer(slot, layer))]))
+            }
+            Op::Boot { epoch } => {
+                let losses = self.upkeep.lost_leaves.finish_boot();
+                let status =
+                    Status { boot: epoch, complete_before: epoch, is_closed: false, losses, ..status(self) };
+                Ok(self.record(Cause::Operation, status))
+            }
+            Op::RecordEpoch { epoch } => {
+                let status = Status { complete_before: epoch, is_closed: false, ..status(self) };
+                Ok(self.record(Cause::UnawaitedOperation, status))
+            }
+            Op::LoseEverything => {
+                Ok(self
+                    .record(Cause::Operation, Status { losses: Losses::All, ..self.state.status().clone() }))
+            }
+            Op::Close => {
+                let commit =
+                    self.record(Cause::Operation, Status { is_closed: true, ..self.state.status().clone() });
+                self.state.log.seal_now();
+                Ok(commit)
+            }
+        }
+    }
+
+    fn write(
+        &mut self,
+        by: (Requester, ReserveAccess),
+        id: ObjectId,
+        blocks: &Blocks,
+        winner: Winner,
+    ) -> Step {
+        let (requester, reserve_access) = by;
+        self.clear_dropped(id)?;
+        let plan = Plan::new(self.state, id, blocks, winner)?;
+        if plan.is_empty() {
+            self.space.release(requester, id, blocks);
+            // The write changes nothing, but the versions that are stored may not be durable yet.
+            return Ok(self.state.last_change(id, blocks.range()));
+        }
+        self.await_room()?;
+        let has_pages = self.state.has_pages(Need::Data(plan.pages()));
+        if !has_pages && self.upkeep.expects_pages(self.state) {
+            return Err(Stop::Later);
+        }
+        self.space.release(requester, id, blocks);
+        let added = plan.added(self.space.is_overdrawn(self.state));
+        match self.space.admit(self.state, requester, added, reserve_access) {
+            Admission::Admitted { reserve_bytes } if has_pages => {
+                self.space.draw_on_reserve(requester, reserve_bytes);
+                Ok(plan.carry_out(self.state, &blocks.data))
+            }
+            Admission::Later => Err(Stop::Later),
+            Admission::Admitted { .. } | Admission::Refused => Err(Stop::Failed(OpError::Full)),
+        }
+    }
+
+    fn reserve(
+        &mut self,
+        (requester, mut reserve_access): (Requester, ReserveAccess),
+        (id, versions): (ObjectId, &Blocks),
+        (pruned, is_copy): (Option<LayerId>, bool),
+        until: Time,
+    ) -> Step {
+        let plan = Plan::new(self.state, id, versions, Winner::Higher)?;
+        let mut refusal = OpError::Full;
+        if let Some(layer) = pruned {
+            let source = self.state.map.live_entries(ObjectId { layer, ..id }, versions.range());
+            if source.obstacle == Some(Obstacle::Loading) {
+                return Err(Stop::Later);
+            }
+            if plan.only_replaces(&source) {
+                reserve_access = ReserveAccess::HalfReserve;
+                refusal = if is_copy { OpError::Full } else { OpError::FullUntilPruned };
+            }
+        }
+        let added = plan.added(self.space.is_overdrawn(self.state));
+        match self.space.reserve(self.state, (requester, reserve_access), (id, versions), (added, until)) {
+            Admission::Admitted { .. } => Ok(0),
+            Admission::Later => Err(Stop::Later),
+            Admission::Refused => Err(Stop::Failed(refusal)),
+        }
+    }
+
+    fn merge(&mut self, id: ObjectId, into: LayerId) -> Step {
+        let (target_id, range) = (ObjectId { layer: into, ..id }, BlockRange::OBJECT);
+        if id == target_id || self.state.map.index.live_object(id).parts == 0 {
+            return Ok(self.state.awaited());
+        }
+        self.clear_dropped(target_id)?;
+        let [source, target] = self.both([id, target_id], range)?;
+        self.await_room()?;
+        let (index, mut edit) = (&self.state.map.index, self.state.edit());
+        let new = Vec::from_iter(
+            iter::zip(target.iter(), source.iter()).map(|(first, second)| merged(first, second)),
+        );
+        edit.set((target_id, index.object(target_id)), range, &target.entries, &new);
+        edit.set((id, index.object(id)), range, &source.entries, &vec![Entry::default(); new.len()]);
+        Ok(self.commit_relying(range, edit.finish()))
+    }
+
+    fn prune(&mut self, id: ObjectId, pruned: BlockRange, into: LayerId) -> Step {
+        let range = whole_groups(pruned);
+        let [source, target] = self.both([id, ObjectId { layer: into, ..id }], range)?;
+        let new = Vec::from_iter(range.iter().zip(source.iter()).zip(target.iter()).map(
+            |((block, own), other)| {
+                // Rotten bytes go only if the other layer can stand in for them when they are sound again.
+                let sound = Version { content: Content::Data, ..own.stored };
+                let is_freed = pruned.iter().contains(&block)
+                    && own.page.is_some()
+                    && own.mark.is_none()
+                    && sound <= other.version();
+                if is_freed { Entry::default() } else { own }
+            },
+        ));
+        if source.iter().eq(new.iter().copied()) {
+            return Ok(self.state.awaited());
+        }
+        self.await_room()?;
+        let mut edit = self.state.edit();
+        edit.set((id, self.state.map.index.object(id)), range, &source.entries, &new);
+        Ok(self.commit_relying(pruned, edit.finish()))
+    }
+
+    fn give_up_unreadable(&mut self, id: ObjectId) -> Step {
+        let (range, old) = (BlockRange::OBJECT, self.state.map.live_entries(id, BlockRange::OBJECT));
+        match old.obstacle {
+            None => return Ok(self.state.awaited()),
+            Some(Obstacle::Loading) => return Err(Stop::Later),
+            Some(Obstacle::Unreadable) => self.await_room()?,
+        }
+        let mut edit = self.state.edit();
+        edit.set((id, self.state.map.index.object(id)), range, &old.entries, &Vec::from_iter(old.iter()));
+        Ok(self.state.commit(Cause::Operation, range, edit.finish()))
+    }
+
+    /// Records what a read has found of some blocks' bytes, unless those blocks have changed since.
+    fn judge(&mut self, read: &mut Finished) -> Attempt {
+        // The first verdict stays until the end, since it names the job's slot.
+        while let Some(&Verdict { object: id, block, entry, found }) = read.verdicts.last() {
+            let range = BlockRange::new(block, block + 1);
+            let old = self.state.map.live_entries(id, range);
+            if old.obstacle == Some(Obstacle::Loading) || !self.state.has_room() {
+                return Attempt::Later;
+            }
+            if old.entries[0] == Some(entry) {
+                let (mut edit, stored) = (self.state.edit(), Version { content: found, ..entry.stored });
+                edit.set(
+                    (id, self.state.map.index.object(id)),
+                    range,
+                    &old.entries,
+                    &[Entry { stored, ..entry }],
+                );
+                self.state.commit(Cause::Operation, range, edit.finish());
+            }
+            read.verdicts.pop();
+        }
+        self.replies.push(self.state.awaited(), (read.token, Ok(Done::Blocks(read.answer.clone()))));
+        Attempt::Over
+    }
+
+    fn empty(&mut self, slot: SlotId, assignment: Option<Epoch>) -> u64 {
+        let changes = vec![drop_of(whole_slot(slot)), Change::Assignment(slot, assignment)];
+        if self.state.map.index.assignments().contains_key(&slot) {
+            self.commit_relying(BlockRange::OBJECT, changes)
+        } else {
+            self.state.commit(Cause::Operation, BlockRange::OBJECT, changes)
+        }
+    }
+
+    fn record(&mut self, cause: Cause, status: Status) -> u64 {
+        self.state.commit(cause, BlockRange::OBJECT, vec![Change::Status(status)])
+    }
+
+    /// Commits changes that remove data, together with the entry that they rely on.
+    fn commit_relying(&mut self, range: BlockRange, mut changes: Vec<Change>) -> u64 {
+        if self.state.status().relies_on != self.relies_on {
+            changes.push(Change::Status(Status { relies_on: self.relies_on, ..self.state.status().clone() }));
+        }
+        self.state.commit(Cause::Operation, range, changes)
+    }
+
+    /// Frees a dropped object's pages ahead of their turn, so that it can begin anew.
+    fn clear_dropped(&mut self, id: ObjectId) -> Result<(), Stop> {
+        if !self.state.map.index.object(id).is_live() {
+            tidy(self.state, id)?;
+        }
+        Ok(())
+    }
+
+    fn both(&mut self, ids: [ObjectId; 2], range: BlockRange) -> Result<[Lookup; 2], Obstacle> {
+        let lookups = ids.map(|id| self.state.map.live_entries(id, range));
+        lookups[0].obstacle.max(lookups[1].obstacle).map_or(Ok(lookups), Err)
+    }
+
+    /// For an operation that adds deltas.
+    fn await_room(&mut self) -> Result<(), Stop> {
+        let has_room = self.state.has_room() && !self.upkeep.flusher.is_behind(&self.state.map.index);
+        if has_room { Ok(()) } else { Err(Stop::Later) }
+    }
+}
+
+fn drop_of(objects: RangeInclusive<ObjectId>) -> Change {
+    Change::Drop(*objects.start(), *objects.end())
+}
+
+fn request(op: &Op) -> Option<Request<'_>> {
+    let (slot, layers, index, range, wanted) = match *op {
+        Op::Read { slot, ref layers, index, range, with_data } => {
+            (slot, &layers[..], index, range, if with_data { Wanted::Data } else { Wanted::Versions })
+        }
+        Op::ReadBeneath { slot, ref layers, index, range } => {
+            (slot, &layers[..], index, range, Wanted::Beneath)
+        }
+        // Tags leave nothing to refute, so it finds nothing to compare the blocks with.
+        Op::Refute { slot, index, ref blocks, .. } => {
+            (slot, &[][..], index, blocks.range(), Wanted::Versions)
+        }
+        _ => return None,
+    };
+    Some(Request { slot, layers, index, range, wanted })
+}
+
+/// The blocks whose entries the operation needs.
+fn needs(op: &Op) -> impl Iterator<Item = (ObjectId, BlockRange)> {
+    let (own, range, other) = match *op {
+        Op::Write { object, ref blocks, .. }
+        | Op::Replace { object, ref blocks, .. }
+        | Op::Reserve { object, versions: ref blocks, .. } => (Some(object), blocks.range(), None),
+        Op::Merge { object, into } => {
+            (Some(object), BlockRange::OBJECT, Some(ObjectId { layer: into, ..object }))
+        }
+        Op::Prune { object, range, into } => (Some(object), range, Some(ObjectId { layer: into, ..object })),
+        _ => (None, BlockRange::OBJECT, None),
+    };
+    let read = request(op).into_iter().flat_map(|read| read.objects().map(move |id| (id, read.range)));
+    own.into_iter().chain(other).map(move |id| (id, range)).chain(read)
+}

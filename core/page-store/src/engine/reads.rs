@@ -1,0 +1,274 @@
+//! Reads: finds each block's highest version among the layers, fetches its data, and checks its tag.
+//!
+//! The bytes of a damaged block are fetched too, even if only versions were asked for. The fault may have passed,
+//! and they may be the last copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use paddock_store_api::{Action, Outcome, PAGE_BYTES, Requester};
+use paddock_types::{
+    BlockRange, Blocks, BlocksBuilder, Content, DigestKey, LayerId, ObjectId, ObjectIndex, SlotId, Version,
+};
+use smallvec::{SmallVec, smallvec};
+
+use super::read_queue::ReadQueue;
+use super::state::State;
+use crate::format::{PAGE, Page};
+use crate::index::cache::Obstacle;
+use crate::index::group::Entry;
+use crate::log::Position;
+
+/// Stands in for a page that cannot be read.
+static NOTHING: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request<'a> {
+    pub(super) slot: SlotId,
+    pub(super) layers: &'a [LayerId],
+    pub(super) index: ObjectIndex,
+    pub(super) range: BlockRange,
+    pub(super) wanted: Wanted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Wanted {
+    Versions,
+    Data,
+    /// The data as it would be without marks.
+    Beneath,
+}
+
+/// The highest version of each block of a range.
+#[derive(Debug)]
+pub(super) struct Resolved {
+    range: BlockRange,
+    wanted: Wanted,
+    winners: SmallVec<[(ObjectId, Entry); 1]>,
+    /// The commit that makes these versions durable.
+    commit: u64,
+}
+
+/// A read has found the bytes of a block damaged, or sound again.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Verdict {
+    pub(super) object: ObjectId,
+    pub(super) block: u16,
+    pub(super) entry: Entry,
+    pub(super) found: Content,
+}
+
+#[derive(Debug)]
+pub(super) struct Finished {
+    pub(super) token: u64,
+    pub(super) answer: Blocks,
+    /// Whoever gets the answer must find these in the digests.
+    pub(super) verdicts: Vec<Verdict>,
+}
+
+/// The reads that have been resolved, and are not finished.
+#[derive(Debug)]
+pub(super) struct Reads {
+    key: DigestKey,
+    depth_pages: u64,
+    open: BTreeMap<ReadId, Read>,
+    count: u64,
+    /// Those that wait for a commit, whose data may not be on the device yet.
+    waiting: BTreeSet<(u64, ReadId)>,
+    queue: ReadQueue<Piece>,
+}
+
+/// The log's position when the read was resolved, and its number.
+type ReadId = (Position, u64);
+
+#[derive(Debug)]
+struct Read {
+    token: u64,
+    reader: Requester,
+    resolved: Resolved,
+    /// What has come, each with the number of fetched pages before it.
+    pieces: SmallVec<[(usize, Bytes); 1]>,
+    missing_pages: usize,
+    has_unreadable: bool,
+}
+
+/// Consecutive pages of one read.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Piece {
+    read: ReadId,
+    pages_before: usize,
+    page: Page,
+    count: usize,
+}
+
+impl Request<'_> {
+    pub(super) fn objects(self) -> impl Iterator<Item = ObjectId> {
+        self.layers.iter().map(move |&layer| ObjectId { slot: self.slot, layer, index: self.index })
+    }
+
+    /// Begins to read all the leaves that are missing.
+    pub(super) fn resolve(&self, state: &mut State) -> Result<Resolved, Obstacle> {
+        let Self { range, wanted, .. } = *self;
+        let winners = smallvec![Default::default(); range.count().into()];
+        let (mut resolved, mut obstacle) = (Resolved { range, wanted, winners, commit: 0 }, None);
+        for id in self.objects() {
+            resolved.commit = resolved.commit.max(state.last_change(id, range));
+            if state.map.index.object(id).parts == 0 {
+                continue;
+            }
+            let lookup = state.map.live_entries(id, range);
+            obstacle = obstacle.max(lookup.obstacle);
+            for (winner, entry) in resolved.winners.iter_mut().zip(lookup.iter()) {
+                let entry = if wanted == Wanted::Beneath { Entry { mark: None, ..entry } } else { entry };
+                if entry.version() > winner.1.version() {
+                    *winner = (id, entry);
+                }
+            }
+        }
+        obstacle.map_or(Ok(resolved), Err)
+    }
+}
+
+impl Resolved {
+    fn page_to_fetch(&self, entry: Entry) -> Option<Page> {
+        let is_wanted = self.wanted != Wanted::Versions || entry.stored.content == Content::Damaged;
+        entry.page.filter(|_| is_wanted && entry.mark.is_none())
+    }
+
+    fn pages(&self) -> impl Iterator<Item = Page> {
+        self.winners.iter().filter_map(|&(_, entry)| self.page_to_fetch(entry))
+    }
+}
+
+impl Reads {
+    pub(super) fn new(key: DigestKey, depth_bytes: u64) -> Self {
+        Self {
+            key,
+            depth_pages: depth_bytes.div_ceil(PAGE),
+            open: BTreeMap::new(),
+            count: 0,
+            waiting: BTreeSet::new(),
+            queue: ReadQueue::new(),
+        }
+    }
+
+    /// Pages that were freed at this position or later may still be read.
+    pub(super) fn oldest(&self) -> Option<Position> {
+        self.open.first_key_value().map(|(&(position, _), _)| position)
+    }
+
+    pub(super) fn begin(
+        &mut self,
+        state: &State,
+        token: u64,
+        reader: Requester,
+        resolved: Resolved,
+    ) -> Option<Finished> {
+        self.count += 1;
+        let (id, commit, missing_pages) =
+            ((state.log.position(), self.count), resolved.commit, resolved.pages().count());
+        let read =
+            Read { token, reader, resolved, pieces: SmallVec::new(), missing_pages, has_unreadable: false };
+        if commit <= state.log.durable() {
+            return self.fetch(id, read);
+        }
+        self.waiting.insert((commit, id));
+        self.open.insert(id, read);
+        None
+    }
+
+    /// Goes on with the reads whose commits are durable.
+    pub(super) fn catch_up(&mut self, durable: u64) -> Vec<Finished> {
+        let mut finished = Vec::new();
+        while self.waiting.first().is_some_and(|&(commit, _)| commit <= durable) {
+            let (_, id) = self.waiting.pop_first().expect("a read waits");
+            let read = self.open.remove(&id).expect("a read that waits is open");
+            finished.extend(self.fetch(id, read));
+        }
+        finished
+    }
+
+    pub(super) fn poll(&mut self) -> Option<(Piece, Action)> {
+        let piece = self.queue.pop()?;
+        Some((piece, Action::Read { offset: piece.page * PAGE, length: piece.count * PAGE_BYTES }))
+    }
+
+    /// A piece that fails is read again page by page, so that one bad page does not cost its neighbours.
+    pub(super) fn complete(&mut self, piece: Piece, outcome: Outcome) -> Option<Finished> {
+        let read = self.open.get_mut(&piece.read).expect("a piece belongs to an open read");
+        self.queue.finish(read.reader, piece.count, self.depth_pages);
+        let bytes = match outcome {
+            Outcome::Read(bytes) => bytes,
+            _ if piece.count > 1 => {
+                for (pages_before, page) in (piece.pages_before..).zip(piece.page..).take(piece.count) {
+                    self.queue.push(
+                        read.reader,
+                        Piece { pages_before, page, count: 1, ..piece },
+                        1,
+                        self.depth_pages,
+                    );
+                }
+                return None;
+            }
+            _ => {
+                read.has_unreadable = true;
+                Bytes::from_static(&NOTHING)
+            }
+        };
+        read.pieces.push((piece.pages_before, bytes));
+        read.missing_pages -= piece.count;
+        if read.missing_pages > 0 {
+            return None;
+        }
+        self.open.remove(&piece.read).map(|read| read.finish(self.key))
+    }
+
+    fn fetch(&mut self, id: ReadId, read: Read) -> Option<Finished> {
+        if read.missing_pages == 0 {
+            return Some(read.finish(self.key));
+        }
+        let (pages, mut pages_before) = (SmallVec::<[_; 4]>::from_iter(read.resolved.pages()), 0);
+        for run in pages.chunk_by(|a, b| a + 1 == *b) {
+            let piece = Piece { read: id, pages_before, page: run[0], count: run.len() };
+            self.queue.push(read.reader, piece, piece.count, self.depth_pages);
+            pages_before += run.len();
+        }
+        self.open.insert(id, read);
+        None
+    }
+}
+
+impl Read {
+    fn finish(mut self, key: DigestKey) -> Finished {
+        self.pieces.sort_unstable_by_key(|&(pages_before, _)| pages_before);
+        let resolved = &self.resolved;
+        let mut fetched = self.pieces.iter().flat_map(|(_, bytes)| bytes.chunks(PAGE_BYTES));
+        let (mut answer, mut verdicts) = (BlocksBuilder::new(resolved.range.start), Vec::new());
+        let mut sound = SmallVec::<[_; 4]>::new();
+        for (block, &(object, entry)) in resolved.range.iter().zip(&resolved.winners) {
+            let mut version = entry.version();
+            if resolved.page_to_fetch(entry).is_some() {
+                let bytes = fetched.next().expect("every page was fetched");
+                let found = if version.names(key, object.index, block, bytes) {
+                    Content::Data
+                } else {
+                    Content::Damaged
+                };
+                sound.extend((found == Content::Data).then_some(bytes));
+                if found != version.content && resolved.wanted != Wanted::Beneath {
+                    verdicts.push(Verdict { object, block, entry, found });
+                }
+                version = Version { content: found, ..version };
+            }
+            answer.push(version, None);
+        }
+        let data = match &self.pieces[..] {
+            _ if resolved.wanted == Wanted::Versions => Bytes::new(),
+            [(_, only)] if only.len() == sound.len() * PAGE_BYTES => only.clone(),
+            _ => sound.concat().into(),
+        };
+        let answer = answer.finish();
+        let has_unreadable = self.has_unreadable && answer.has_damage();
+        Finished { token: self.token, answer: Blocks { data, has_unreadable, ..answer }, verdicts }
+    }
+}

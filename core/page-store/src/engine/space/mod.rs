@@ -1,0 +1,235 @@
+//! The one ledger of space. It decides whether a write fits, so that no single gateway can take the space that the
+//! others need.
+//!
+//! A gateway says which of its writes may use the reserve, and a store cannot check that claim. So it counts what
+//! each gateway has drawn from the reserve, and makes each leave a quarter of what it found there.
+
+mod growth;
+pub(super) mod limits;
+mod reservations;
+
+use std::collections::BTreeMap;
+
+use paddock_store_api::{Action, Outcome, Requester};
+use paddock_types::{BlockRange, Blocks, ObjectId, ReserveAccess, Time, Utilization};
+
+use self::growth::Growth;
+use self::limits::{Amount, Limits, capacity_for, pages_for};
+use self::reservations::{Reservation, Reservations};
+use super::Settings;
+use super::state::{Cause, State};
+use crate::index::Status;
+use crate::index::change::Change;
+
+/// The most that one gateway's space reservations count against other requesters. It is as much as a gateway
+/// has in flight to one node.
+const MAX_HELD_BYTES: u64 = 32 << 20;
+/// The bounds on one gateway are never below this, or a very small store could not admit even one write.
+const MIN_SHARE_BYTES: u64 = 64 << 10;
+/// A thin file keeps between one and two steps ahead of its data. A step is a quarter of that, within these bounds.
+pub(super) const MIN_STEP_BYTES: u64 = 4 << 20;
+const MAX_STEP_BYTES: u64 = 1 << 30;
+
+#[derive(Debug)]
+pub(super) struct Space {
+    /// As configured, or less if the device can never be large enough.
+    limits: Limits,
+    /// The capacity that the device is large enough for now. It may be more than is configured.
+    granted_bytes: u64,
+    is_thin: bool,
+    growth: Growth,
+    reservations: Reservations,
+    /// The bytes that each requester has taken from the reserve, and may still have.
+    reserve_used: BTreeMap<Requester, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Admission {
+    Admitted {
+        reserve_bytes: u64,
+    },
+    /// The file has yet to grow.
+    Later,
+    Refused,
+}
+
+impl Space {
+    /// `max_pages` is the size that the device has, or that the file may grow to.
+    pub(super) fn new(state: &State, settings: &Settings, max_pages: u64) -> Self {
+        let most = capacity_for(max_pages - state.superblock.first_free_page());
+        Self {
+            limits: Limits { bytes: settings.capacity_bytes.min(most), objects: settings.max_objects },
+            granted_bytes: granted_bytes(state),
+            is_thin: settings.is_thin,
+            growth: Growth::default(),
+            reservations: Reservations::default(),
+            reserve_used: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn admit(
+        &mut self,
+        state: &State,
+        requester: Requester,
+        added: Amount,
+        reserve_access: ReserveAccess,
+    ) -> Admission {
+        if added == Amount::default() {
+            return Admission::Admitted { reserve_bytes: 0 };
+        }
+        let (limits, taken) = (self.limits(), self.taken(state, Some(requester)));
+        let left = |taken| limits.free_bytes(taken, ReserveAccess::WholeReserve);
+        let is_ordinary = limits.admits(taken, added, ReserveAccess::Ordinary);
+        let reserve_bytes = if is_ordinary { 0 } else { left(taken) - left(taken + added) };
+        let reserve_used = self.reserve_used.get(&requester).copied().unwrap_or(0) + reserve_bytes;
+        let is_within_share = requester == Requester::Local
+            || reserve_bytes == 0
+            || reserve_used <= MIN_SHARE_BYTES.max(3 * left(taken + added));
+        if !is_within_share || !limits.admits(taken, added, reserve_access) {
+            return Admission::Refused;
+        }
+        if self.granted_bytes < limits.bytes && !self.granted().admits(taken, added, ReserveAccess::Ordinary)
+        {
+            self.grow(state, self.granted_bytes);
+            return Admission::Later;
+        }
+        Admission::Admitted { reserve_bytes }
+    }
+
+    pub(super) fn draw_on_reserve(&mut self, requester: Requester, bytes: u64) {
+        if bytes > 0 {
+            *self.reserve_used.entry(requester).or_default() += bytes;
+        }
+    }
+
+    /// Sets the space for a write aside, if it is admitted.
+    pub(super) fn reserve(
+        &mut self,
+        state: &State,
+        (requester, reserve_access): (Requester, ReserveAccess),
+        (object, versions): (ObjectId, &Blocks),
+        (amount, until): (Amount, Time),
+    ) -> Admission {
+        self.reservations.end_all(requester, object, versions.range());
+        if self.reservations.has_too_many(requester) {
+            return Admission::Refused;
+        }
+        let admission = self.admit(state, requester, amount, reserve_access);
+        if matches!(admission, Admission::Admitted { .. }) {
+            self.reservations.make(object, versions, Reservation { requester, amount, until });
+        }
+        admission
+    }
+
+    /// Ends the space reservation for this write.
+    pub(super) fn release(&mut self, requester: Requester, object: ObjectId, write: &Blocks) {
+        self.reservations.end(requester, object, write);
+    }
+
+    /// See [`Limits::is_overdrawn`].
+    pub(super) fn is_overdrawn(&self, state: &State) -> bool {
+        self.granted().is_overdrawn(Amount::stored(state))
+    }
+
+    /// The most data that fits beside the metadata that the store has.
+    pub(super) fn capacity_bytes(&self, state: &State) -> u64 {
+        let limits = self.limits();
+        limits.bytes.saturating_sub(limits.level(Amount { data_bytes: 0, ..Amount::stored(state) }))
+    }
+
+    pub(super) fn free_bytes(&self, state: &State, reserve_access: ReserveAccess) -> u64 {
+        self.limits().free_bytes(self.taken(state, None), reserve_access)
+    }
+
+    pub(super) fn fill(&self, state: &State) -> Utilization {
+        let stored = Amount::stored(state);
+        let percent = |level: u64, ceiling: u64| (level * 100).div_ceil(ceiling.max(1)).min(100) as u8;
+        let [capacity, file_system] =
+            [self.limits, self.limits()].map(|it| percent(it.level(stored), it.bytes));
+        Utilization {
+            capacity,
+            file_system: if self.growth.is_refused() { file_system } else { 0 },
+            objects: percent(stored.objects, self.limits.objects),
+            extents: 0,
+        }
+    }
+
+    /// No gateway counts as having more of the reserve than is in use. One that takes some and gives it back again
+    /// and again would otherwise soon have used up its share.
+    pub(super) fn expire(&mut self, state: &State, now: Time) {
+        self.reservations.expire(now);
+        if !self.reserve_used.is_empty() {
+            let in_use = self.limits().reserve_in_use(Amount::stored(state));
+            self.reserve_used.retain(|_, used| {
+                *used = in_use.min(*used);
+                *used > 0
+            });
+        }
+    }
+
+    /// Lets a file that was refused space ask again.
+    pub(super) fn retry_growth(&mut self, state: &State) {
+        self.growth.retry();
+        if self.growth.is_refused() {
+            self.grow(state, self.granted_bytes);
+        }
+    }
+
+    /// The next operation that makes the file grow.
+    pub(super) fn poll_growth(&mut self, state: &State) -> Option<Action> {
+        if self.granted_bytes < self.limits.bytes {
+            let level = self.granted().level(Amount::stored(state));
+            if !self.is_thin || self.granted_bytes < level + step_bytes(level) {
+                self.grow(state, level + step_bytes(level));
+            }
+        }
+        self.growth.poll()
+    }
+
+    pub(super) fn complete_growth(&mut self, state: &mut State, outcome: &Outcome) {
+        if let Some(pages) = self.growth.complete(outcome) {
+            let status = Status { pages, ..state.status().clone() };
+            state.allocator.grow(pages);
+            state.commit(Cause::Upkeep, BlockRange::OBJECT, vec![Change::Status(status)]);
+            self.granted_bytes = granted_bytes(state);
+        }
+    }
+
+    pub(super) fn check_invariants(&self) {
+        self.reservations.check_invariants();
+    }
+
+    /// Asks for a step more than this capacity, or for all if the file is not thin.
+    fn grow(&mut self, state: &State, bytes: u64) {
+        let bytes = if self.is_thin { bytes + step_bytes(bytes) } else { u64::MAX };
+        let pages = pages_for(bytes.min(self.limits.bytes).next_multiple_of(crate::format::PAGE));
+        self.growth.request(state.allocator.pages(), state.superblock.first_free_page() + pages);
+    }
+
+    /// The limits in force.
+    fn limits(&self) -> Limits {
+        if self.growth.is_refused() { self.granted() } else { self.limits }
+    }
+
+    fn granted(&self) -> Limits {
+        Limits { bytes: self.granted_bytes, ..self.limits }
+    }
+
+    /// What is stored, and the space reservations that this requester must respect.
+    fn taken(&self, state: &State, requester: Option<Requester>) -> Amount {
+        let stored = Amount::stored(state);
+        let bound_bytes = || {
+            (self.limits().free_bytes(stored, ReserveAccess::Ordinary) / 4)
+                .clamp(MIN_SHARE_BYTES, MAX_HELD_BYTES)
+        };
+        stored + self.reservations.held_against(requester, bound_bytes)
+    }
+}
+
+fn granted_bytes(state: &State) -> u64 {
+    capacity_for(state.allocator.pages() - state.superblock.first_free_page())
+}
+
+fn step_bytes(level: u64) -> u64 {
+    (level / 4).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES)
+}

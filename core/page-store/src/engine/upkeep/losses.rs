@@ -1,0 +1,127 @@
+//! Deals with leaves of which neither copy can be had.
+//!
+//! The blocks of a corrupt leaf become unwritten, and its slot is listed as lost. An unreadable leaf is kept, since
+//! the fault may pass and its blocks may be the last copy. Either way its objects become doubtful, so that no
+//! resync passes over them as equal.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use paddock_types::{
+    BlockRange, Digest, Generation, Losses, OBJECT_BLOCKS, ObjectId, SlotId, Stamp, Version,
+};
+
+use super::super::state::{Cause, State};
+use crate::index::cache::Fault;
+use crate::index::change::Change;
+use crate::index::group::{Group, Key};
+use crate::index::{Object, Standing, Status};
+
+#[derive(Debug, Default)]
+pub(crate) struct LostLeaves {
+    /// By the leaf's first key.
+    unreadable: BTreeMap<Key, Unreadable>,
+    /// For each boot that has yet to take effect, the losses found since it was submitted.
+    since_boots: VecDeque<Losses>,
+}
+
+#[derive(Debug)]
+struct Unreadable {
+    /// Those that it had when it was found. Some may have been replaced since.
+    dependents: Vec<Key>,
+    /// A rejoin has told the cluster of it.
+    is_reported: bool,
+}
+
+impl LostLeaves {
+    /// See [`BlockStore::lost`](paddock_store_api::BlockStore::lost).
+    pub(crate) fn listed(&self, state: &State) -> Losses {
+        let unreported = self.unreadable.iter().filter(|(_, leaf)| !leaf.is_reported);
+        let slots = unreported.filter_map(|(&first, leaf)| leaf.groups(state, first).next()).map(Key::slot);
+        slots.fold(state.status().losses.clone(), |losses, slot| losses.with(slot))
+    }
+
+    pub(crate) fn unreadable(
+        &self,
+        state: &State,
+        slot: SlotId,
+    ) -> impl Iterator<Item = (ObjectId, BlockRange)> {
+        let leaves = self.unreadable.range(Key::first_of(slot)..Key::end_of(slot));
+        leaves
+            .flat_map(move |(&first, leaf)| leaf.groups(state, first))
+            .map(|key| (key.object(), key.blocks()))
+    }
+
+    /// A boot has been submitted, after a rejoin that reported what was listed.
+    pub(crate) fn begin_boot(&mut self) {
+        self.since_boots.push_back(Losses::None);
+        self.unreadable.values_mut().for_each(|leaf| leaf.is_reported = true);
+    }
+
+    /// The losses that the next boot leaves listed.
+    pub(crate) fn finish_boot(&mut self) -> Losses {
+        self.since_boots.pop_front().expect("boots keep their order")
+    }
+
+    /// Says whether a leaf has ceased to be unreadable.
+    pub(crate) fn advance(&mut self, state: &mut State) -> bool {
+        let before = self.unreadable.len();
+        self.unreadable.retain(|&first, _| state.map.cache.fault(first) == Some(Fault::Unreadable));
+        let has_changed = self.unreadable.len() < before;
+        while !state.map.cache.failed.is_empty() && state.has_room() {
+            let (first, fault) = state.map.cache.failed.pop_first().expect("a leaf has failed");
+            if state.map.cache.fault(first) == Some(fault) && !self.unreadable.contains_key(&first) {
+                self.give_up(state, first, fault);
+            }
+        }
+        has_changed
+    }
+
+    fn give_up(&mut self, state: &mut State, first: Key, fault: Fault) {
+        let (index, slot) = (&state.map.index, first.slot());
+        let dependents = index.dependents(first);
+        tracing::warn!(%slot, ?fault, groups = dependents.len(), "neither copy of a leaf can be used");
+        let objects = BTreeSet::from_iter(dependents.iter().map(|key| key.object()));
+        let live =
+            objects.into_iter().map(|id| (id, index.object(id))).filter(|(_, object)| object.is_live());
+        let mut changes =
+            Vec::from_iter(live.map(|(id, object)| Change::Object(id, doubted(state, id, object))));
+        if fault == Fault::Unreadable {
+            self.unreadable.insert(first, Unreadable { dependents, is_reported: false });
+        } else {
+            if !changes.is_empty() {
+                self.since_boots.iter_mut().for_each(|losses| *losses = losses.with(slot));
+                let losses = state.status().losses.with(slot);
+                changes.push(Change::Status(Status { losses, ..state.status().clone() }));
+            }
+            changes.extend(dependents.into_iter().map(|key| {
+                let known = index.deltas().get(&key).cloned().unwrap_or_default().entries();
+                Change::Delta(key, Group::encode(0, &known.map(|it| it.is_none().then(Default::default))))
+            }));
+        }
+        if !changes.is_empty() {
+            state.commit(Cause::Upkeep, BlockRange::OBJECT, changes);
+        }
+        state.map.cache.worn.insert(first);
+    }
+}
+
+impl Unreadable {
+    /// The groups of live objects that still need the leaf.
+    fn groups(&self, state: &State, first: Key) -> impl Iterator<Item = Key> {
+        let (index, is_unreadable) =
+            (&state.map.index, state.map.cache.fault(first) == Some(Fault::Unreadable));
+        let is_needed =
+            move |&key: &Key| is_unreadable && index.object(key.object()).is_live() && index.needs_leaf(key);
+        self.dependents.iter().copied().filter(is_needed)
+    }
+}
+
+/// Its digest gains that of a block which no object has, under a stamp that only this store uses.
+fn doubted(state: &State, id: ObjectId, object: Object) -> Object {
+    if object.standing == Standing::Doubtful {
+        return object;
+    }
+    let stamp = Stamp { generation: Generation(state.superblock.store.0), sequence: 1 };
+    let digest = object.digest + Digest::of_block(state.key(), id, OBJECT_BLOCKS, Version::zero(stamp));
+    Object { digest, standing: Standing::Doubtful, ..object }
+}

@@ -1,0 +1,325 @@
+//! Groups: the entries of 64 consecutive blocks of one object, as runs.
+//!
+//! A group may leave blocks out. In a leaf those are unwritten. In a delta they are as the leaf has them.
+
+use std::ops::Range;
+
+use paddock_types::{
+    BlockRange, Content, Generation, LayerId, OBJECT_BLOCKS, ObjectId, ObjectIndex, SlotId, Stamp, Tag,
+    Version,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::format::Page;
+
+/// As many as fit a leaf, whatever their entries are.
+pub(crate) const GROUP_BLOCKS: u16 = 64;
+/// An object has this many groups.
+pub(crate) const PARTS: u8 = 16;
+const _: () = assert!(PARTS as u16 * GROUP_BLOCKS == OBJECT_BLOCKS);
+/// Pages are numbered in 40 bits, which is enough for 4 PiB.
+pub(crate) const MAX_PAGES: Page = 1 << 40;
+
+/// Names a group. The layer comes last, so that the groups which a read needs of a chain lie side by side.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(C, packed)]
+pub(crate) struct Key {
+    pub(crate) slot: SlotId,
+    pub(crate) index: ObjectIndex,
+    pub(crate) part: u8,
+    pub(crate) layer: LayerId,
+}
+
+impl Key {
+    pub(crate) fn new(ObjectId { slot, layer, index }: ObjectId, part: u8) -> Self {
+        Self { slot, index, part, layer }
+    }
+
+    /// The lowest key of a slot.
+    pub(crate) fn first_of(slot: SlotId) -> Self {
+        Self { slot, ..Self::default() }
+    }
+
+    /// A key above all of a slot's, and below the next slot's.
+    pub(crate) fn end_of(slot: SlotId) -> Self {
+        Self { slot, index: ObjectIndex(u32::MAX), part: PARTS, layer: LayerId(0) }
+    }
+
+    pub(crate) fn slot(self) -> SlotId {
+        self.slot
+    }
+
+    pub(crate) fn object(self) -> ObjectId {
+        ObjectId { slot: self.slot, layer: self.layer, index: self.index }
+    }
+
+    pub(crate) fn blocks(self) -> BlockRange {
+        let start = u16::from(self.part) * GROUP_BLOCKS;
+        BlockRange::new(start, start + GROUP_BLOCKS)
+    }
+}
+
+/// Where a range of blocks meets one group.
+#[derive(Clone, Debug)]
+pub(crate) struct Overlap {
+    pub(crate) part: u8,
+    /// The group's first block in the range, counted from the start of the group.
+    pub(crate) first: usize,
+    /// The group's blocks, counted from the start of the range.
+    pub(crate) in_range: Range<usize>,
+}
+
+pub(crate) fn overlaps(range: BlockRange) -> impl Iterator<Item = Overlap> {
+    (range.start / GROUP_BLOCKS..range.end.div_ceil(GROUP_BLOCKS)).map(move |part| {
+        let (start, end) = (range.start.max(part * GROUP_BLOCKS), range.end.min((part + 1) * GROUP_BLOCKS));
+        Overlap {
+            part: part.try_into().expect("an object has few groups"),
+            first: (start % GROUP_BLOCKS).into(),
+            in_range: (start - range.start).into()..(end - range.start).into(),
+        }
+    })
+}
+
+/// The whole groups that the range touches.
+pub(crate) fn whole_groups(range: BlockRange) -> BlockRange {
+    BlockRange::new(range.start / GROUP_BLOCKS * GROUP_BLOCKS, range.end.next_multiple_of(GROUP_BLOCKS))
+}
+
+/// What the map says of one block of one layer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Entry {
+    /// The version whose content the store has. It is damaged if its page did not match when last read.
+    pub(crate) stored: Version,
+    /// Present if `stored` is data, sound or damaged.
+    pub(crate) page: Option<Page>,
+    /// A version without a good copy, which hides the stored one.
+    pub(crate) mark: Option<(Stamp, Tag)>,
+}
+
+impl Entry {
+    /// What reads and digests show.
+    pub(crate) fn version(self) -> Version {
+        self.mark.map_or(self.stored, |(stamp, tag)| Version { stamp, tag, content: Content::Damaged })
+    }
+
+    pub(crate) fn is_written(self) -> bool {
+        self != Self::default()
+    }
+
+    /// Whether one run can have both this entry and the next.
+    pub(crate) fn is_continued_by(self, next: Self) -> bool {
+        let Self { stored, page, mark } = self;
+        (stored.stamp, stored.content, page.map(|page| page + 1), mark)
+            == (next.stored.stamp, next.stored.content, next.page, next.mark)
+    }
+}
+
+/// The entries of a whole group. `None` stands for a block that is left out.
+pub(crate) type Entries = [Option<Entry>; GROUP_BLOCKS as usize];
+pub(crate) const NO_ENTRIES: Entries = [None; GROUP_BLOCKS as usize];
+
+#[derive(Serialize, Deserialize)]
+enum Run<'a> {
+    LeftOut(u8),
+    Unwritten(u8),
+    Zero(u8, Stamp),
+    /// With the first of consecutive pages, and eight bytes of tag for each.
+    Data(Stamp, Page, &'a [u8]),
+    Damaged(Stamp, Page, &'a [u8]),
+    /// Applies to the next run. It has a fixed width, so that the largest group fits a leaf.
+    Mark([[u8; 8]; 3]),
+}
+
+/// An encoded group. That of a single block needs no allocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Group(SmallVec<[u8; 24]>);
+
+impl Group {
+    /// The entries begin at the group's block `first`.
+    pub(crate) fn encode(first: usize, entries: &[Option<Entry>]) -> Self {
+        let mut group = Self::default();
+        let mut left_out = first;
+        let is_one_run =
+            |a: &Option<Entry>, b: &Option<Entry>| a.zip(*b).is_some_and(|(a, b)| a.is_continued_by(b));
+        for run in entries.chunk_by(is_one_run) {
+            let Some(Entry { stored, page, mark }) = run[0] else {
+                left_out += 1;
+                continue;
+            };
+            let count = |blocks: usize| u8::try_from(blocks).expect("a run lies within a group");
+            if left_out > 0 {
+                group.push(&Run::LeftOut(count(std::mem::take(&mut left_out))));
+            }
+            if let Some((stamp, tag)) = mark {
+                group.push(&Run::Mark([stamp.generation.0, stamp.sequence, tag.0].map(u64::to_le_bytes)));
+            }
+            let tags: SmallVec<[_; 8]> =
+                run.iter().flatten().map(|it| it.stored.tag.0.to_le_bytes()).collect();
+            group.push(&match (stored.content, page) {
+                (Content::Unwritten, None) => Run::Unwritten(count(run.len())),
+                (Content::Zero, None) => Run::Zero(count(run.len()), stored.stamp),
+                (Content::Data, Some(page)) => Run::Data(stored.stamp, page, tags.as_flattened()),
+                (Content::Damaged, Some(page)) => Run::Damaged(stored.stamp, page, tags.as_flattened()),
+                _ => panic!("an entry has a page if and only if it has data"),
+            });
+        }
+        group.0.shrink_to_fit();
+        group
+    }
+
+    /// As a leaf has it, which is empty if no block is written.
+    pub(crate) fn encode_written(entries: &Entries) -> Self {
+        Self::encode(0, &entries.map(|entry| entry.filter(|entry| entry.is_written())))
+    }
+
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
+        Self(bytes.into())
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub(crate) fn entries(&self) -> Entries {
+        let mut entries = NO_ENTRIES;
+        fill(&self.0, 0, &mut entries);
+        entries
+    }
+
+    /// This group's entries, and those of an older one where this leaves blocks out.
+    pub(crate) fn over(&self, older: &[u8]) -> Entries {
+        let mut entries = self.entries();
+        fill(older, 0, &mut entries);
+        entries
+    }
+
+    /// Whether no block is left out.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.entries().iter().all(Option::is_some)
+    }
+
+    fn push(&mut self, run: &Run) {
+        self.0 = postcard::to_extend(run, std::mem::take(&mut self.0)).expect("a run can be encoded");
+    }
+}
+
+/// Sets those `entries` that are `None` and that a valid group has. They begin at the group's block `first`.
+pub(crate) fn fill(group: &[u8], first: usize, entries: &mut [Option<Entry>]) {
+    decode(group, first, entries, MAX_PAGES).expect("groups are checked when they are read from the device");
+}
+
+/// Whether these bytes are a group, all of whose pages are below `pages`.
+pub(crate) fn is_valid(group: &[u8], pages: Page) -> bool {
+    decode(group, GROUP_BLOCKS.into(), &mut [None], pages).is_some()
+}
+
+fn decode(mut bytes: &[u8], first: usize, entries: &mut [Option<Entry>], pages: Page) -> Option<()> {
+    let (mut block, mut next_mark) = (0, None);
+    while !bytes.is_empty() && block < first + entries.len() {
+        let run;
+        (run, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        let (count, content, stamp, page, tags) = match run {
+            Run::LeftOut(count) => (count.into(), None, Stamp::default(), None, &[][..]),
+            Run::Unwritten(count) => {
+                (count.into(), Some(Content::Unwritten), Stamp::default(), None, &[][..])
+            }
+            Run::Zero(count, stamp) => (count.into(), Some(Content::Zero), stamp, None, &[][..]),
+            Run::Data(stamp, page, tags) => (tags.len() / 8, Some(Content::Data), stamp, Some(page), tags),
+            Run::Damaged(stamp, page, tags) => {
+                (tags.len() / 8, Some(Content::Damaged), stamp, Some(page), tags)
+            }
+            Run::Mark(words) => {
+                let [generation, sequence, tag] = words.map(u64::from_le_bytes);
+                let stamp = Stamp { generation: Generation(generation), sequence };
+                next_mark = (stamp != Stamp::default()).then_some(Some((stamp, Tag(tag))))?;
+                continue;
+            }
+        };
+        let (mark, end) = (next_mark.take(), block + count);
+        let is_sound = end <= GROUP_BLOCKS.into()
+            && content.is_none_or(|content| (content == Content::Unwritten) == (stamp == Stamp::default()))
+            && page.is_none_or(|page| page.saturating_add(count as u64) <= pages);
+        is_sound.then_some(())?;
+        for at in (block.max(first)..end.min(first + entries.len())).filter(|_| content.is_some()) {
+            let tag =
+                tags.as_chunks().0.get(at - block).map_or(Tag::NONE, |&tag| Tag(u64::from_le_bytes(tag)));
+            let page = page.map(|page| page + (at - block) as u64);
+            entries[at - first].get_or_insert(Entry {
+                stored: Version { stamp, tag, content: content? },
+                page,
+                mark,
+            });
+        }
+        block = end;
+    }
+    Some(())
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use fastrand::Rng;
+
+    use super::*;
+
+    /// Runs of every kind, some of them long.
+    pub(crate) fn random_entries(random: &mut Rng) -> Entries {
+        let (mut last, change_one_in) = (None::<Entry>, random.u8(1..40));
+        NO_ENTRIES.map(|_| {
+            let stamp = Stamp {
+                generation: Generation(random.u64(1..3)),
+                sequence: random.u64(..) >> random.u8(..64),
+            };
+            let tag = Tag(random.u64(..));
+            last = if random.u8(..change_one_in) == 0 {
+                let (stored, page) = match random.u8(..5) {
+                    0 => (Version::UNWRITTEN, None),
+                    1 => (Version::zero(stamp), None),
+                    2 => (Version { stamp, tag, content: Content::Damaged }, Some(random.u64(..1 << 30))),
+                    _ => (Version { stamp, tag, content: Content::Data }, Some(random.u64(..1 << 30))),
+                };
+                let mark = (random.u8(..8) == 0).then_some((stamp, Tag(random.u64(..))));
+                (random.u8(..4) > 0).then_some(Entry { stored, page, mark })
+            } else {
+                last.map(|last| match last.page {
+                    Some(page) => {
+                        Entry { stored: Version { tag, ..last.stored }, page: Some(page + 1), ..last }
+                    }
+                    None => last,
+                })
+            };
+            last
+        })
+    }
+
+    #[test]
+    fn any_part_of_a_group_reads_as_it_was_written() {
+        let mut random = Rng::with_seed(1);
+        for _ in 0..3000 {
+            let [older, newer] = [(); 2].map(|()| random_entries(&mut random));
+            let groups = [older, newer].map(|entries| Group::encode(0, &entries));
+            assert!(is_valid(groups[0].bytes(), 1 << 31));
+            assert_eq!(groups[1].over(groups[0].bytes()), std::array::from_fn(|at| newer[at].or(older[at])));
+
+            let first = random.usize(..64);
+            let mut part = vec![None; random.usize(1..=64 - first)];
+            fill(groups[0].bytes(), first, &mut part);
+            assert_eq!(part, older[first..][..part.len()]);
+            assert_eq!(Group::encode(first, &part).entries()[first..][..part.len()], part);
+        }
+    }
+
+    #[test]
+    fn a_group_that_passes_the_check_can_be_used() {
+        let mut random = Rng::with_seed(2);
+        for _ in 0..20_000 {
+            let mut group = Group::encode(0, &random_entries(&mut random));
+            if let Some(at) = random.choice(0..group.0.len()) {
+                group.0[at] = random.u8(..);
+            }
+            if is_valid(group.bytes(), MAX_PAGES) {
+                assert_eq!(Group::encode(0, &group.entries()).entries(), group.entries());
+            }
+        }
+    }
+}
