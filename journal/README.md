@@ -23,6 +23,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
+| [The page store's log](page-store-log.md) | How does a commit with one page of data and one frame survive power cuts and rot? |
 | [Keyed checksums](keyed-checksums.md) | What keeps a guest or a gateway from choosing bytes that a node will trust? |
 | [Tags](tags.md) | How does a version name its data, so that replicas agree without comparing it? |
 | [The store's interface](store-interface.md) | How can another engine be put behind the replica, and what must it pass? |

@@ -17,6 +17,7 @@ macro_rules! targets {
 targets! {
     consensus: 300,
     diff: 5000,
+    log: 5000,
     membership: 300,
     nbd: 3000,
     replica: 300,

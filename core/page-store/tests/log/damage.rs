@@ -57,6 +57,26 @@ fn a_crash_and_an_unreadable_page_lose_no_sealed_commit() {
 }
 
 #[test]
+fn a_start_between_two_roots_can_be_cut_short_and_then_lose_either_root() {
+    for_each_seed(300, |seed| {
+        let mut rig = Rig::new(seed);
+        rig.run_a_while();
+        while rig.device.page(ROOTS[0] * PAGE) == rig.device.page(ROOTS[1] * PAGE) {
+            rig.run(1).unwrap();
+        }
+        for (changes_left, root) in (0..8).flat_map(|changes| ROOTS.map(|root| (changes, root))) {
+            let mut device = rig.device.clone();
+            device.kill();
+            let _ = Started::open(&mut Dying { device: &mut device, changes_left }, rig.store.settings);
+            device.lose_power();
+            device.damage(root * PAGE, &[0xFF; 64]);
+            let store = Started::open(&mut device, rig.store.settings).unwrap();
+            assert_eq!(rig.check(&store, &mut device, rig.store.log.sealed()), 0);
+        }
+    });
+}
+
+#[test]
 fn an_unreadable_page_of_data_is_no_sign_of_tearing() {
     let mut rig = Rig::with(1, 16, lazy_seals());
     rig.put(1, 0);

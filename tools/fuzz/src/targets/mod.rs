@@ -2,6 +2,7 @@
 
 pub mod consensus;
 pub mod diff;
+pub mod log;
 pub mod membership;
 pub mod nbd;
 pub mod replica;

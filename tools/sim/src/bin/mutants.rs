@@ -56,6 +56,8 @@ enum Suite {
     Stories,
     /// These tests can stage what the simulator cannot, such as two hosts of one name.
     Consensus,
+    /// The page store's log, by itself on a simulated device.
+    Log,
 }
 
 impl Suite {
@@ -63,6 +65,7 @@ impl Suite {
         match self {
             Self::Stories => ["--package", "paddock-sim", "--test", "stories"],
             Self::Consensus => ["--package", "paddock-consensus", "--test", "consensus"],
+            Self::Log => ["--package", "paddock-page-store", "--test", "log"],
         }
     }
 }
@@ -196,7 +199,7 @@ fn every_mutant_still_fits_the_code() {
 #[test]
 fn every_mutant_names_a_story_that_exists() {
     let shell = Shell::new().unwrap();
-    let suites = ["tools/sim/tests/stories", "core/consensus/tests/consensus"];
+    let suites = ["tools/sim/tests/stories", "core/consensus/tests/consensus", "core/page-store/tests/log"];
     let (mut paths, mut code) = (Vec::from(suites.map(|suite| Path::new(ROOT).join(suite))), String::new());
     while let Some(path) = paths.pop() {
         if path.is_dir() {
