@@ -1,13 +1,14 @@
 //! A block device that is being offered to a node, before any store is on it.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Seek, SeekFrom};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
+use crate::block_device;
 use crate::direct::{ALIGNMENT, AlignedBuffer};
 
 /// Partition tables, file systems, RAID and volume managers all leave their signatures this near an end.
@@ -19,7 +20,7 @@ const MARK_OFFSET: usize = 128 << 10;
 /// A hard disk reads this much in a second or two.
 const STEP_BYTES: u64 = 256 << 20;
 /// Enough for a store's own records and a little data.
-const MIN_BYTES: u64 = 256 << 20;
+pub const MIN_DEVICE_BYTES: u64 = 256 << 20;
 
 /// While this value exists, nothing can mount the device and no node can open it.
 #[derive(Debug)]
@@ -52,9 +53,10 @@ impl Candidate {
         if !path.metadata().map_err(failed)?.file_type().is_block_device() {
             return Err(CandidateError::NotADevice(path.into()));
         }
-        let mut file = exclusively().open(path).map_err(failed)?;
-        let bytes = file.seek(SeekFrom::End(0)).map_err(failed)?;
-        if bytes < MIN_BYTES {
+        let file = exclusively().open(path).map_err(failed)?;
+        block_device::check_sectors(&file).map_err(failed)?;
+        let bytes = block_device::size(&file).map_err(failed)?;
+        if bytes < MIN_DEVICE_BYTES {
             return Err(CandidateError::TooSmall(path.into()));
         }
         Ok(Self { path: path.into(), file, bytes })

@@ -79,14 +79,23 @@ impl From<AlignedBuffer> for Bytes {
 
 /// Reads whole pages. What lies beyond the end of the file reads as zeroes. `None` if the medium is bad there.
 pub fn read_pages(file: &File, offset: u64, length: usize) -> io::Result<Option<AlignedBuffer>> {
+    Ok(read_counted(file, offset, length)?.map(|(buffer, _)| buffer))
+}
+
+/// Like [`read_pages`], and also says how many bytes the file had there.
+pub(crate) fn read_counted(
+    file: &File,
+    offset: u64,
+    length: usize,
+) -> io::Result<Option<(AlignedBuffer, usize)>> {
     let (mut buffer, mut done) = (AlignedBuffer::zeroed(length), 0);
     while done < length {
         match rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut buffer[done..], offset + done as u64))
         {
-            Ok(count) if count == 0 || count % ALIGNMENT != 0 => break,
+            Ok(count) if count == 0 || count % ALIGNMENT != 0 => return Ok(Some((buffer, done + count))),
             Ok(count) => done += count,
             Err(errno) => return crate::file::failed_read(errno).map(|_| None),
         }
     }
-    Ok(Some(buffer))
+    Ok(Some((buffer, done)))
 }

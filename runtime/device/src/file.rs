@@ -2,14 +2,16 @@
 
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, IoSlice, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
 
 use bytes::Bytes;
-use paddock_durable::sync_name;
+use paddock_durable::{Displaced, displaced, sync_name};
 use paddock_store_api::{Action, Device, OpenError, Outcome};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{FallocateFlags, FsWord};
@@ -17,12 +19,16 @@ use rustix::io::{Errno, ReadWriteFlags};
 use smallvec::{SmallVec, smallvec};
 
 use crate::ballast::Ballast;
+use crate::block_device;
 use crate::direct::{self, AlignedBuffer};
 use crate::overflow::Overflow;
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 /// Copying this many pages back from the overflow area holds up the event loop for a few milliseconds.
 const COPIED_PAGES: usize = 256;
+/// A batch of reads is shared among threads. Fewer reads than this take less time than starting one.
+const READS_A_THREAD: usize = 4;
+const MAX_READ_THREADS: usize = 16;
 pub(crate) const PUNCH_HOLE: FallocateFlags = FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
 
 /// Performs device operations with ordinary, blocking system calls, and [past the page cache](direct).
@@ -31,6 +37,8 @@ pub struct StoreFile {
     file: File,
     path: PathBuf,
     fixed_bytes: Option<u64>,
+    /// The largest size that the file or device has been seen to have.
+    largest_bytes: AtomicU64,
     /// How far a block device has been found blank, before any store was opened on it.
     blank_bytes: u64,
     in_memory: bool,
@@ -100,6 +108,26 @@ impl StoreFile {
         true
     }
 
+    /// The open files of the store that the next start would not find. Fails if the file or device has shrunk, which no
+    /// store makes it do.
+    pub fn displaced(&self) -> io::Result<Vec<Displaced>> {
+        let bytes = block_device::size(&self.file)?;
+        let largest = self.largest_bytes.fetch_max(bytes, Ordering::Relaxed);
+        if bytes < self.fixed_bytes.unwrap_or(largest) {
+            return Err(io::Error::other(format!(
+                "{} has shrunk from {largest} to {bytes} bytes",
+                self.path.display()
+            )));
+        }
+        let mut found = Vec::from_iter(displaced(&self.file, &self.path)?);
+        if self.is_overflowing() {
+            let overflow =
+                self.with_overflow(|area| displaced(area.file(), &Self::overflow_path(&self.path)));
+            found.extend(overflow.transpose()?.flatten());
+        }
+        Ok(found)
+    }
+
     /// Where the overflow area of the store in this file lies.
     pub fn overflow_path(path: &Path) -> PathBuf {
         path.with_added_extension("overflow")
@@ -115,9 +143,12 @@ impl StoreFile {
         }
     }
 
-    fn describe(mut file: File, path: &Path, options: &OpenOptions) -> io::Result<Self> {
+    fn describe(file: File, path: &Path, options: &OpenOptions) -> io::Result<Self> {
         let is_device = file.metadata()?.file_type().is_block_device();
-        let fixed_bytes = is_device.then(|| file.seek(SeekFrom::End(0))).transpose()?;
+        if is_device {
+            block_device::check_sectors(&file)?;
+        }
+        let bytes = block_device::size(&file)?;
         // A device's node lives on a tmpfs too, which says nothing about the device.
         let in_memory = !is_device && rustix::fs::fstatfs(&file)?.f_type == TMPFS_MAGIC;
         if !in_memory {
@@ -130,7 +161,8 @@ impl StoreFile {
         }
         Ok(Self {
             file,
-            fixed_bytes,
+            fixed_bytes: is_device.then_some(bytes),
+            largest_bytes: AtomicU64::new(bytes),
             blank_bytes: 0,
             in_memory,
             path: path.into(),
@@ -242,6 +274,22 @@ impl StoreFile {
         }
     }
 
+    /// How a write or a growth ends that got `ENOSPC`.
+    pub(crate) fn found_no_space(&self, action: &Action) -> io::Result<Outcome> {
+        if self.fixed_bytes.is_some() {
+            return Err(block_device::ended_early());
+        }
+        self.execute_with_overflow(action)
+    }
+
+    /// How a read ends that has filled this much of a zeroed buffer.
+    pub(crate) fn finish_read(&self, buffer: AlignedBuffer, count: usize) -> io::Result<Outcome> {
+        if self.fixed_bytes.is_some() && count < buffer.len() {
+            return Err(block_device::ended_early());
+        }
+        Ok(Outcome::Read(buffer.into()))
+    }
+
     /// Whether the file is on a tmpfs, so that no operation ever waits for a drive.
     pub(crate) fn is_in_memory(&self) -> bool {
         self.in_memory
@@ -258,11 +306,11 @@ impl StoreFile {
         match action {
             Action::Read { offset, length } => return self.read(*offset, *length),
             Action::Write { offset, parts, is_durable } => match self.write(*offset, parts, *is_durable) {
-                Err(error) if is_no_space(&error) => return self.execute_with_overflow(action),
+                Err(error) if is_no_space(&error) => return self.found_no_space(action),
                 outcome => outcome?,
             },
             Action::Grow { offset, length } => match self.grow(*offset, *length) {
-                Err(error) if is_no_space(&error) => return Ok(Outcome::NoSpace(action.clone())),
+                Err(error) if is_no_space(&error) => return self.found_no_space(action),
                 outcome => outcome?,
             },
             Action::Discard { offset, length } => self.discard(*offset, *length),
@@ -274,8 +322,8 @@ impl StoreFile {
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Outcome> {
         if !self.in_memory {
-            let pages = direct::read_pages(&self.file, offset, length)?;
-            return Ok(pages.map_or(Outcome::Unreadable, |pages| Outcome::Read(pages.into())));
+            let found = direct::read_counted(&self.file, offset, length)?;
+            return found.map_or(Ok(Outcome::Unreadable), |(buffer, count)| self.finish_read(buffer, count));
         }
         let mut bytes = Vec::with_capacity(length);
         while bytes.len() < length {
@@ -317,9 +365,12 @@ impl StoreFile {
     }
 
     fn discard(&self, offset: u64, length: u64) {
-        // Where holes cannot be punched the space stays taken, and the store reuses it all the same.
-
-        let _ = rustix::fs::fallocate(&self.file, PUNCH_HOLE, offset, length);
+        // Where that is not possible the space stays taken, and the store reuses it all the same.
+        if self.fixed_bytes.is_some() {
+            let _ = block_device::discard(&self.file, offset, length);
+        } else {
+            let _ = rustix::fs::fallocate(&self.file, PUNCH_HOLE, offset, length);
+        }
     }
 }
 
@@ -364,6 +415,21 @@ impl Device for StoreFile {
         } else {
             self.with_ballast(perform)
         }
+    }
+
+    fn read_all(&mut self, ranges: &[Range<u64>]) -> io::Result<Vec<Outcome>> {
+        let read = |share: &[Range<u64>]| -> Vec<_> {
+            share.iter().map(|it| self.execute(&Action::read(it))).collect()
+        };
+        if self.in_memory || ranges.len() <= READS_A_THREAD {
+            return read(ranges).into_iter().collect();
+        }
+        thread::scope(|scope| {
+            let shares = ranges.chunks(ranges.len().div_ceil(MAX_READ_THREADS).max(READS_A_THREAD));
+            let spawn = |share| thread::Builder::new().spawn_scoped(scope, move || read(share));
+            let threads = shares.map(spawn).collect::<io::Result<Vec<_>>>()?;
+            threads.into_iter().flat_map(|thread| thread.join().expect("a read does not panic")).collect()
+        })
     }
 
     fn fixed_bytes(&self) -> Option<u64> {

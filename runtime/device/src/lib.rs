@@ -7,6 +7,7 @@
 
 mod ballast;
 mod batch;
+mod block_device;
 mod candidate;
 pub mod direct;
 mod driver;
@@ -19,11 +20,12 @@ mod queue;
 mod ring;
 mod serial_syncs;
 mod space_monitor;
+mod split;
 mod timings;
 
 pub use ballast::Ballast;
 pub use batch::{Batch, Outcomes};
-pub use candidate::{Candidate, CandidateError};
+pub use candidate::{Candidate, CandidateError, MIN_DEVICE_BYTES};
 pub use driver::{Backend, Driver, Slice};
 pub use file::{FileError, StoreFile, is_no_space};
 pub use progress::Progress;

@@ -86,8 +86,8 @@ impl<Q: Queue> Queue for LoneRetries<Q> {
         Ok(None)
     }
 
-    fn signal(&self) -> RawFd {
-        self.queue.signal()
+    fn signals(&self) -> Vec<RawFd> {
+        self.queue.signals()
     }
 }
 
@@ -118,7 +118,7 @@ mod tests {
             Ok(self.finished.pop_front())
         }
 
-        fn signal(&self) -> RawFd {
+        fn signals(&self) -> Vec<RawFd> {
             unreachable!("nothing waits")
         }
     }

@@ -1,4 +1,4 @@
-//! A few threads that make blocking system calls, for kernels and sandboxes without io_uring.
+//! A few threads that make blocking system calls, for kernels and sandboxes without io_uring, and for what that cannot do.
 
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -12,8 +12,6 @@ use rustix::event::{EventfdFlags, eventfd};
 use crate::StoreFile;
 use crate::queue::Queue;
 
-const THREADS: usize = 4;
-
 /// The channels need no bound of their own, because the store bounds what it has in flight.
 pub(crate) struct Pool {
     work: Sender<Io>,
@@ -24,7 +22,7 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
-    pub(crate) fn new(file: &Arc<StoreFile>) -> io::Result<Self> {
+    pub(crate) fn new(file: &Arc<StoreFile>, threads: usize) -> io::Result<Self> {
         let ((work, ios), (finished, outcomes)) = (mpsc::channel::<Io>(), mpsc::channel());
         let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
         let ios = Arc::new(Mutex::new(ios));
@@ -40,7 +38,7 @@ impl Pool {
                 }
             })
         };
-        let threads = (0..THREADS).map(spawn).collect::<io::Result<_>>()?;
+        let threads = (0..threads).map(spawn).collect::<io::Result<_>>()?;
         Ok(Self { work, outcomes, signal, threads })
     }
 }
@@ -58,8 +56,8 @@ impl Queue for Pool {
         self.outcomes.try_recv().ok().map(|(id, outcome)| Ok((id, outcome?))).transpose()
     }
 
-    fn signal(&self) -> RawFd {
-        self.signal.as_raw_fd()
+    fn signals(&self) -> Vec<RawFd> {
+        vec![self.signal.as_raw_fd()]
     }
 }
 

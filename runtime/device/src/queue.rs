@@ -12,6 +12,6 @@ pub(crate) trait Queue: Send {
     fn flush(&mut self) -> io::Result<()>;
     /// The next operation that has finished.
     fn pop(&mut self) -> io::Result<Option<(IoId, Outcome)>>;
-    /// Becomes readable anew whenever an operation finishes.
-    fn signal(&self) -> RawFd;
+    /// One of these becomes readable anew whenever an operation finishes.
+    fn signals(&self) -> Vec<RawFd>;
 }

@@ -2,7 +2,7 @@
 //!
 //! Linux reports a failed write-back to only one sync of a descriptor. So a checkpoint's sync could take the
 //! error, while a commit's sync succeeds and is acknowledged first. One after the other, the error ends the
-//! driver before the second sync begins.
+//! driver before the second sync begins. A durable write that goes through the page cache is such a sync too.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,19 +14,21 @@ use crate::queue::Queue;
 
 pub(crate) struct SerialSyncs<Q> {
     queue: Q,
+    is_cached: bool,
     running: Option<IoId>,
     waiting: VecDeque<Io>,
 }
 
 impl<Q> SerialSyncs<Q> {
-    pub(crate) fn new(queue: Q) -> Self {
-        Self { queue, running: None, waiting: VecDeque::new() }
+    pub(crate) fn new(queue: Q, is_cached: bool) -> Self {
+        Self { queue, is_cached, running: None, waiting: VecDeque::new() }
     }
 }
 
 impl<Q: Queue> Queue for SerialSyncs<Q> {
     fn push(&mut self, io: Io) {
-        if matches!(io.action, Action::Sync) {
+        let is_durable_write = matches!(io.action, Action::Write { is_durable: true, .. });
+        if matches!(io.action, Action::Sync) || is_durable_write && self.is_cached {
             if self.running.is_some() {
                 return self.waiting.push_back(io);
             }
@@ -50,8 +52,8 @@ impl<Q: Queue> Queue for SerialSyncs<Q> {
         Ok(Some((id, outcome)))
     }
 
-    fn signal(&self) -> RawFd {
-        self.queue.signal()
+    fn signals(&self) -> Vec<RawFd> {
+        self.queue.signals()
     }
 }
 
@@ -73,19 +75,19 @@ mod tests {
             Ok(self.pop().map(|io| (io.id, Outcome::Done)))
         }
 
-        fn signal(&self) -> RawFd {
-            -1
+        fn signals(&self) -> Vec<RawFd> {
+            Vec::new()
         }
     }
 
     #[test]
     fn no_sync_succeeds_while_an_earlier_one_may_yet_fail() {
-        let mut queue = SerialSyncs::new(Vec::new());
-        for (id, action) in [(1, Action::Sync), (2, Action::Sync), (3, Action::Read { offset: 0, length: 0 })]
-        {
+        let mut queue = SerialSyncs::new(Vec::new(), true);
+        let (write, read) = (Action::durable_write(0, [0; 4096][..].into()), Action::read(&(0..0)));
+        for (id, action) in [(1, Action::Sync), (2, Action::Sync), (3, write), (4, read)] {
             queue.push(Io { id: IoId(id), action });
         }
         let finished: Vec<_> = std::iter::from_fn(|| queue.pop().unwrap()).map(|(id, _)| id.0).collect();
-        assert_eq!(finished, [3, 1, 2]);
+        assert_eq!(finished, [4, 1, 2, 3]);
     }
 }

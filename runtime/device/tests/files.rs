@@ -1,6 +1,7 @@
-//! The store on real files, with each backend.
+//! The store on real files and block devices, with each backend.
 
 mod common;
+mod devices;
 
 use std::collections::BTreeMap;
 use std::fs;

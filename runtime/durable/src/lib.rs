@@ -1,12 +1,16 @@
-//! File updates that survive a power cut.
+//! File updates that survive a power cut, and a check that an open file would survive a restart.
 //!
 //! A plain write can leave an empty or half-written file behind, and a host whose configuration is empty
 //! never starts again.
+
+mod displaced;
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+
+pub use displaced::{Displaced, displaced};
 
 /// Replaces the file atomically: a reader, or a start after a power cut, finds the old contents or the new.
 ///

@@ -114,6 +114,10 @@ impl<M: Medium> Overflow<M> {
         Ok(sectors.any(|(in_store, held)| in_store != held && in_store != [0; SECTOR_BYTES]))
     }
 
+    pub(crate) fn file(&self) -> &M {
+        &self.file
+    }
+
     /// Whether any cell is taken. If none is, operations on the store's file can ignore the overflow area.
     pub(crate) fn is_in_use(&self) -> bool {
         !self.cells.is_empty()

@@ -44,23 +44,33 @@ impl Loop {
     }
 
     /// Passes on what has finished. If nothing has, it sleeps until the device wakes it.
-    pub(crate) fn turn(&mut self, timeout: Duration, mut finished: impl FnMut(u64, Done)) {
-        while let Some(batch) = self.driver.drive(&mut self.store).unwrap() {
-            batch.perform().unwrap().hand_to(&mut self.store);
+    pub(crate) fn turn(&mut self, timeout: Duration, finished: impl FnMut(u64, Done)) {
+        self.try_turn(timeout, finished).unwrap();
+    }
+
+    /// As [`Self::turn`], where the device may fail.
+    pub(crate) fn try_turn(
+        &mut self,
+        timeout: Duration,
+        mut finished: impl FnMut(u64, Done),
+    ) -> io::Result<()> {
+        while let Some(batch) = self.driver.drive(&mut self.store)? {
+            batch.perform()?.hand_to(&mut self.store);
         }
         let had_results = self.store.has_done();
         while let Some((token, result)) = self.store.poll_done() {
             finished(token, result.unwrap());
         }
         let mut slice = self.driver.slice();
-        while let Some(batch) = self.driver.drive_background(&mut self.store, &mut slice).unwrap() {
-            batch.perform().unwrap().hand_to(&mut self.store);
+        while let Some(batch) = self.driver.drive_background(&mut self.store, &mut slice)? {
+            batch.perform()?.hand_to(&mut self.store);
         }
         if !(had_results || slice.is_spent() || self.store.has_done()) {
             match self.poll.poll(&mut self.events, Some(timeout)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                result => result.unwrap(),
+                result => result?,
             }
         }
+        Ok(())
     }
 }

@@ -1,0 +1,59 @@
+//! Finds out that a path no longer leads to the file that was opened through it.
+//!
+//! Reads and writes of an open file go on working after it is deleted, renamed, replaced or mounted over. Only the next
+//! start would notice.
+
+use std::fs::{File, Metadata};
+use std::os::fd::{AsRawFd, RawFd};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::{fmt, io, process};
+
+/// An open file, folder or block device that its path does not lead to. It displays what to do about that.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Displaced {
+    path: PathBuf,
+    kind: Kind,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Kind {
+    Moved,
+    DeletedFolder,
+    /// Its contents last for as long as this descriptor is open.
+    DeletedFile(RawFd),
+}
+
+/// Fails only if the open file itself cannot be examined.
+pub fn displaced(file: &File, path: &Path) -> io::Result<Option<Displaced>> {
+    let open = file.metadata()?;
+    if path.metadata().is_ok_and(|found| identity(&found) == identity(&open)) {
+        return Ok(None);
+    }
+    let kind = match open.nlink() {
+        0 if open.is_dir() => Kind::DeletedFolder,
+        0 if open.is_file() => Kind::DeletedFile(file.as_raw_fd()),
+        _ => Kind::Moved,
+    };
+    Ok(Some(Displaced { path: path.into(), kind }))
+}
+
+/// A block device is the same through any of its nodes.
+fn identity(found: &Metadata) -> (u64, Option<u64>) {
+    if found.file_type().is_block_device() { (found.rdev(), None) } else { (found.dev(), Some(found.ino())) }
+}
+
+impl fmt::Display for Displaced {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let path = self.path.display();
+        match self.kind {
+            Kind::Moved => write!(f, "{path} was moved, replaced or mounted over; undo that"),
+            Kind::DeletedFolder => write!(f, "{path} was deleted; make it again"),
+            Kind::DeletedFile(descriptor) => write!(
+                f,
+                "{path} was deleted; to keep its contents, copy /proc/{}/fd/{descriptor} there, and only then restart",
+                process::id()
+            ),
+        }
+    }
+}
