@@ -34,3 +34,17 @@ All on 6 cores of a machine that was busy with other work, with the data in memo
 | the same with 660 nodes | 96 s |
 
 The last ran with a load average near 200 and went through 60 epochs. Its cause was not found.
+
+## Loop devices
+
+A store on tmpfs does no direct I/O and no syncs, so a benchmark on `paddock dev` measured another path than production's. Loop devices cure that, but they belong to the machine, and outlive any process.
+
+| Option | Result |
+| --- | --- |
+| Each node holds its device, which the kernel removes with it | Nothing can leak. But scripts restart a node with the command in `cluster.json`, and the node's path would by then lead to nothing, or to somebody else's device. |
+| Attach at `up`, and detach at `down` | Scripts work. A killed test leaks its devices. |
+| **Both, by the cluster's lifetime** | Chosen. A detached cluster has its devices until `dev down`, like its processes. A cluster that belongs to a handle keeps them open and marked for removal, so the kernel removes them however that process ends. |
+
+A node's configuration names a link, because a device gets another number each time. `start` asks `losetup` which device has the image, and mends the link first. `down` removes the link before the device.
+
+No speed was measured.

@@ -98,6 +98,9 @@ pub(crate) struct Up {
     /// The capacity of each node; its files are sparse
     #[arg(long, default_value = "256G", value_name = "SIZE", value_parser = parse_size)]
     capacity: u64,
+    /// Put each store on a loop device, which `dev down` removes; needs root
+    #[arg(long = "loop")]
+    on_loop_devices: bool,
     /// Return once I/O works, and leave the cluster running
     #[arg(long)]
     detach: bool,
@@ -146,7 +149,8 @@ impl Targets {
 
 impl Up {
     fn run(self, context: &Context) -> Outcome {
-        let Self { folder, nodes, zones, gateways, grace, hold, lease, capacity, detach } = self;
+        let Self { folder, nodes, zones, gateways, grace, hold, lease, capacity, on_loop_devices, detach } =
+            self;
         let options = Options {
             nodes,
             zones,
@@ -155,6 +159,7 @@ impl Up {
             hold,
             lease,
             capacity_bytes: capacity,
+            on_loop_devices,
             ..Options::default()
         };
         let program = std::env::current_exe().map_err(failed("system"))?;

@@ -34,6 +34,40 @@ fn a_cluster_comes_up_again_with_its_data_after_down_and_after_every_process_was
 }
 
 #[test]
+fn as_root_a_cluster_on_loop_devices_keeps_its_data_and_leaves_no_device_behind() {
+    let scratch = Scratch::new();
+    let attached = || {
+        let images = succeed(Command::new("losetup").args(["--list", "--output", "BACK-FILE"]));
+        images.matches(scratch.path().to_str().unwrap()).count()
+    };
+    let dev = Dev::up(&scratch, "cluster", "--nodes 3 --loop --capacity 1G");
+    dev.admin("disk create kept 4M");
+    dev.client("kept").write(0, &[7; 512]).unwrap();
+    dev.run("add --nodes 1");
+    dev.admin("wait --timeout 120s");
+    for node in dev.manifest().nodes {
+        assert!(node.drives[0].path.starts_with("/dev") && !node.data.join("store").exists());
+    }
+    dev.run("wipe n2");
+    dev.run("start n2");
+    dev.admin("wait --timeout 120s");
+    assert!(dev.admin("epochs --node n1").contains("rebuilt"));
+    assert_eq!(attached(), 4);
+
+    dev.run("down");
+    until("the devices are gone", || attached() == 0);
+    dev.run("up --detach");
+    assert_eq!(dev.client("kept").read(0, 512).unwrap(), [7; 512]);
+    dev.run("down");
+
+    let options = dev.manifest().options;
+    let cluster = Cluster::up(dev.dir(), PADDOCK, &options, paddock_dev::Lifetime::Handle).unwrap();
+    assert_eq!(attached(), 4);
+    drop(cluster);
+    until("the devices are gone", || attached() == 0);
+}
+
+#[test]
 fn start_and_stop_work_whatever_was_done_to_a_process_from_outside() {
     let scratch = Scratch::new();
     let dev = Dev::up(&scratch, "cluster", "");

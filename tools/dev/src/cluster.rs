@@ -1,8 +1,10 @@
 //! Starting, stopping and breaking the processes of a cluster.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use paddock_admin_client::{AdminConfig, Client};
@@ -10,6 +12,7 @@ use paddock_daemon::notes;
 use rustix::process::Signal;
 
 use crate::error::cannot;
+use crate::loop_device::LoopDevice;
 use crate::process::{ProcessTable, Run};
 use crate::subnet::{Subnet, SubnetLock};
 use crate::{Error, Manifest, Options, Process, provision};
@@ -27,6 +30,8 @@ pub struct Cluster {
     lifetime: Lifetime,
     /// Held by the handle that made the cluster, since its nodes do not listen as soon as they are launched.
     subnet_lock: Option<SubnetLock>,
+    /// With [`Lifetime::Handle`], the kernel removes these loop devices however this process ends.
+    held_devices: Mutex<BTreeMap<PathBuf, File>>,
 }
 
 /// How long a cluster's processes live.
@@ -62,14 +67,20 @@ impl Cluster {
         let (dir, program) = (dir.as_ref(), program.as_ref());
         fs::create_dir_all(dir).map_err(cannot("create", dir))?;
         let program = program.canonicalize().map_err(cannot("find", program))?;
-        let mut cluster =
-            Self { dir: dir.canonicalize().map_err(cannot("find", dir))?, lifetime, subnet_lock: None };
+        let mut cluster = Self::new(dir.canonicalize().map_err(cannot("find", dir))?, lifetime);
 
         let lock = cluster.lock()?;
         let mut manifest = match cluster.manifest() {
             Err(Error::NoCluster(_)) => {
                 let subnet = cluster.subnet_lock.insert(Subnet::lock_unused()?).subnet;
-                provision::cluster(&cluster.dir, &program, subnet, options)?
+                let mut manifest = provision::cluster(&cluster.dir, &program, subnet, options)?;
+                let names = manifest.names();
+                // Before the manifest is saved, so that a user who may not have loop devices can try again without.
+                if let Err(error) = cluster.attach_devices(&mut manifest, &names) {
+                    let _ = cluster.detach_devices(&mut manifest);
+                    return Err(error);
+                }
+                manifest
             }
             existing => existing?,
         };
@@ -88,7 +99,11 @@ impl Cluster {
         let dir = dir.as_ref();
         let dir = dir.canonicalize().map_err(|_| Error::NoCluster(dir.to_owned()))?;
         Manifest::load(&dir)?;
-        Ok(Self { dir, lifetime: Lifetime::Detached, subnet_lock: None })
+        Ok(Self::new(dir, Lifetime::Detached))
+    }
+
+    fn new(dir: PathBuf, lifetime: Lifetime) -> Self {
+        Self { dir, lifetime, subnet_lock: None, held_devices: Mutex::default() }
     }
 
     /// Absolute, and without symbolic links.
@@ -120,9 +135,9 @@ impl Cluster {
     pub fn start(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
         let launch = |manifest: &mut Manifest| {
             let running = self.runs(manifest, names)?;
-            let is_named = |process: &Process| names.iter().any(|name| name.as_ref() == process.name);
+            self.attach_devices(manifest, names)?;
             for process in
-                manifest.processes_mut().filter(|process| process.pid.is_none() && is_named(process))
+                manifest.processes_mut().filter(|process| process.pid.is_none() && is_named(process, names))
             {
                 provision::socket_folder(process)?;
                 record(process, Run::launch(process, self.lifetime)?.as_ref());
@@ -194,11 +209,17 @@ impl Cluster {
         self.kill(names)?;
         for node in nodes {
             empty_folder(&node.data).map_err(cannot("empty", &node.data))?;
+            if manifest.options.on_loop_devices {
+                LoopDevice::of(node).erase()?;
+            }
         }
-        Ok(())
+        // A cluster that is down has no devices, and gets none from this.
+        let is_attached = |name: &&str| node(name).is_ok_and(|node| LoopDevice::of(node).link.is_symlink());
+        let attached: Vec<_> = names.iter().map(AsRef::as_ref).filter(is_attached).collect();
+        self.update(|manifest| self.attach_devices(manifest, &attached))
     }
 
-    /// Stops every process, and keeps the data. The notes go, as when the hosts are shut down.
+    /// Stops every process, and keeps the data. The notes go, as when the hosts are shut down, and so do any loop devices.
     pub fn down(&self) -> Result<(), Error> {
         let manifest = self.manifest()?;
         let mut nodes = manifest.names();
@@ -210,7 +231,38 @@ impl Cluster {
         // No migration can go on, so there is nothing to wait for.
         self.kill(&Vec::from_iter(manifest.keeper.iter().map(|keeper| &keeper.name)))?;
         provision::remove_leftovers(&self.dir, &manifest);
+        self.update(|manifest| self.detach_devices(manifest))
+    }
+
+    /// Attaches the loop devices of those named nodes that are not running.
+    fn attach_devices(&self, manifest: &mut Manifest, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        let Manifest { nodes, options, .. } = manifest;
+        for node in nodes.iter_mut().filter(|_| options.on_loop_devices) {
+            if node.process.pid.is_some() || !is_named(&node.process, names) {
+                continue;
+            }
+            let device = LoopDevice::of(node).attach(options.capacity_bytes)?;
+            if self.lifetime == Lifetime::Handle {
+                self.held_devices().insert(device.clone(), LoopDevice::hold(&device)?);
+            }
+            node.drives[0].path = device;
+        }
         Ok(())
+    }
+
+    fn detach_devices(&self, manifest: &mut Manifest) -> Result<(), Error> {
+        let Manifest { nodes, options, .. } = manifest;
+        for node in nodes.iter_mut().filter(|_| options.on_loop_devices) {
+            let device = LoopDevice::of(node);
+            device.detach()?;
+            node.drives[0].path = device.image;
+        }
+        self.held_devices().clear();
+        Ok(())
+    }
+
+    fn held_devices(&self) -> MutexGuard<'_, BTreeMap<PathBuf, File>> {
+        self.held_devices.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Changes the manifest under the folder's lock. The process ids are refreshed first, because anybody may
@@ -265,8 +317,13 @@ impl Drop for Cluster {
             // A destructor has nobody to report a failure to.
             let _ = self.kill(&manifest.names_and_keeper());
             provision::remove_leftovers(&self.dir, &manifest);
+            let _ = self.update(|manifest| self.detach_devices(manifest));
         }
     }
+}
+
+fn is_named(process: &Process, names: &[impl AsRef<str>]) -> bool {
+    names.iter().any(|name| name.as_ref() == process.name)
 }
 
 fn record(process: &mut Process, run: Option<&Run>) {

@@ -29,6 +29,10 @@ pub enum Error {
     NotReady { obstacle: String },
     #[error("{0} is still there after SIGKILL\n  cause: it is probably waiting for a drive")]
     Unkillable(String),
+    #[error("cannot set up or remove a loop device\n  cause: {0}\n  next:  run this as root")]
+    LoopDevice(String),
+    #[error(transparent)]
+    Device(#[from] paddock_device::CandidateError),
     #[error("cannot signal {name}: {source}")]
     Signal { name: String, source: io::Error },
     #[error("cannot {action} {}: {source}", .path.display())]

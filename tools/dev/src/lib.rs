@@ -16,6 +16,7 @@
 mod cluster;
 mod error;
 mod limp;
+mod loop_device;
 mod manifest;
 mod partition;
 mod process;
@@ -26,6 +27,6 @@ mod subnet;
 pub use cluster::{Cluster, Lifetime};
 pub use error::Error;
 pub use limp::Limp;
-pub use manifest::{Gateway, Manifest, Node, Process};
+pub use manifest::{Drive, Gateway, Manifest, Node, Process};
 pub use partition::{Partition, PartitionError};
 pub use provision::Options;

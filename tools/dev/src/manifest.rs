@@ -26,11 +26,21 @@ pub struct Node {
     #[serde(flatten)]
     pub process: Process,
     pub zone: String,
-    /// The folder with all of the node's state.
+    /// The folder with all of the node's state, but for what is on a loop device.
     pub data: PathBuf,
+    #[serde(default)]
+    pub drives: Vec<Drive>,
     /// Its notes in this machine's memory, with the store's first. A loss of power removes them.
     #[serde(default)]
     pub notes: Vec<PathBuf>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Drive {
+    /// The node's name and the drive's number, as in `n2/1`.
+    pub name: String,
+    /// The store's file, or its loop device. While the cluster is down, it is that device's image.
+    pub path: PathBuf,
 }
 
 impl Node {

@@ -10,14 +10,15 @@ use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
 use paddock_credentials::{Authority, Credential, Role};
-use paddock_daemon::{Config, GatewayConfig, NodeConfig, notes};
+use paddock_daemon::{Config, GatewayConfig, NodeConfig, notes, store_in};
 use paddock_membership::{Format, Settings};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::cannot;
+use crate::loop_device::LoopDevice;
 use crate::subnet::Subnet;
-use crate::{Error, Manifest, Node, Process};
+use crate::{Drive, Error, Manifest, Node, Process};
 
 const AUTHORITY: &str = "authority.pem";
 const KEEPER: &str = "keeper";
@@ -38,6 +39,11 @@ pub struct Options {
     pub lease: Duration,
     /// The capacity of each node. Its files are sparse.
     pub capacity_bytes: u64,
+    // Off by default, because it needs root. It gives each store a block device, with direct I/O and real syncs, as in
+    // production. Set it for benchmarks. The gain was not measured. See journal/dev-cluster.md.
+    /// Puts each node's store on a loop device of that size.
+    #[serde(default)]
+    pub on_loop_devices: bool,
     // Off by default, because a new cluster should have the newest format. It lets one build stand for an older
     // release. Set it in a test of an upgrade. The gain was not measured. See journal/one-format.md.
     /// Makes every process claim to understand no later format than this, as those of an older release would.
@@ -55,6 +61,7 @@ impl Default for Options {
             hold: Settings::default().hold,
             lease: Duration::from_secs(5),
             capacity_bytes: 256 << 30,
+            on_loop_devices: false,
             hold_format: None,
         }
     }
@@ -160,7 +167,8 @@ impl Provisioner<'_> {
         // Notes in the cluster's own folder go away with it.
         let memory = if notes::is_in_memory(self.dir) { self.dir } else { Path::new("/dev/shm") };
         let notes = notes::paths(&notes::new_folder(memory, &process.name)).into();
-        let node = Node { process, zone: self.options.zone_of(number), data, notes };
+        let drives = vec![Drive { name: format!("{}/1", process.name), path: store_in(&data) }];
+        let node = Node { process, zone: self.options.zone_of(number), data, drives, notes };
         self.configure(Role::Node, &node.process, Some(self.node_config(number, &node)))?;
         Ok(node)
     }
@@ -170,6 +178,7 @@ impl Provisioner<'_> {
         NodeConfig {
             zone: Some(node.zone.clone()),
             authority: (number == 1).then(|| self.dir.join(AUTHORITY)),
+            device: self.options.on_loop_devices.then(|| LoopDevice::of(node).link),
             notes: node.notes_folder().map(Path::to_owned),
             ..NodeConfig::new(address, node.data.clone(), self.options.capacity_bytes)
         }
