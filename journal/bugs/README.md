@@ -81,6 +81,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [`accept-loss` ended a drive's wait for its verifier although it kept the copy](accepted-loss-ends-a-wait-too-early.md)
 - [`accept-loss` ended the wait for a verifier that ran and still had the write](accepted-loss-skips-a-running-verifier.md)
 - [A node with a new, blank drive never started under systemd](blank-drive-never-starts.md)
+- [A node went on serving from a store that was deleted](node-serves-from-a-deleted-store.md)
 - [A rebuild that spanned a handover left a damaged stamp out, and older data was read](rebuild-across-a-handover-reads-older-data.md)
 - [After `accept-loss`, the end of one rebuild deleted a new write on another replica](rebuild-s-end-deletes-a-new-write.md)
 - [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)

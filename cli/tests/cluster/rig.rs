@@ -307,9 +307,14 @@ pub(crate) struct LoopDevice {
 
 impl LoopDevice {
     pub(crate) fn new(folder: &Path) -> Self {
+        Self::with_sectors(folder, 512)
+    }
+
+    pub(crate) fn with_sectors(folder: &Path, sector_bytes: u32) -> Self {
         let file = folder.join("device");
         fs::File::create(&file).and_then(|file| file.set_len(1 << 30)).unwrap();
-        let path = succeed(Command::new("losetup").args(["--find", "--show"]).arg(file)).trim().to_owned();
+        let options = ["--find", "--show", "--sector-size", &sector_bytes.to_string()];
+        let path = succeed(Command::new("losetup").args(options).arg(file)).trim().to_owned();
         // A device that is detached while open stays until it is closed, which a killed test does too.
         let open = fs::File::open(&path).unwrap();
         succeed(Command::new("losetup").args(["--detach", &path]));

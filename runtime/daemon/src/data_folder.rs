@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use paddock_credentials::Credential;
 use paddock_device::{Ballast, StoreFile};
+use paddock_durable::{Displaced, displaced};
 use paddock_membership::{Settings, View};
 use paddock_types::{ClusterId, NodeId};
 use rustix::fs::{IFlags, XattrFlags};
@@ -164,6 +165,10 @@ impl DataFolder {
             }
         }
         Notes::open(notes, credential)
+    }
+
+    pub(crate) fn displaced(&self) -> Result<Option<Displaced>, DaemonError> {
+        displaced(&self.handle, &self.path).map_err(DaemonError::file(&self.path))
     }
 
     pub(crate) fn log_path(&self) -> PathBuf {

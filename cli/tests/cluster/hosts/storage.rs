@@ -1,7 +1,7 @@
 //! Nodes on whole block devices, and nodes that are added or given a new drive. Loop devices need root.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::net::UnixDatagram;
 use std::process::{Command, Stdio};
 
@@ -43,6 +43,24 @@ fn as_root_a_device_that_holds_a_file_system_is_formatted_only_when_the_operator
     let copy = site.run(&format!("inspect n3/data --device {} --disk web-1 --json", device.path));
     let original = site.stop_and_inspect("n2");
     assert_eq!(digests(&copy), digests(&original));
+}
+
+/// Loop devices can have such sectors since Linux 6.15.
+#[test]
+fn as_root_a_device_with_sectors_over_4_kib_is_refused_untouched() {
+    let site = Site::with_nodes(1);
+    let device = LoopDevice::with_sectors(&site.path(""), 16 << 10);
+    let token = site.run("token create");
+    let join = format!("join node {}", node_arguments("n2", free_address()));
+    let refusal = site.refusal(&token, &format!("{join} --device {} --erase", device.path));
+    assert!(refusal.contains("its sectors have 16384 bytes"), "{refusal}");
+
+    site.run_with(&token, &join);
+    let config = fs::read_to_string(site.path("n2/node.toml")).unwrap();
+    let config = config.replace("[node]\n", &format!("[node]\ndevice = {:?}\n", device.path));
+    fs::write(site.path("n2/node.toml"), config).unwrap();
+    assert!(site.refusal("", "node run n2/node.toml").contains("its sectors have 16384 bytes"));
+    assert_eq!(fs::metadata(site.path("device")).unwrap().blocks(), 0);
 }
 
 #[test]

@@ -112,6 +112,7 @@ impl DataContext {
 impl DataThread<'_> {
     fn run(mut self) -> Result<(), DaemonError> {
         loop {
+            self.context.data.wait_while_frozen();
             let is_finished = self.serve()?;
             let deadline =
                 self.run_background()?.min(if is_finished { self.rebalance_at() } else { Time::ZERO });

@@ -1,10 +1,11 @@
 //! What other threads can see of a node's data threads. Nothing here waits for the replica or its drive.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::Duration;
 
-use paddock_device::{Progress, Timings};
+use paddock_device::{Driver, Progress, StoreFile, Timings};
 use paddock_event_loop::{LoopHandle, Mailbox, Stopwatch};
 use paddock_net::Accepted;
 use paddock_process::{CLOSE_TIMEOUT, ToReplica};
@@ -21,6 +22,8 @@ use crate::Clock;
 pub(crate) const FIRST_THREAD: usize = 0;
 /// The replica and the store take over a quarter of the time, so more threads would only wait for their lock.
 pub(crate) const MAX_DATA_THREADS: usize = 4;
+/// How often a frozen data thread looks whether it may go on.
+const THAW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What other threads can put in the mailbox of the first data thread.
 pub(crate) enum DataInput {
@@ -32,6 +35,8 @@ pub(crate) enum DataInput {
 pub(crate) struct DataPath {
     threads: [OnceLock<Arc<LoopHandle<DataInput>>>; MAX_DATA_THREADS],
     device: Progress,
+    pub(crate) file: Arc<StoreFile>,
+    is_frozen: AtomicBool,
     /// Runs while the event log is being written, which may be on another drive.
     pub(crate) log_write: Stopwatch,
     lease_micros: AtomicU64,
@@ -39,10 +44,12 @@ pub(crate) struct DataPath {
 }
 
 impl DataPath {
-    pub(crate) fn new(first: Arc<LoopHandle<DataInput>>, device: Progress) -> Self {
+    pub(crate) fn new(first: Arc<LoopHandle<DataInput>>, driver: &Driver) -> Self {
         let path = Self {
             threads: Default::default(),
-            device,
+            device: driver.progress(),
+            file: Arc::clone(driver.file()),
+            is_frozen: false.into(),
             log_write: Stopwatch::default(),
             lease_micros: 0.into(),
             closed: Notify::new(),
@@ -74,6 +81,17 @@ impl DataPath {
         }
     }
 
+    /// While they are frozen, the data threads neither answer nor touch the store.
+    pub(crate) fn set_frozen(&self, is_frozen: bool) {
+        self.is_frozen.store(is_frozen, Ordering::SeqCst);
+    }
+
+    pub(crate) fn wait_while_frozen(&self) {
+        while self.is_frozen.load(Ordering::SeqCst) {
+            thread::sleep(THAW_INTERVAL);
+        }
+    }
+
     /// Stops the replica for good, and waits for a bounded time until its drive has recorded that (rejoin rule).
     pub(crate) async fn close(&self, closing: Closing) {
         self.mailbox().post(DataInput::Task(ToReplica::Close(closing)));
@@ -95,7 +113,11 @@ impl DataPath {
         self.device.stalled_for().max(self.log_write.busy_for(now)).max(self.longest_turn(now))
     }
 
+    /// Zero while the threads are frozen. The watchdog would otherwise end the process, and with it a deleted store.
     pub(crate) fn longest_turn(&self, now: Time) -> Duration {
+        if self.is_frozen.load(Ordering::SeqCst) {
+            return Duration::ZERO;
+        }
         self.threads
             .iter()
             .filter_map(OnceLock::get)

@@ -1,5 +1,6 @@
 //! Power cuts, failed writes and bad sectors, beneath real file systems (promises 1 and 7).
 
+mod displaced;
 mod drive;
 mod fuse;
 mod medium;
