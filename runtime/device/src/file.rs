@@ -42,6 +42,8 @@ pub struct StoreFile {
     /// How far a block device has been found blank, before any store was opened on it.
     blank_bytes: u64,
     in_memory: bool,
+    /// The store has its file allocated, and so cannot wait for space. A copy-on-write file system may still refuse it.
+    is_allocated: AtomicBool,
     /// `None` on a block device, and until the overflow file could be created.
     overflow: Mutex<Option<Overflow<File>>>,
     /// Whether the overflow area is in use. In normal running, operations test this and take no lock.
@@ -164,6 +166,7 @@ impl StoreFile {
             fixed_bytes: is_device.then_some(bytes),
             largest_bytes: AtomicU64::new(bytes),
             blank_bytes: 0,
+            is_allocated: AtomicBool::new(false),
             in_memory,
             path: path.into(),
             is_overflowing: AtomicBool::new(overflow.as_ref().is_some_and(Overflow::is_in_use)),
@@ -233,7 +236,7 @@ impl StoreFile {
         }
         let (offset, length) = match action {
             Action::Read { offset, length } => (*offset, *length as u64),
-            Action::Write { is_durable: true, .. } | Action::Grow { .. } => return false,
+            Action::Grow { .. } => return false,
             Action::Write { offset, parts, .. } => {
                 (*offset, parts.iter().map(|part| part.len() as u64).sum())
             }
@@ -249,10 +252,7 @@ impl StoreFile {
         let outcome = self.with_overflow(|overflow| {
             match action {
                 Action::Read { offset, length } => return overflow.read(&self.file, *offset, *length),
-                // A store that allocates its file has no use for the area.
-                Action::Write { is_durable: true, .. } | Action::Grow { .. } => {
-                    return Err(Errno::NOSPC.into());
-                }
+                Action::Grow { .. } => unreachable!("a growth never overflows"),
                 Action::Write { offset, parts, .. } => {
                     overflow.write(&self.file, *offset, &parts.concat())?;
                     self.has_overflowed.store(true, Ordering::Relaxed);
@@ -274,10 +274,15 @@ impl StoreFile {
         }
     }
 
-    /// How a write or a growth ends that got `ENOSPC`.
+    /// How a write ends that got `ENOSPC`.
     pub(crate) fn found_no_space(&self, action: &Action) -> io::Result<Outcome> {
         if self.fixed_bytes.is_some() {
             return Err(block_device::ended_early());
+        }
+        if self.is_allocated.load(Ordering::Relaxed) {
+            return Err(io::Error::other(
+                "its file system is full, and refuses even the space that it has granted; free some, and start again",
+            ));
         }
         self.execute_with_overflow(action)
     }
@@ -310,7 +315,7 @@ impl StoreFile {
                 outcome => outcome?,
             },
             Action::Grow { offset, length } => match self.grow(*offset, *length) {
-                Err(error) if is_no_space(&error) => return self.found_no_space(action),
+                Err(error) if is_no_space(&error) => return Ok(Outcome::NoSpace(action.clone())),
                 outcome => outcome?,
             },
             Action::Discard { offset, length } => self.discard(*offset, *length),
@@ -358,10 +363,22 @@ impl StoreFile {
         Ok(())
     }
 
+    /// A refused `fallocate` keeps what it has got, which is all that the file system had. So the file gets its new size
+    /// only afterwards, and what lies beyond the old one is given back otherwise.
     fn grow(&self, offset: u64, length: u64) -> io::Result<()> {
-        Ok(rustix::io::retry_on_intr(|| {
-            rustix::fs::fallocate(&self.file, FallocateFlags::empty(), offset, length)
-        })?)
+        self.is_allocated.store(true, Ordering::Relaxed);
+        let (size, end) = (block_device::size(&self.file)?, offset + length);
+        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
+        let allocated = rustix::io::retry_on_intr(allocate);
+        if end > size {
+            self.file.set_len(if allocated.is_ok() { end } else { size })?;
+        }
+        allocated.map_err(|errno| match errno {
+            Errno::OPNOTSUPP => {
+                io::Error::other("its file system cannot allocate space ahead; use ext4 or XFS")
+            }
+            _ => errno.into(),
+        })
     }
 
     fn discard(&self, offset: u64, length: u64) {

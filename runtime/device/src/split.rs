@@ -1,4 +1,4 @@
-//! Gives a block device's discards to a queue of their own, because io_uring has no operation for them.
+//! Gives what io_uring cannot do in one operation to a second queue: the growth of a file, and a block device's discards.
 
 use std::io;
 use std::os::fd::RawFd;
@@ -9,30 +9,32 @@ use crate::queue::Queue;
 
 pub(crate) struct Split<Q, D> {
     pub(crate) queue: Q,
-    pub(crate) discards: D,
+    pub(crate) second: D,
+    pub(crate) is_block_device: bool,
 }
 
 impl<Q: Queue, D: Queue> Queue for Split<Q, D> {
     fn push(&mut self, io: Io) {
         match io.action {
-            Action::Discard { .. } => self.discards.push(io),
+            Action::Grow { .. } => self.second.push(io),
+            Action::Discard { .. } if self.is_block_device => self.second.push(io),
             _ => self.queue.push(io),
         }
     }
 
     fn flush(&mut self) -> io::Result<()> {
         self.queue.flush()?;
-        self.discards.flush()
+        self.second.flush()
     }
 
     fn pop(&mut self) -> io::Result<Option<(IoId, Outcome)>> {
         match self.queue.pop()? {
-            None => self.discards.pop(),
+            None => self.second.pop(),
             finished => Ok(finished),
         }
     }
 
     fn signals(&self) -> Vec<RawFd> {
-        [self.queue.signals(), self.discards.signals()].concat()
+        [self.queue.signals(), self.second.signals()].concat()
     }
 }
