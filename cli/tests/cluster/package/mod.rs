@@ -118,7 +118,7 @@ fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_t
             host.run(&format!("paddock disk import image {name} && touch {socket}"));
             host.run(&format!("until test -S {socket}; do sleep 0.1; done"));
             let qemu = Reader::command_line(name, &[socket.into()]);
-            host.run(&format!("systemd-run --working-directory /srv {qemu} {arguments}"));
+            host.run(&format!("systemd-run --unit {name} --working-directory /srv {qemu} {arguments}"));
             Reader::connect(&folder, name)
         });
     source.keeps_reading();
@@ -136,6 +136,7 @@ fn as_root_a_migrating_guest_has_all_that_it_has_read_although_its_gateway_and_t
     source.tell("stop");
 
     source.arrives_intact_at(&mut destination);
+    host.run("systemctl stop source");
     until("the keeper has ended", || {
         !host.attempt("systemctl is-active paddock-keeper", "").status.success()
     });
