@@ -4,6 +4,7 @@ mod commands;
 mod context;
 mod examples;
 mod format;
+mod paths;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -64,7 +65,7 @@ fn main() -> ExitCode {
 
 /// What the help, the man pages and the completions are made from.
 fn definition() -> clap::Command {
-    examples::add(Cli::command(), "paddock")
+    paths::refuse_dash(examples::add(Cli::command(), "paddock"))
 }
 
 /// `PADDOCK_CONFIG` is read here and not by clap, which would then show `--config` in every usage error as if

@@ -64,12 +64,13 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
 - [Two replicas that could not read a page of stamps need an operator, even if both pages come back (open after a restart)](two-unreadable-table-pages-need-an-operator.md)
 - [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
-- [A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data](vhost-migration-loses-reads.md)
 - [`wait` succeeds while a block has no good copy](wait-passes-with-lost-blocks.md)
 - [Moves that wait for last good copies hold up other moves](waiting-moves-hold-up-others.md)
 
 ## Fixed
 
+- [Import and export reported success for the wrong bytes](copies-succeed-with-the-wrong-bytes.md)
+- [A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data](vhost-migration-loses-reads.md)
 - [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)
 - [`accept-loss --node` gave up a last good copy in a slot that it did not cover](accept-loss-forces-a-removal.md)
 - [`accept-loss` gave up more than it had to, and status called a wait a loss](accept-loss-gives-up-too-much.md)

@@ -14,6 +14,7 @@ mod embedded;
 mod faults;
 mod guest;
 mod hosts;
+mod images;
 mod isolation;
 mod lifecycle;
 mod maintenance;

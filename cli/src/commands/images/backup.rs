@@ -12,7 +12,9 @@ use paddock_diff::{self as diff, Check, Header, Record};
 use paddock_nbd_client::{Client, Map};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{Copier, HOLE_BYTES, bad_diff, check_still_open, copy, create, file_error, nbd_error};
+use super::{
+    Copier, HOLE_BYTES, bad_diff, check_still_open, copy, create, file_error, nbd_error, open_input,
+};
 use crate::commands::snapshots::{SnapshotName, await_snapshot};
 use crate::context::{Outcome, progress_bar};
 
@@ -61,7 +63,7 @@ impl Copier<'_> {
     /// Reads the file twice. The first reading checks all of it, so that a damaged diff changes nothing.
     pub(super) fn apply(&self, path: &Path, name: &str) -> Outcome<u64> {
         // The file is opened once, because another could take its name between the readings.
-        let mut file = File::open(path).map_err(file_error(path))?;
+        let mut file = open_input(path)?;
         let mut changes = Vec::<Range<u64>>::new();
         let mut diff = diff::Reader::new(BufReader::new(&file)).map_err(bad_diff)?;
         while let Some(change) = diff.next_change().map_err(bad_diff)? {

@@ -1,0 +1,123 @@
+//! Recognises files that are no raw images. A raw image has no signature, so any file would pass for one.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use self::Format::{Archive, Compressed, Diff, Image, Other};
+use self::Place::{At, BeforeEnd};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Format {
+    /// With the name by which `qemu-img` knows it.
+    Image(&'static str),
+    /// With the program that unpacks it.
+    Compressed(&'static str),
+    Archive(&'static str),
+    /// What `disk export --since` writes.
+    Diff,
+    /// With what it is, and its article.
+    Other(&'static str),
+}
+
+enum Place {
+    At(u64),
+    BeforeEnd(u64),
+}
+
+const SIGNATURES: &[(Format, Place, &[u8])] = &[
+    (Image("qcow"), At(0), b"QFI\xfb\0\0\0\x01"),
+    (Image("qcow2"), At(0), b"QFI\xfb"),
+    (Image("qed"), At(0), b"QED\0"),
+    (Image("vmdk"), At(0), b"KDMV"),
+    (Image("vmdk"), At(0), b"COWD"),
+    (Image("vmdk"), At(0), b"# Disk DescriptorFile"),
+    (Image("vhdx"), At(0), b"vhdxfile"),
+    (Image("vpc"), At(0), b"conectix"),
+    (Image("vpc"), BeforeEnd(512), b"conectix"),
+    (Image("vpc"), BeforeEnd(511), b"conectix"),
+    (Image("vdi"), At(64), b"\x7f\x10\xda\xbe"),
+    (Image("parallels"), At(0), b"WithoutFreeSpace"),
+    (Image("parallels"), At(0), b"WithouFreSpacExt"),
+    (Image("bochs"), At(0), b"Bochs Virtual HD Image"),
+    (Image("cloop"), At(0), b"#!/bin/sh\n#V2.0 Format"),
+    (Image("dmg"), BeforeEnd(512), b"koly\0\0\0\x04"),
+    (Compressed("gzip"), At(0), b"\x1f\x8b\x08"),
+    (Compressed("xz"), At(0), b"\xfd7zXZ\0"),
+    (Compressed("lzma"), At(0), b"\x5d\0\0\x80\0"),
+    (Compressed("zstd"), At(0), b"\x28\xb5\x2f\xfd"),
+    (Compressed("zstd"), At(0), b"\x50\x2a\x4d\x18"),
+    (Compressed("bzip2"), At(4), b"1AY&SY"),
+    (Compressed("lz4"), At(0), b"\x04\x22\x4d\x18"),
+    (Compressed("lz4"), At(0), b"\x02\x21\x4c\x18"),
+    (Compressed("lzop"), At(0), b"\x89LZO\0"),
+    (Compressed("lzip"), At(0), b"LZIP\x01"),
+    (Archive("tar"), At(257), b"ustar"),
+    (Archive("zip"), At(0), b"PK\x03\x04"),
+    (Archive("7z"), At(0), b"7z\xbc\xaf\x27\x1c"),
+    (Archive("rar"), At(0), b"Rar!\x1a\x07"),
+    (Archive("cpio"), At(0), b"07070"),
+    (Archive("vma"), At(0), b"VMA\0"),
+    (Diff, At(0), b"paddock diff "),
+    (Other("an export of Ceph's rbd"), At(0), b"rbd diff v"),
+    (Other("an export of Ceph's rbd"), At(0), b"rbd image v"),
+    (Other("a Partclone image"), At(0), b"partclone-image"),
+    (Other("a Windows image"), At(0), b"MSWIM\0"),
+    (Other("an Android sparse image"), At(0), b"\x3a\xff\x26\xed"),
+    (Other("an XML document"), At(0), b"<?xml "),
+    (Other("a web page"), At(0), b"<!DOCTYPE html"),
+    (Other("a web page"), At(0), b"<html"),
+];
+
+/// The endings of names by which people and programs would take a file for something that Paddock does not write.
+const EXTENSIONS: &[&str] = &[
+    "qcow", "qcow2", "qed", "vmdk", "vhd", "vhdx", "vdi", "ova", "gz", "xz", "lzma", "zst", "bz2", "lz4",
+    "lzo", "lz", "tar", "tgz", "zip", "7z",
+];
+
+impl Format {
+    /// `None` for what may be a raw image.
+    pub(super) fn of(file: &File, length: u64) -> io::Result<Option<Self>> {
+        for (format, place, signature) in SIGNATURES {
+            let offset = match *place {
+                At(offset) => offset,
+                BeforeEnd(bytes) => length.checked_sub(bytes).unwrap_or(length),
+            };
+            let mut found = vec![0; signature.len()];
+            match file.read_exact_at(&mut found, offset) {
+                Ok(()) if found == *signature => return Ok(Some(*format)),
+                Err(error) if error.kind() != ErrorKind::UnexpectedEof => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// What the file is, and how to get it into the disk `name`, which is at `uri`. `file` is quoted for a shell.
+    pub(super) fn explain(self, file: &str, name: &str, uri: &str) -> (String, String) {
+        match self {
+            Image(format) => (
+                format!("an image in the format {format}"),
+                format!(
+                    "paddock disk create {name} SIZE; qemu-img convert -n -f {format} -O raw {file} '{uri}'"
+                ),
+            ),
+            Compressed(program) => (
+                format!("compressed with {program}"),
+                format!("{program} -dc < {file} > {name}.raw, and import that"),
+            ),
+            Archive(kind) => {
+                (format!("a {kind} archive"), "unpack it, and import the image in it".to_owned())
+            }
+            Diff => ("a diff between two snapshots".to_owned(), format!("paddock disk apply {file} {name}")),
+            Other(what) => (what.to_owned(), "get a raw image, and import that".to_owned()),
+        }
+    }
+}
+
+/// The ending of the name, if that promises another format.
+pub(super) fn misleading_extension(path: &Path) -> Option<&'static str> {
+    let extension = path.extension()?;
+    EXTENSIONS.iter().copied().find(|known| extension.eq_ignore_ascii_case(known))
+}

@@ -1,0 +1,129 @@
+//! `disk import` and `export` never report success for other bytes than their user meant.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use paddock_admin_types::Disk;
+use rand::prelude::*;
+
+use crate::nbd::{complaint_of, small_cluster};
+use crate::rig::{Rig, succeed, until};
+
+#[test]
+fn a_file_that_is_no_raw_image_is_imported_only_on_the_operator_s_word() {
+    let rig = cluster_with_an_image();
+    run(&rig, "disk import guest.raw vm");
+    rig.run("disk snapshot vm monday");
+    rig.run("disk snapshot vm tuesday");
+    run(&rig, "disk export vm@tuesday diff --since monday");
+    let convert = |options: &str| format!("qemu-img convert -f raw -O {options} guest.raw file");
+
+    for (making, advice) in [
+        (convert("qcow"), "convert -n -f qcow "),
+        (convert("qcow2"), "convert -n -f qcow2"),
+        (convert("qed"), "convert -n -f qed"),
+        (convert("vmdk"), "convert -n -f vmdk"),
+        (convert("vmdk -o subformat=streamOptimized"), "convert -n -f vmdk"),
+        (convert("vmdk -o subformat=monolithicFlat"), "convert -n -f vmdk"),
+        (convert("vhdx"), "convert -n -f vhdx"),
+        (convert("vpc"), "convert -n -f vpc"),
+        (convert("vpc -o subformat=fixed"), "convert -n -f vpc"),
+        (convert("vdi"), "convert -n -f vdi"),
+        (convert("parallels"), "convert -n -f parallels"),
+        ("gzip < guest.raw > file".into(), "gzip -dc"),
+        ("xz -0 < guest.raw > file".into(), "xz -dc"),
+        ("tar -cf file guest.raw".into(), "unpack it"),
+        ("python3 -m zipfile -c file guest.raw".into(), "unpack it"),
+        ("cp diff file".into(), "paddock disk apply file copy"),
+    ] {
+        shell(&rig, &format!("rm -f file && {making}"));
+        let said = refusal(&rig, "disk import file copy");
+        assert!(said.contains(advice) && said.contains("--raw"), "{making}: {said}");
+    }
+
+    assert_eq!(rig.json::<Vec<Disk>>("disk list").len(), 1);
+    run(&rig, "disk import file copy --raw");
+}
+
+#[test]
+fn what_is_neither_a_file_nor_a_block_device_is_not_imported() {
+    let rig = cluster_with_an_image();
+    shell(&rig, "mkfifo pipe");
+
+    for path in ["pipe", ".", "/dev/zero", "/dev/stdin"] {
+        for option in ["", "--raw"] {
+            let said = refusal(&rig, &format!("disk import {path} vm {option}"));
+            assert!(said.contains("neither a file nor a block device"), "{path}: {said}");
+        }
+    }
+    assert!(refusal(&rig, "disk apply pipe vm").contains("neither a file nor a block device"));
+}
+
+/// As one does that is still being downloaded, or whose VM still runs.
+#[test]
+fn an_image_that_changes_during_its_import_leaves_no_disk() {
+    let rig = cluster_with_an_image();
+    rig.pause(&["g1"]).unwrap();
+    let import = command(&rig, "disk import guest.raw vm").stderr(Stdio::piped()).spawn().unwrap();
+    until("the disk is made", || rig.attempt("disk info vm").status.success());
+
+    File::options().append(true).open(rig.dir().join("guest.raw")).unwrap().write_all(b"more").unwrap();
+    rig.resume(&["g1"]).unwrap();
+
+    let said = String::from_utf8(import.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("has changed during the import"), "{said}");
+    assert!(rig.json::<Vec<Disk>>("disk list").is_empty());
+}
+
+#[test]
+fn an_export_goes_neither_into_a_pipe_nor_under_the_name_of_another_format() {
+    let rig = cluster_with_an_image();
+    run(&rig, "disk import guest.raw vm");
+    rig.run("disk snapshot vm monday");
+    rig.run("disk snapshot vm night");
+
+    for (file, reason) in [
+        ("-", "standard input and output"),
+        ("backup.qcow2", "--raw"),
+        ("backup.raw.GZ", "--raw"),
+        ("backup.diff.zst --since monday", "--raw"),
+    ] {
+        assert!(refusal(&rig, &format!("disk export vm@night {file}")).contains(reason), "{file}");
+        assert!(!rig.dir().join(file.split(' ').next().unwrap()).exists());
+    }
+
+    for (file, option) in [("./-", ""), ("backup.qcow2", "--raw")] {
+        run(&rig, &format!("disk export vm@night {file} {option}"));
+        shell(&rig, &format!("cmp guest.raw {file}"));
+    }
+}
+
+fn cluster_with_an_image() -> Rig {
+    let rig = small_cluster(1);
+    let mut image = vec![0; 4 << 20];
+    StdRng::seed_from_u64(1).fill_bytes(&mut image[..1 << 20]);
+    fs::write(rig.dir().join("guest.raw"), image).unwrap();
+    rig
+}
+
+fn command(rig: &Rig, line: &str) -> Command {
+    let mut command = rig.command(line);
+    command.current_dir(rig.dir());
+    command
+}
+
+#[track_caller]
+fn run(rig: &Rig, line: &str) {
+    succeed(&mut command(rig, line));
+}
+
+#[track_caller]
+fn refusal(rig: &Rig, line: &str) -> String {
+    complaint_of(&mut command(rig, line))
+}
+
+#[track_caller]
+fn shell(rig: &Rig, line: &str) {
+    succeed(Command::new("sh").args(["-c", line]).current_dir(rig.dir()));
+}
