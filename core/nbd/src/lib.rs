@@ -54,8 +54,6 @@ pub enum Violation {
     Magic,
     #[error("an option of {0} bytes is longer than any that NBD defines")]
     OptionTooLong(u32),
-    #[error("a write of {0} bytes is over the limit of {MAX_PAYLOAD_BYTES}")]
-    WriteTooLong(u32),
     #[error("the client sent plain text after asking for TLS")]
     TextAfterStartTls,
     #[error("the client named its export in the old way, which cannot carry a refusal: {0}")]

@@ -64,9 +64,6 @@ impl Header {
             offset: bytes.get_u64(),
             length: bytes.get_u32(),
         };
-        if header.payload_bytes() > MAX_PAYLOAD_BYTES as usize {
-            return Err(Violation::WriteTooLong(header.length));
-        }
         Ok((header.kind != cmd::DISC).then_some(header))
     }
 
@@ -117,7 +114,7 @@ impl Header {
             _ if past_end && stores => Err(Failure::WritePastEnd),
             _ if past_end => Err(Failure::PastEnd),
             _ if self.length == 0 => Err(Failure::BadLength),
-            Plan::Read if self.length > MAX_PAYLOAD_BYTES => Err(Failure::BadLength),
+            Plan::Read | Plan::Write if self.length > MAX_PAYLOAD_BYTES => Err(Failure::BadLength),
             Plan::WriteZeroes if self.has(cmd_flag::FAST_ZERO) => Err(Failure::NotFast),
             _ => Ok(plan),
         }

@@ -37,11 +37,12 @@ fn hostile_clients_neither_exhaust_memory_nor_hold_up_another_disk() {
         never_finishes.write_all(&[request(WRITE, 0, 32 * MIB), vec![1; 1000]].concat()).unwrap();
         hostile.push(never_finishes);
     }
-    for nonsense in [request(WRITE, 0, u32::MAX), vec![0xff; 28]] {
-        let mut liar = raw::open(&rig, "vm-1");
-        liar.write_all(&nonsense).unwrap();
-        raw::await_hang_up(&mut liar);
-    }
+    let mut endless = raw::open(&rig, "vm-1");
+    endless.write_all(&[request(WRITE, 0, u32::MAX), vec![1; 1000]].concat()).unwrap();
+    drop(endless);
+    let mut liar = raw::open(&rig, "vm-1");
+    liar.write_all(&[0xff; 28]).unwrap();
+    raw::await_hang_up(&mut liar);
     until("the worker has lent out all its memory", || rig.metric("g1", HELD_BYTES) >= 256 << 20);
     keeps_writing(&load);
 

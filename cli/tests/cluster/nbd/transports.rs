@@ -48,6 +48,31 @@ fn with_tls_only_a_client_with_the_right_certificate_gets_in() {
     assert!(complaint_of(&mut tool(&format!("qemu-img info nbd://{host}/vm"))).contains("needs TLS"));
 }
 
+#[test]
+fn nbd_takes_tls_1_2_and_the_cluster_s_port_does_not() {
+    let rig = small_cluster(1);
+    let (host, ours) = (rig.process("g1").address.to_string(), authority("ours"));
+    let server = serve_tls(&rig, &host, &ours);
+    let friend = certify(&rig.dir().join("friend"), "client", "friend", &ours, &ours);
+    rig.run("disk create vm 4M");
+    let qemu_io_as = |client: &Path| {
+        let credentials = format!("tls-creds-x509,id=tls,endpoint=client,dir={}", client.display());
+        let mut command = tool(&format!(
+            "qemu-io --object {credentials},priority=NORMAL:-VERS-TLS1.3 \
+             --image-opts driver=nbd,host={host},export=vm/guest,tls-creds=tls"
+        ));
+        command.args(["-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M"]);
+        command
+    };
+
+    succeed(&mut qemu_io_as(&friend));
+
+    complaint_of(&mut qemu_io_as(&server));
+    let admin_api = format!("https://{}:7400/v1/status", rig.process("n1").address);
+    let said = complaint_of(&mut tool(&format!("curl -sSk --noproxy * --tls-max 1.2 {admin_api}")));
+    assert!(said.contains("alert protocol version"), "{said}");
+}
+
 /// Restarts the gateway with a certificate for `host`, and returns the folder of that.
 pub(super) fn serve_tls(rig: &Rig, host: &str, authority: &Authority) -> PathBuf {
     let folder = certify(&rig.dir().join("server"), "server", host, authority, authority);

@@ -1,5 +1,6 @@
 use bytes::Bytes;
-use paddock_nbd::{Answer, Command, Export, Extent, Failure, Step, Terms, Transmission, Violation};
+use paddock_nbd::{Answer, Command, Export, Extent, Failure, Step, Terms, Transmission};
+use paddock_types::RequestCost;
 
 use crate::client::*;
 
@@ -28,6 +29,7 @@ fn each_bad_request_gets_its_error_code_and_the_stream_goes_on() {
         (SIMPLE, READ, 0, DISK.size - 1, 2, 22),
         (SIMPLE, READ, 0, u64::MAX, 2, 22),
         (SIMPLE, READ, 0, 0, (32 << 20) + 1, 22),
+        (SIMPLE, WRITE, 0, 0, (32 << 20) + 1, 22),
         (SIMPLE, READ, 0, 0, 0, 22),
         (SIMPLE, TRIM, 0, DISK.size, 1, 22),
         (SIMPLE, WRITE, 0, DISK.size - 1, 2, 28),
@@ -92,12 +94,11 @@ fn a_write_takes_nothing_until_it_is_admitted() {
 }
 
 #[test]
-fn a_huge_write_ends_the_connection() {
-    let bytes = request(WRITE, 0, 1, 0, u32::MAX);
-    assert_eq!(
-        Transmission::new(SIMPLE).decode(&mut &bytes[..], |_| true),
-        Err(Violation::WriteTooLong(u32::MAX))
-    );
+fn a_huge_write_takes_no_memory() {
+    let mut transmission = Transmission::new(SIMPLE);
+    let bytes = [request(WRITE, 0, 1, 0, u32::MAX), vec![1; 4096]].concat();
+    let step = transmission.decode(&mut &bytes[..], |cost| cost == RequestCost::NO_IO);
+    assert_eq!((step, transmission.payload_buffer().len()), (Ok(Step::NeedsInput), 0));
 }
 
 #[test]

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustls::crypto::ring::cipher_suite;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
-use rustls::{RootCertStore, ServerConfig};
+use rustls::server::{NoServerSessionStorage, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::{RootCertStore, ServerConfig, SupportedCipherSuite};
 use serde::{Deserialize, Serialize};
 
 use crate::Programs;
@@ -56,7 +57,9 @@ pub enum StartError {
 
 impl Tls {
     pub(crate) fn load(&self) -> Result<Arc<ServerConfig>, StartError> {
-        let provider = paddock_credentials::provider();
+        let mut provider = Arc::unwrap_or_clone(paddock_credentials::provider());
+        provider.cipher_suites.extend(tls_1_2_suites());
+        let provider = Arc::new(provider);
         let mut authority = RootCertStore::empty();
         for certificate in certificates(&self.client_authority)? {
             authority.add(certificate)?;
@@ -70,8 +73,19 @@ impl Tls {
             .with_single_cert(certificates(&self.certificate)?, key)?;
         // NBD clients never resume a session.
         config.send_tls13_tickets = 0;
+        config.session_storage = Arc::new(NoServerSessionStorage {});
         Ok(Arc::new(config))
     }
+}
+
+/// NBD requires TLS 1.2 of a server, and `nbd-client` offers nothing else. Paddock's other ports take only 1.3.
+fn tls_1_2_suites() -> [SupportedCipherSuite; 4] {
+    [
+        cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+        cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+        cipher_suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+        cipher_suite::TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
+    ]
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, StartError> {

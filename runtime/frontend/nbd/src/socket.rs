@@ -20,6 +20,8 @@ const SEND_BUFFER_BYTES: usize = 2 << 20;
 /// TCP keepalive finds a client's host that has vanished, which would otherwise keep its disks attached for good.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// Keepalive does not run while a reply is unacknowledged, and Linux would retry that for a quarter of an hour.
+const ACK_TIMEOUT_MILLIS: u32 = 120_000;
 
 trait Stream: Read + Write + Source + AsFd + Send {
     /// Whether the connection ended by a reset or a timeout, and not by an orderly close.
@@ -64,6 +66,7 @@ impl Socket {
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE_IDLE)?;
         sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
+        sockopt::set_tcp_user_timeout(&stream, ACK_TIMEOUT_MILLIS)?;
         Ok(Self::new(identity::of_address(stream.peer_addr()?.ip()), Box::new(stream)))
     }
 
@@ -211,4 +214,19 @@ fn flush_tls(tls: &mut ServerConnection, stream: &mut dyn Write) -> io::Result<(
         tls.write_tls(stream)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_kernel_gives_a_tcp_client_two_minutes_to_acknowledge_a_reply() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+
+        let socket = Socket::tcp(TcpStream::from_std(listener.accept().unwrap().0)).unwrap();
+
+        assert_eq!(sockopt::tcp_user_timeout(socket.stream.as_fd()), Ok(120_000));
+    }
 }
