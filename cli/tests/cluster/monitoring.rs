@@ -35,6 +35,21 @@ fn every_alert_fires_in_its_test_and_names_a_runbook() {
 }
 
 #[test]
+fn the_metrics_can_be_read_as_prometheus_s_classic_text() {
+    let rig = crate::nbd::small_cluster(1);
+    rig.filled_disks(1);
+    let [node, gateway] = ["n1", "g1"].map(|name| rig.process(name).metrics);
+
+    for url in [format!("{node}/cluster"), node, gateway] {
+        let answer = minreq::get(&url).send().unwrap();
+        assert_eq!(answer.status_code, 200);
+        let page = rig.dir().join("page");
+        fs::write(&page, answer.as_bytes()).unwrap();
+        succeed(Command::new("promtool").args(["check", "metrics"]).stdin(fs::File::open(page).unwrap()));
+    }
+}
+
+#[test]
 fn every_query_of_the_dashboard_is_valid() {
     let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();
     let targets =

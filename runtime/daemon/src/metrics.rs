@@ -20,7 +20,7 @@ use paddock_event_loop::Exposition;
 use paddock_membership::{MemberState, StoreReport, View};
 use paddock_replica::{Counters, ResyncBytes};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -31,7 +31,6 @@ use crate::DaemonError;
 use crate::shared::Shared;
 use crate::web_pages::Origin;
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MAX_SCRAPES: usize = 64;
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -91,10 +90,10 @@ async fn answer(
 
 fn scrape(shared: &Shared) -> Response<Bytes> {
     let mut body = String::new();
-    text::encode(&mut body, &shared.metrics.lock().expect("a panic ends the process"))
+    prometheus_text::encode(&mut body, &shared.metrics.lock().expect("a panic ends the process"))
         .expect("a string takes any text");
     let mut response = Response::new(body.into());
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(OPEN_METRICS));
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(Exposition::CONTENT_TYPE));
     response
 }
 

@@ -21,14 +21,20 @@ pub(crate) fn stopping() {
     notify(&[NotifyState::Stopping, NotifyState::Status("saying goodbye")]);
 }
 
-/// Resets systemd's watchdog, unless a thread has been stuck in one turn for the watchdog's whole period.
+/// Resets systemd's watchdog, and triggers it once a thread has been stuck in one turn for the watchdog's whole period.
+/// Merely starving it would take a second period.
 pub(crate) async fn feed_watchdog(longest_turn: impl Fn() -> Duration) {
     let Some(period) = sd_notify::watchdog_enabled() else { return };
+    let mut has_triggered = false;
     loop {
-        if longest_turn() < period {
-            notify(&[NotifyState::Watchdog]);
+        let left = period.checked_sub(longest_turn());
+        match left {
+            Some(_) => notify(&[NotifyState::Watchdog]),
+            None if !has_triggered => notify(&[NotifyState::WatchdogTrigger]),
+            None => {}
         }
-        sleep(period / 3).await;
+        has_triggered = left.is_none();
+        sleep(left.unwrap_or(period).min(period / 3)).await;
     }
 }
 

@@ -10,6 +10,9 @@ use prometheus_client::metrics::MetricType;
 pub struct Exposition<'a>(pub DescriptorEncoder<'a>);
 
 impl Exposition<'_> {
+    /// Prometheus's classic text, which every scraper reads. Many cannot read OpenMetrics.
+    pub const CONTENT_TYPE: &'static str = "text/plain; version=0.0.4; charset=utf-8";
+
     pub fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
         self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
     }

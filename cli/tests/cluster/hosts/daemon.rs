@@ -81,7 +81,7 @@ fn a_node_stops_at_whichever_moment_of_installing_its_handlers_it_is_told_to() {
 }
 
 #[test]
-fn a_gateway_worker_that_hangs_starves_the_watchdog() {
+fn a_gateway_worker_that_hangs_triggers_the_watchdog() {
     let mut site = Site::with_nodes(3);
     let systemd = UnixDatagram::bind(site.path("notify")).unwrap();
     // The log is a pipe that nobody reads. Once it is full, whoever has something to say hangs.
@@ -108,6 +108,7 @@ fn a_gateway_worker_that_hangs_starves_the_watchdog() {
     while pipe.write(b" ").is_ok() {}
     // The worker will complain of this.
     client.write_all(&[0xff; 28]).unwrap();
+    until("it is triggered", || hears_within(WAIT_TIMEOUT).unwrap().starts_with(b"WATCHDOG=trigger"));
     until("the watchdog starves", || hears_within(Duration::from_secs(2)).is_none());
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use paddock_admin_types::Status;
 use paddock_daemon::Exposition;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
 use prometheus_client::registry::Registry;
 
 use super::overview::Overview;
@@ -18,7 +18,7 @@ pub(super) fn page(overview: Overview) -> String {
     let mut registry = Registry::with_prefix("paddock_cluster");
     registry.register_collector(Box::new(overview));
     let mut page = String::new();
-    text::encode(&mut page, &registry).expect("a string takes any text");
+    prometheus_text::encode(&mut page, &registry).expect("a string takes any text");
     page
 }
 

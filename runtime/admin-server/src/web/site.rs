@@ -22,7 +22,6 @@ use tokio::time::Instant;
 use super::{gauges, overview};
 use crate::api::{ApiError, Cluster, Freshness, run_blocking};
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
 /// Building the overview visits every slot. It is cached for this many times as long as that took, so that it
 /// never uses more than about a tenth of a core.
@@ -60,9 +59,10 @@ pub(crate) fn open(handle: &Handle) -> Router<Cluster> {
 impl Site {
     async fn route(&self, request: &Parts, origin: Origin) -> Content {
         match (&request.method, request.uri.path()) {
-            (&Method::GET, "/metrics/cluster") => {
-                Ok((OPEN_METRICS, self.read().await.map_err(|error| unavailable(error.0))?.metrics))
-            }
+            (&Method::GET, "/metrics/cluster") => Ok((
+                paddock_daemon::Exposition::CONTENT_TYPE,
+                self.read().await.map_err(|error| unavailable(error.0))?.metrics,
+            )),
             (&Method::GET, "/overview") => {
                 self.authorize(request, origin)?;
                 let cached = self.read().await.map_err(|error| unavailable(error.0))?;
