@@ -57,7 +57,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A restart just after a failed read hid the lost block](restart-hides-a-lost-block.md)
 - [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
 - [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
-- [A resumed roll rebooted a node again that had just gone down, and two zones were down at once](roll-commands-a-node-twice.md)
 - [A scrub left the manifest and the superblock as they were, so the next start erased the store](scrub-skips-the-manifest.md)
 - [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
 - [A rebuild that did not fit replaced an acknowledged write by a stamp without data](stamps-replace-an-acknowledged-write.md)
@@ -69,6 +68,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Fixed
 
+- [A resumed roll rebooted a node again that had just gone down, and two zones were down at once](roll-commands-a-node-twice.md)
 - [Import and export reported success for the wrong bytes](copies-succeed-with-the-wrong-bytes.md)
 - [A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data](vhost-migration-loses-reads.md)
 - [`accept-loss` failed with 40,000 disks](accept-loss-fails-with-many-disks.md)

@@ -14,12 +14,11 @@ A node that has had its command gets it again only if its listed process answers
 
 That still queued a second reboot for a node whose first was only queued. So the roll now notes each command that ends well, as soon as it does, and never repeats it. It renews the reservation, and waits.
 
-### What remains
+### A command that failed or was cut short
 
-A node that still runs gets the command again if the roll was interrupted before that had ended, because it may never have reached the host. If it had queued a reboot, and the queue does not merge the two, the node can still go down during the next wave.
-The roll cannot see that queue. It could refuse to repeat any command, but a roll that is interrupted just before its command would then wait for a reboot that never comes, and need the operator. That trades one wait for another, and was not built.
-
-So does a node whose command failed, even if it is down: it may be down because its new program did not start, and the command is then the way back. A tester showed that this too can take two zones down, if the command queues a restart and then fails.
+Such a command may never have reached the host, or may have queued a reboot, and the roll cannot see that queue. Repeating it took two zones down at once in a tester's runs.
+Never repeating it would leave the roll waiting for a reboot that never comes, also for a node that is down because its new program did not start.
+So the roll renews the reservation, and then asks. Without a terminal it stops, unless it is given `--yes`. It asks nothing about a node that has rebooted meanwhile.
 
 ## Cost
 
@@ -29,7 +28,7 @@ A command that ends well and does nothing is not tried again. The roll says so, 
 ## Test
 
 `a_resumed_roll_does_not_reboot_a_node_again_that_has_gone_down_and_is_still_listed_as_up`, `a_resumed_roll_does_not_repeat_a_command_whose_reboot_is_still_queued` and `a_command_that_hangs_does_not_make_a_resumed_roll_repeat_the_others_of_its_wave`.
-For what remains, expected to fail: `a_resumed_roll_does_not_repeat_a_command_that_was_cut_short_after_it_had_queued_a_reboot`.
+For the question: `a_resumed_roll_does_not_repeat_a_command_that_was_cut_short_after_it_had_queued_a_reboot`.
 
 ## Attack
 

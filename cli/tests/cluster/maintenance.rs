@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use paddock_admin_client::{AdminConfig, Client};
 use paddock_admin_types::{NodeState, VoterState};
 use paddock_dev::Options;
-use paddock_known_issue::expect_failure;
 use serde_json::json;
 
 use crate::api::Api;
+use crate::nbd::complaint_of;
 use crate::rig::{self, Background, PADDOCK, Rig, succeed, until};
 
 /// A roll whose command only notes the request, like `systemctl reboot --no-block`, and then runs `action`.
@@ -130,7 +130,7 @@ fn a_command_that_hangs_does_not_make_a_resumed_roll_repeat_the_others_of_its_wa
     until("n1 is told to reboot", || asked(&rig) == ["n1", "n2"]);
     drop(first);
 
-    let _resumed = Background::spawn(&mut roll(&rig, "", ""));
+    let _resumed = Background::spawn(&mut roll(&rig, "--yes", ""));
     await_command(&rig.admin_config(), "n1");
     await_command(&rig.admin_config(), "n2");
     assert_eq!(asked(&rig), ["n1", "n1", "n2"]);
@@ -138,11 +138,29 @@ fn a_command_that_hangs_does_not_make_a_resumed_roll_repeat_the_others_of_its_wa
 
 #[test]
 fn a_resumed_roll_does_not_repeat_a_command_that_was_cut_short_after_it_had_queued_a_reboot() {
-    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
-    assert_eq!(roll(&rig, "", KILL_THE_ROLL).status().unwrap().code(), None);
+    for ending in [KILL_THE_ROLL, "false"] {
+        let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+        let works = rig.dir().join("works");
+        let action = format!(
+            "if test -e {}; then {}; else {ending}; fi",
+            works.display(),
+            restart_unless_broken(&rig)
+        );
+        assert!(!roll(&rig, "", &action).status().unwrap().success());
+        fs::write(works, "").unwrap();
 
-    assert_waits_for("n1", &mut roll(&rig, "--timeout 1s", ""));
-    expect_failure("queued twice", || assert_eq!(asked(&rig), ["n1"], "its reboot is queued twice"));
+        let said = complaint_of(roll(&rig, "", &action).stderr(Stdio::piped()));
+
+        assert_eq!(asked(&rig), ["n1"], "its reboot is queued twice");
+        assert!(said.contains("cut short for n1") && said.contains("--yes"), "{said}");
+        assert!(rig.member("n1").maintenance_reservation_left_seconds.is_some());
+        // Once the queued reboot has happened, there is nothing to ask.
+        rig.stop(&["n1"]).unwrap();
+        rig.start(&["n1"]).unwrap();
+        rig.settle();
+        succeed(&mut roll(&rig, "", &action));
+        assert_eq!(asked(&rig), rig.nodes());
+    }
 }
 
 /// A running node of the zone that does not lead, so that its end costs no election.
@@ -365,7 +383,7 @@ fn a_roll_does_not_take_a_restart_from_before_its_command_for_the_reboot() {
     assert_eq!(roll(&rig, "", "false").status().unwrap().code(), Some(1));
     fill_the_small_node(&rig);
     let log = rig.dir().join("roll.log");
-    let waiting = Background::spawn(roll(&rig, "", "").stderr(fs::File::create(&log).unwrap()));
+    let waiting = Background::spawn(roll(&rig, "--yes", "").stderr(fs::File::create(&log).unwrap()));
     until("the roll waits for n3", || fs::read_to_string(&log).unwrap().contains("going on"));
 
     rig.stop(&["n1"]).unwrap();
@@ -401,7 +419,7 @@ fn after_a_failed_roll() -> Rig {
 #[test]
 fn a_roll_with_another_command_reaches_the_nodes_that_an_interrupted_one_had_finished() {
     let rig = after_a_failed_roll();
-    succeed(&mut roll(&rig, "", &format!("true; {}", restart_unless_broken(&rig))));
+    succeed(&mut roll(&rig, "--yes", &format!("true; {}", restart_unless_broken(&rig))));
     let mut asked = asked(&rig);
     asked.dedup();
     assert_eq!(asked, rig.nodes());
@@ -410,7 +428,7 @@ fn a_roll_with_another_command_reaches_the_nodes_that_an_interrupted_one_had_fin
 #[test]
 fn a_resumed_roll_does_not_claim_the_nodes_that_it_has_skipped() {
     let rig = after_a_failed_roll();
-    let said = succeed(&mut roll(&rig, "", &restart_unless_broken(&rig)));
+    let said = succeed(&mut roll(&rig, "--yes", &restart_unless_broken(&rig)));
     assert_eq!(asked(&rig), ["n2", "n3"]);
     assert!(said.contains("rebooted 2 nodes, and skipped 1"), "{said}");
 }
@@ -507,7 +525,7 @@ fn the_rolls_of_two_clusters_whose_configurations_share_a_folder_keep_their_prog
     fs::write(rig.dir().join("broken"), "").unwrap();
 
     succeed(roll(&rig, "", &restart_unless_broken(&rig)).env("PADDOCK_CONFIG", beside));
-    succeed(&mut roll(&other, "", &restart_unless_broken(&other)));
+    succeed(&mut roll(&other, "--yes", &restart_unless_broken(&other)));
 
     assert_eq!(asked(&rig), rig.nodes());
     assert!(!asked(&other).contains(&"n1".to_owned()), "the first roll has lost its progress");
@@ -519,7 +537,7 @@ fn a_roll_is_resumed_under_another_name_of_its_configuration() {
     let alias = rig.admin_config().with_file_name("alias.toml");
     symlink(rig.admin_config(), &alias).unwrap();
 
-    succeed(roll(&rig, "", &restart_unless_broken(&rig)).env("PADDOCK_CONFIG", alias));
+    succeed(roll(&rig, "--yes", &restart_unless_broken(&rig)).env("PADDOCK_CONFIG", alias));
 
     assert!(!asked(&rig).contains(&"n1".to_owned()), "the roll began anew");
 }
@@ -589,6 +607,6 @@ fn roll_beside_a_lock_of_mode(rig: &Rig, mode: u32) -> Output {
 
 fn failing_roll_under(rig: &Rig, wrapper: &[&str]) -> Output {
     let mut command = Command::new(wrapper[0]);
-    command.args(&wrapper[1..]).arg(PADDOCK).args(roll(rig, "", "false").get_args());
+    command.args(&wrapper[1..]).arg(PADDOCK).args(roll(rig, "--yes", "false").get_args());
     command.env("PADDOCK_CONFIG", rig.admin_config()).output().unwrap()
 }

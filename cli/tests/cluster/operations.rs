@@ -36,7 +36,7 @@ fn a_roll_reboots_every_node_once_even_if_it_is_interrupted() {
     assert_eq!(rig.attempt("maintenance begin n7").status.code(), Some(3), "the wave stays reserved");
     rig.settle();
     fs::remove_file(rig.dir().join("broken-n5")).unwrap();
-    succeed(&mut roll());
+    succeed(roll().arg("--yes"));
 
     let rebooted = fs::read_to_string(rig.dir().join("rebooted")).unwrap();
     let mut rebooted: Vec<&str> = rebooted.lines().collect();

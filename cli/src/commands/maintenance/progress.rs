@@ -36,6 +36,9 @@ struct Reboot {
     boot_id: Option<String>,
     /// Whether the command was started, and is not known to have failed.
     commanded: bool,
+    /// Whether the command was ever started. One that has failed may have queued a reboot all the same.
+    #[serde(default)]
+    tried: bool,
     /// Whether the command has ended well. The reboot may still be queued, so the command is never repeated.
     #[serde(default)]
     succeeded: bool,
@@ -47,7 +50,7 @@ pub(super) type BootIds = BTreeMap<String, String>;
 impl Reboot {
     fn of(node: &Node, boot_ids: &BootIds, commanded: bool) -> Self {
         let boot_id = boot_ids.get(&node.name).cloned();
-        Self { session: node.session.clone(), boot_id, commanded, succeeded: false }
+        Self { session: node.session.clone(), boot_id, commanded, tried: false, succeeded: false }
     }
 
     /// `None` if the node runs a new process, and does not say in which boot.
@@ -118,6 +121,11 @@ impl Progress {
         self.wave.get(name).is_some_and(|reboot| reboot.commanded)
     }
 
+    /// Whether the node's command has failed or was cut short, so that nobody knows what it has done.
+    pub(super) fn is_in_doubt(&self, name: &str) -> bool {
+        self.wave.get(name).is_some_and(|reboot| (reboot.tried || reboot.commanded) && !reboot.succeeded)
+    }
+
     pub(super) fn has_succeeded(&self, name: &str) -> bool {
         self.wave.get(name).is_some_and(|reboot| reboot.succeeded)
     }
@@ -151,7 +159,7 @@ impl Progress {
     /// A node that is not in `boot_ids`, because it is away, must still leave the boot that it last named.
     pub(super) fn set_commanded(&mut self, nodes: &[Node], boot_ids: &BootIds, commanded: bool) -> Outcome {
         for node in nodes {
-            let mut reboot = Reboot::of(node, boot_ids, commanded);
+            let mut reboot = Reboot { tried: true, ..Reboot::of(node, boot_ids, commanded) };
             reboot.boot_id = reboot.boot_id.or_else(|| self.wave.get(&node.name)?.boot_id.clone());
             self.wave.insert(node.name.clone(), reboot);
         }

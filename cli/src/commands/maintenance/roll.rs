@@ -19,7 +19,7 @@ use serde_json::json;
 
 use super::progress::{BootIds, Progress, unusable};
 use super::reservation::ReservationArgs;
-use crate::context::{Context, Outcome, progress_bar};
+use crate::context::{Confirmation, Context, Outcome, progress_bar};
 use crate::format::{count, list};
 
 const RESUME: &str = "put that right, then run the same command again to go on";
@@ -48,6 +48,8 @@ pub(crate) struct Roll {
     restart: bool,
     #[command(flatten)]
     reservation: ReservationArgs,
+    #[command(flatten)]
+    confirmation: Confirmation,
 }
 
 impl Roll {
@@ -156,10 +158,26 @@ impl Roll {
                     )
                 });
             }
+            bar.suspend(|| self.confirm_repeats(&left, progress))?;
             self.reboot(client, &left, progress)?;
         }
         self.await_wave(client, progress, bar)?;
         Ok(left.into_iter().map(|node| node.name).collect())
+    }
+
+    /// Only the operator can see whether a command that did not end well has queued a reboot.
+    fn confirm_repeats(&self, nodes: &[Node], progress: &Progress) -> Outcome {
+        let names =
+            Vec::from_iter(nodes.iter().map(|it| it.name.clone()).filter(|it| progress.is_in_doubt(it)));
+        if names.is_empty() {
+            return Ok(());
+        }
+        let risk = format!(
+            "The command has failed or was cut short for {}, and is about to run there again. If it has queued a \
+             reboot, let that happen first: a second one could come during the next wave, and stall guests.",
+            list(&names)
+        );
+        self.confirmation.ask(risk, "repeat")
     }
 
     /// Forgets an interrupted roll, but ends its reservation only once no node depends on that.

@@ -73,7 +73,7 @@ fn as_root_a_roll_waits_for_the_reboot_of_a_host_whose_node_was_away_when_its_co
     site.refusal("", "maintenance roll --exec false");
     site.stop("n1");
     until("n1 is away", || site.status().nodes.away == 1);
-    let resumed = Background::spawn(&mut site.roll(""));
+    let resumed = Background::spawn(&mut site.roll("--yes"));
     site.await_command("n1");
     drop(resumed);
     site.start_in_boot("n1", "first");
