@@ -17,7 +17,6 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
 - [In a full cluster, overwrites that get ahead of a coalesce get ENOSPC (open if it takes over 20 s)](overwrites-get-ahead-of-a-coalesce.md)
-- [The revocation that `credential replace` prints is refused for an issued credential that was never used (open)](printed-revocation-is-refused.md)
 - [A read beneath an excluded replica's orphan write waits for a hung third replica (open)](read-beneath-an-orphan-needs-both-others.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
 - [Restarts forget the write of a gateway that was reported gone, and `wait` passes with two copies](restarts-forget-an-unheard-writer.md)
@@ -68,6 +67,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Fixed
 
+- [The revocation that `credential replace` prints is refused for an issued credential that was never used](printed-revocation-is-refused.md)
 - [A resumed roll rebooted a node again that had just gone down, and two zones were down at once](roll-commands-a-node-twice.md)
 - [Import and export reported success for the wrong bytes](copies-succeed-with-the-wrong-bytes.md)
 - [A gateway that ended during a live migration over vhost-user-blk left the guest with wrong data](vhost-migration-loses-reads.md)

@@ -1,4 +1,4 @@
-# The revocation that `credential replace` prints is refused for an issued credential that was never used (open)
+# The revocation that `credential replace` prints was refused for an issued credential that was never used
 
 ## How it showed
 
@@ -10,9 +10,11 @@ Found by a tester of the operator's tools, on real processes. A node's credentia
 
 ## Test
 
-*cluster* `the_revocation_that_a_replacement_prints_is_accepted_for_an_issued_credential_that_was_never_used`, an expected failure.
+*cluster* `the_revocation_that_a_replacement_prints_is_accepted_for_an_issued_credential_that_was_never_used`.
 
-## Why it stays open
+## Fix
 
-No fix was tried. Printing the line with `--force` would let a serial that is then mistyped report success again, which is worse than a refusal.
-A real fix has the old credential prove its serial to the cluster, and that is a new step in the enrolment.
+`credential replace` names the old serial when it enrols, and the log records it if it is lower than the new one. The serial is not proved, since the old credential
+may have expired. A false one only spares a revocation through that very serial its `--force`.
+
+Printing the line with `--force` would let a serial that is then mistyped report success again. Printing the new serial less one would make that typing error pass too.

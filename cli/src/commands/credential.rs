@@ -173,7 +173,8 @@ impl Command {
             }
             Self::Replace { file, token } => {
                 let old = load(&file)?;
-                let (new, _) = token.enrol(old.identity().role, &old.identity().name)?;
+                let (new, _) =
+                    token.enrol(old.identity().role, &old.identity().name, Some(old.identity().serial.0))?;
                 if new.authority() != old.authority() {
                     return Err(Problem::new(
                         Kind::Invalid,
@@ -241,8 +242,14 @@ impl Command {
 }
 
 impl TokenSource {
-    /// Trades the token for a credential, and for the addresses of some nodes.
-    pub(super) fn enrol(&self, role: Role, name: &str) -> Outcome<(Credential, Vec<SocketAddr>)> {
+    /// Trades the token for a credential, and for the addresses of some nodes. The cluster notes the serial that
+    /// it `replaces`, so that a revocation through that is not taken for a mistyped one.
+    pub(super) fn enrol(
+        &self,
+        role: Role,
+        name: &str,
+        replaces: Option<u64>,
+    ) -> Outcome<(Credential, Vec<SocketAddr>)> {
         let token: Token =
             self.read()?.parse().map_err(|error| Problem::from_error(Kind::Invalid, "bad_token", &error))?;
         if token.invitation.role != role {
@@ -250,7 +257,7 @@ impl TokenSource {
             return Err(Problem::new(Kind::Invalid, "bad_token", message)
                 .next(format!("paddock token create --role {role}")));
         }
-        enrolment::enrol(&token, name).map_err(not_enrolled)
+        enrolment::enrol(&token, name, replaces).map_err(not_enrolled)
     }
 
     fn read(&self) -> Outcome<String> {

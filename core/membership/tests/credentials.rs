@@ -17,7 +17,14 @@ impl Cluster {
     fn enrol_ada(&mut self, serial: u64) -> Outcome {
         let (name, subject) = ("ada".into(), "admin/ada".into());
         let role = EnrolledAs::Admin;
-        self.command(Command::Enrol(Enrolment { role, name, subject, serial, is_invited_by_name: false }))
+        self.command(Command::Enrol(Enrolment {
+            role,
+            name,
+            subject,
+            serial,
+            is_invited_by_name: false,
+            replaces: None,
+        }))
     }
 
     fn revoke_ada(&mut self, clock: u64) {

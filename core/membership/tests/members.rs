@@ -499,7 +499,8 @@ fn a_removed_node_stays_gone_although_its_key_was_replaced_since_it_last_started
     let mut cluster = Cluster::new(4, 4);
     let (name, subject, serial) = ("n1".into(), "node/n1".into(), 7);
     cluster.command(Command::MakeToken { invited: None, clock: serial }).unwrap();
-    let enrolment = Enrolment { role: EnrolledAs::Node, name, subject, serial, is_invited_by_name: true };
+    let enrolment =
+        Enrolment { role: EnrolledAs::Node, name, subject, serial, is_invited_by_name: true, replaces: None };
     cluster.command(Command::Enrol(enrolment)).unwrap();
     cluster.stop("n1");
     cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Remove }).unwrap();

@@ -30,7 +30,7 @@ pub(crate) async fn issue(
     let authority = shared.authority.as_ref().ok_or(Refusal::NotAnIssuer)?;
     let view = shared.plane.views.latest().ok_or(Refusal::NotReady)?;
     let (role, name, serial, basis) = match &proof {
-        Proof::Token { token, name } => {
+        Proof::Token { token, name, .. } => {
             let invitation = authority.verify_token(token, SystemTime::now())?;
             (invitation.role, name, invitation.serial, invitation.serial)
         }
@@ -38,7 +38,9 @@ pub(crate) async fn issue(
     };
     let grant = authority.grant(role, name, serial, basis, &public_key).map_err(|_| Refusal::Invalid)?;
     match &proof {
-        Proof::Token { token, name } => admit(shared, &view, &token.invitation, name).await?,
+        Proof::Token { token, name, replaces } => {
+            admit(shared, &view, &token.invitation, name, *replaces).await?
+        }
         Proof::Credential(identity) => check_unrevoked(shared, identity).await?,
     }
     info!(serial = serial.0, "issued a credential to {role} {name}");
@@ -49,7 +51,13 @@ pub(crate) async fn issue(
 }
 
 /// Has the log decide whether the token admits this name.
-async fn admit(shared: &Shared, view: &View, invitation: &Invitation, name: &str) -> Result<(), Refusal> {
+async fn admit(
+    shared: &Shared,
+    view: &View,
+    invitation: &Invitation,
+    name: &str,
+    replaces: Option<u64>,
+) -> Result<(), Refusal> {
     if let Some(invited) = invitation.name.as_ref().filter(|&invited| invited != name) {
         return Err(Refusal::OtherName(invited.clone()));
     }
@@ -63,6 +71,7 @@ async fn admit(shared: &Shared, view: &View, invitation: &Invitation, name: &str
         subject: invitation.role.subject(name),
         serial: invitation.serial.0,
         is_invited_by_name: invitation.name.is_some(),
+        replaces,
     };
     let (maker, serial) = &invitation.maker;
     // The log recorded the maker's serial when it made the token, so a revocation covers that serial.

@@ -20,7 +20,7 @@ use crate::listener::TlsStream;
 use crate::session::identity_of;
 use crate::{Dispatcher, LinkError};
 
-pub(crate) const ENROL: &[u8] = b"paddock/enrol/1";
+pub(crate) const ENROL: &[u8] = b"paddock/enrol/2";
 pub(crate) const RENEW: &[u8] = b"paddock/renew/1";
 const MAX_REQUEST_BYTES: u64 = 4 << 10;
 const MAX_RESPONSE_BYTES: u64 = 64 << 10;
@@ -36,8 +36,8 @@ pub struct Request {
 /// What entitles the sender to a credential.
 #[derive(Debug)]
 pub enum Proof {
-    /// The receiver must still check the token.
-    Token { token: Token, name: String },
+    /// The receiver must still check the token. `replaces` is the serial of an earlier credential, and is not proved.
+    Token { token: Token, name: String, replaces: Option<u64> },
     /// TLS has checked that the credential is genuine, current and not revoked.
     Credential(Identity),
 }
@@ -106,14 +106,18 @@ pub enum EnrolError {
 /// A request on the wire. Without a token it asks for a renewal.
 #[derive(Serialize, Deserialize)]
 struct WireRequest {
-    token: Option<(Token, String)>,
+    token: Option<(Token, String, Option<u64>)>,
     public_key: Vec<u8>,
 }
 
-/// Returns the credential, and nodes through which to join.
-pub fn enrol(token: &Token, name: &str) -> Result<(Credential, Vec<SocketAddr>), EnrolError> {
+/// Returns the credential, and nodes through which to join. `replaces` is the serial of the subject's earlier one.
+pub fn enrol(
+    token: &Token,
+    name: &str,
+    replaces: Option<u64>,
+) -> Result<(Credential, Vec<SocketAddr>), EnrolError> {
     let config = pinned_client_config(token.authority);
-    ask(token.invitation.issuer, config, ENROL, Some((token.clone(), name.to_owned())))
+    ask(token.invitation.issuer, config, ENROL, Some((token.clone(), name.to_owned(), replaces)))
 }
 
 /// Returns a credential for the same identity, with a new key and a new expiry.
@@ -125,7 +129,7 @@ fn ask(
     issuer: SocketAddr,
     mut config: ClientConfig,
     protocol: &[u8],
-    token: Option<(Token, String)>,
+    token: Option<(Token, String, Option<u64>)>,
 ) -> Result<(Credential, Vec<SocketAddr>), EnrolError> {
     config.alpn_protocols = vec![protocol.to_vec()];
     let certificate_request = CertificateRequest::new()?;
@@ -162,7 +166,7 @@ pub(crate) async fn answer(mut stream: TlsStream, dispatcher: &dyn Dispatcher) -
     let WireRequest { token, public_key } =
         postcard::from_bytes(&request).map_err(|_| LinkError::Malformed)?;
     let proof = match token {
-        Some((token, name)) => Proof::Token { token, name },
+        Some((token, name, replaces)) => Proof::Token { token, name, replaces },
         None => Proof::Credential(identity_of(stream.get_ref().1)?),
     };
     let answer = dispatcher.enrol(Request { proof, public_key }).await;

@@ -175,14 +175,14 @@ impl Join {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
             Self::Node { host, node, token, issued } => host.join(context, Some(node), |name| {
-                issued.load(name)?.map_or_else(|| token.enrol(Role::Node, name), Ok)
+                issued.load(name)?.map_or_else(|| token.enrol(Role::Node, name, None), Ok)
             }),
             Self::Gateway { host, token } => {
-                host.join(context, None, |name| token.enrol(Role::Gateway, name))
+                host.join(context, None, |name| token.enrol(Role::Gateway, name, None))
             }
             Self::Admin { home, token } => {
                 let file = home.unused_file("admin.toml")?;
-                let (credential, contacts) = token.enrol(Role::Admin, &home.name)?;
+                let (credential, contacts) = token.enrol(Role::Admin, &home.name, None)?;
                 home.save(&credential)?;
                 let nodes = contacts.iter().map(ToString::to_string).collect();
                 let config = AdminConfig::new(nodes, paddock_admin_types::DEFAULT_SOCKET.into());

@@ -338,10 +338,9 @@ fn the_revocation_that_a_replacement_prints_is_accepted_for_an_issued_credential
     let serial = Credential::load(&site.path("issued.pem")).unwrap().identity().serial.0;
     site.run_with(&site.run("token create --name n2"), "credential replace issued.pem");
 
-    let revoked = site.feed("", &format!("credential revoke node n2 --yes --through {serial}"));
-
-    let said = String::from_utf8_lossy(&revoked.stderr);
-    paddock_known_issue::expect_failure("that serial", || assert!(revoked.status.success(), "{said}"));
+    let revoke = "credential revoke node n2 --yes --through";
+    assert!(site.refusal("", &format!("{revoke} {}", serial - 1)).contains("that serial"));
+    site.run(&format!("{revoke} {serial}"));
 }
 
 #[test]

@@ -45,6 +45,10 @@ impl Change<'_> {
             self.reserve_gateway_name(&enrolment.name);
         }
         self.state.credentials.record(&enrolment.subject, enrolment.serial);
+        // A false claim of a lower serial only lets a revocation through that serial pass without `--force`.
+        if let Some(replaced) = enrolment.replaces.filter(|&replaced| replaced < enrolment.serial) {
+            self.state.credentials.record(&enrolment.subject, replaced);
+        }
         Ok(())
     }
 
