@@ -79,6 +79,8 @@ fn a_device_that_its_gateway_has_let_go_of_stays_connected_while_another_can_mar
 
     second.memory.set_len(0).unwrap();
     second.kick();
+    // That is the keeper's first answer. A stop that the gateway still took would mark the log.
+    second.await_answer();
 
     for _ in 0..3 {
         second.stop_queue(0);
@@ -205,8 +207,6 @@ fn guest_that_has_read_during_a_migration() -> (Rig, Hypervisor, File) {
     let (rig, mut guest) = guest_with_data();
     let log = guest.start_log();
     read(&mut guest);
-    // The ring's page is marked after the answer shows.
-    guest.await_turn().unwrap();
     (rig, guest, log)
 }
 
@@ -227,6 +227,8 @@ fn read(guest: &mut Hypervisor) {
     guest.queue(false);
     guest.kick();
     guest.await_success();
+    // The ring's page is marked only after the answer shows, and a test may be about to collect the marks.
+    guest.await_turn().unwrap();
 }
 
 fn assert_is_served(guest: &mut Hypervisor) {
