@@ -23,7 +23,9 @@ An open file outlives its name, and nothing looked at the name again. Beyond a d
 ## Fix
 
 The log's thread compares the data folder, the event log, the store and a used overflow area with their paths. It does so once a second, and before each write of the log.
-If one differs, that thread and the data threads wait, and the heartbeats stop as they do for a hanging drive. The watchdog is still fed. The log names the file, and its place under `/proc` if it was deleted.
+If one differs, that thread, the data threads and the control thread wait, the heartbeats stop, and the node hangs up on admins. The watchdog is still fed. The log names the file, and its place under `/proc` if it was deleted.
+
+The first version left the control thread running. With two of three nodes frozen, nobody could then be reported gone, and status said "3 of 3 voters vote". Now it names them as silent.
 
 A store that has shrunk has nothing left to save, so the process ends. So it does after a short read or `ENOSPC` on a block device. A truncated event log is written again from memory.
 

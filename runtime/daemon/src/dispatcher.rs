@@ -71,7 +71,10 @@ impl Dispatcher for NodeDispatcher {
     }
 
     fn admin(&self, connection: AdminConnection) {
-        _ = self.admin.try_send(connection);
+        // A frozen node hangs up, so that the client asks another.
+        if !self.data.is_frozen() {
+            _ = self.admin.try_send(connection);
+        }
     }
 
     fn enrol(&self, request: Request) -> Enrolling<'_> {

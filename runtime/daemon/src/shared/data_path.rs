@@ -22,7 +22,7 @@ use crate::Clock;
 pub(crate) const FIRST_THREAD: usize = 0;
 /// The replica and the store take over a quarter of the time, so more threads would only wait for their lock.
 pub(crate) const MAX_DATA_THREADS: usize = 4;
-/// How often a frozen data thread looks whether it may go on.
+/// How often a frozen thread looks whether it may go on.
 const THAW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What other threads can put in the mailbox of the first data thread.
@@ -81,13 +81,17 @@ impl DataPath {
         }
     }
 
-    /// While they are frozen, the data threads neither answer nor touch the store.
+    /// See [`crate::displacement`]. Frozen data threads neither answer nor touch the store.
     pub(crate) fn set_frozen(&self, is_frozen: bool) {
         self.is_frozen.store(is_frozen, Ordering::SeqCst);
     }
 
+    pub(crate) fn is_frozen(&self) -> bool {
+        self.is_frozen.load(Ordering::SeqCst)
+    }
+
     pub(crate) fn wait_while_frozen(&self) {
-        while self.is_frozen.load(Ordering::SeqCst) {
+        while self.is_frozen() {
             thread::sleep(THAW_INTERVAL);
         }
     }
@@ -113,11 +117,7 @@ impl DataPath {
         self.device.stalled_for().max(self.log_write.busy_for(now)).max(self.longest_turn(now))
     }
 
-    /// Zero while the threads are frozen. The watchdog would otherwise end the process, and with it a deleted store.
     pub(crate) fn longest_turn(&self, now: Time) -> Duration {
-        if self.is_frozen.load(Ordering::SeqCst) {
-            return Duration::ZERO;
-        }
         self.threads
             .iter()
             .filter_map(OnceLock::get)

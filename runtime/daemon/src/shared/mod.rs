@@ -32,8 +32,12 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    /// How long the current turn of the slowest thread has lasted.
+    /// How long the current turn of the slowest thread has lasted. Zero while the node is frozen, since the watchdog would
+    /// otherwise end the process, and with it a deleted store.
     pub(crate) fn longest_turn(&self) -> Duration {
+        if self.data.as_ref().is_some_and(|data| data.is_frozen()) {
+            return Duration::ZERO;
+        }
         let now = self.plane.clock.now();
         let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.longest_turn(now));
         let others = self.plane.longest_turn(now).max(data);

@@ -70,6 +70,21 @@ fn as_root_a_node_whose_folder_is_mounted_over_serves_nothing_until_it_is_uncove
 }
 
 #[test]
+fn status_names_the_nodes_that_have_lost_their_files_although_no_quorum_is_left() {
+    let rig = three_nodes();
+    rig.settle();
+    for nodes in [["n2", "n3"], ["n1", "n2"]] {
+        nodes.iter().for_each(|node| rig.shell(node, "mv data/store aside"));
+        until("status names both", || {
+            let status = rig.attempt("status");
+            String::from_utf8_lossy(&[status.stdout, status.stderr].concat()).contains(&nodes.join(" and "))
+        });
+        nodes.iter().for_each(|node| rig.shell(node, "mv aside data/store"));
+        until("a quorum is back", || rig.attempt("wait --timeout 5s").status.success());
+    }
+}
+
+#[test]
 fn the_files_that_are_deleted_under_every_node_can_be_saved_as_their_logs_say() {
     let advice = Regex::new(r"(\S+) was deleted; to keep its contents, copy (\S+) there").unwrap();
     for deletion in ["rm data/store", "rm data/events", "rm -r data"] {
