@@ -2,6 +2,7 @@
 
 mod common;
 mod devices;
+mod page_store;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -46,7 +47,7 @@ fn read(index: u16) -> Op {
     Op::Read { slot, layers: [layer].into_iter().collect(), index: at, range: range(index), with_data: true }
 }
 
-fn run(node: &mut Loop, ops: impl IntoIterator<Item = Op>) -> Vec<Done> {
+fn run(node: &mut Loop<impl BlockStore>, ops: impl IntoIterator<Item = Op>) -> Vec<Done> {
     let mut results: Vec<_> =
         (0..).zip(ops).map(|(token, op)| node.store.submit(token, op)).map(|()| None).collect();
     while results.contains(&None) {

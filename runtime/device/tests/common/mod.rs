@@ -2,20 +2,21 @@
 
 use std::io;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Poll, Token};
 use paddock_device::{Backend, Driver};
 use paddock_store::{Keys, Settings, Store};
-use paddock_store_api::{BlockStore, Done, Identity, Op};
+use paddock_store_api::{BlockStore, Done, Identity, Op, OpError};
 use paddock_types::{
-    BlockRange, Blocks, Content, Generation, NodeId, ObjectId, ReserveAccess, Stamp, StoreId, Version,
+    BlockRange, Blocks, Content, Generation, NodeId, ObjectId, ReserveAccess, Stamp, StoreId, Time, Version,
 };
 
-pub(crate) struct Loop {
+pub(crate) struct Loop<S = Store> {
     pub(crate) driver: Driver,
-    pub(crate) store: Store,
+    pub(crate) store: S,
+    opened: Instant,
     poll: Poll,
     events: Events,
 }
@@ -37,29 +38,36 @@ pub(crate) fn write(object: ObjectId, range: BlockRange, sequence: u64, data: By
 
 impl Loop {
     pub(crate) fn open(path: &Path, settings: Settings, backend: Option<Backend>) -> Self {
+        Self::open_any(path, settings, backend)
+    }
+}
+
+impl<S: BlockStore> Loop<S> {
+    pub(crate) fn open_any(path: &Path, settings: S::Settings, backend: Option<Backend>) -> Self {
         let (driver, store) = Driver::open_with(path, settings, backend).unwrap();
         let poll = Poll::new().unwrap();
         driver.register(poll.registry(), Token(0)).unwrap();
-        Self { driver, store, poll, events: Events::with_capacity(4) }
+        Self { driver, store, opened: Instant::now(), poll, events: Events::with_capacity(4) }
     }
 
     /// Passes on what has finished. If nothing has, it sleeps until the device wakes it.
-    pub(crate) fn turn(&mut self, timeout: Duration, finished: impl FnMut(u64, Done)) {
-        self.try_turn(timeout, finished).unwrap();
+    pub(crate) fn turn(&mut self, timeout: Duration, mut finished: impl FnMut(u64, Done)) {
+        self.try_turn(timeout, |token, result| finished(token, result.unwrap())).unwrap();
     }
 
-    /// As [`Self::turn`], where the device may fail.
+    /// As [`Self::turn`], where the device or an operation may fail.
     pub(crate) fn try_turn(
         &mut self,
         timeout: Duration,
-        mut finished: impl FnMut(u64, Done),
+        mut finished: impl FnMut(u64, Result<Done, OpError>),
     ) -> io::Result<()> {
+        self.store.expire(Time::ZERO + self.opened.elapsed());
         while let Some(batch) = self.driver.drive(&mut self.store)? {
             batch.perform()?.hand_to(&mut self.store);
         }
         let had_results = self.store.has_done();
         while let Some((token, result)) = self.store.poll_done() {
-            finished(token, result.unwrap());
+            finished(token, result);
         }
         let mut slice = self.driver.slice();
         while let Some(batch) = self.driver.drive_background(&mut self.store, &mut slice)? {

@@ -21,7 +21,7 @@ pub(crate) struct LoopDevice {
     _starts_children: RwLockWriteGuard<'static, ()>,
 }
 
-fn losetup(command: &mut Command) -> String {
+pub(crate) fn succeed(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{output:?}");
     String::from_utf8(output.stdout).unwrap()
@@ -33,17 +33,17 @@ impl LoopDevice {
         let image = tempfile::NamedTempFile::new().unwrap();
         image.as_file().set_len(bytes).unwrap();
         let path = PathBuf::from(
-            losetup(Command::new("losetup").args(["--find", "--show"]).arg(image.path())).trim(),
+            succeed(Command::new("losetup").args(["--find", "--show"]).arg(image.path())).trim(),
         );
         let _open = File::open(&path).unwrap();
-        losetup(Command::new("losetup").arg("--detach").arg(&path));
+        succeed(Command::new("losetup").arg("--detach").arg(&path));
         Candidate::open(&path).unwrap().set_aside().unwrap();
         Self { path, image, _open, _starts_children }
     }
 
     pub(crate) fn resize(&self, bytes: u64) {
         self.image.as_file().set_len(bytes).unwrap();
-        losetup(Command::new("losetup").arg("--set-capacity").arg(&self.path));
+        succeed(Command::new("losetup").arg("--set-capacity").arg(&self.path));
     }
 
     /// As the kernel has counted them.

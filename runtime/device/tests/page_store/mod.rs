@@ -1,0 +1,161 @@
+//! The page store on real file systems and block devices.
+
+mod drive;
+mod guest;
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use paddock_device::{Backend, Driver, FileError};
+use paddock_page_store::{Keys, Settings, Store};
+use paddock_store_api::{BlockStore, Identity, Op, OpenError};
+use paddock_types::{LayerId, NodeId, ReserveAccess, SlotId, StoreId};
+
+use self::drive::{Drive, Kind};
+use self::guest::Guest;
+use crate::common::Loop;
+use crate::{BACKENDS, CHILDREN, TIMEOUT, run};
+
+const MIB: u64 = 1 << 20;
+const FILE_SYSTEMS: [Kind; 3] = [Kind::Tmpfs, Kind::Ext4, Kind::Xfs];
+const DROP_ALL: Op = Op::DropLayer { slot: SlotId(0), layer: LayerId(0) };
+
+fn settings(capacity_bytes: u64) -> Settings {
+    Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(1), Keys::PREDICTABLE, capacity_bytes)
+}
+
+fn thin(capacity_bytes: u64) -> Settings {
+    Settings { is_thin: true, ..settings(capacity_bytes) }
+}
+
+fn open(drive: &Drive, settings: Settings, backend: Backend) -> Loop<Store> {
+    Loop::open_any(&drive.store, settings, Some(backend))
+}
+
+fn until(node: &mut Loop<Store>, what: &str, holds: impl Fn(&Store) -> bool) {
+    let began = Instant::now();
+    while !holds(&node.store) {
+        assert!(began.elapsed() < TIMEOUT, "timed out waiting until {what}");
+        node.turn(Duration::from_millis(10), |_, _| {});
+    }
+}
+
+#[test]
+fn every_backend_keeps_what_was_answered_when_the_drive_is_cut_off_in_the_middle_of_writes_as_root() {
+    for kind in FILE_SYSTEMS.into_iter().chain([Kind::Raw]) {
+        for settings in [settings(64 * MIB), thin(64 * MIB).tiny()] {
+            let (drive, mut guest) = (Drive::new(kind), Guest::new());
+            for backend in [BACKENDS, BACKENDS].concat() {
+                let mut node = open(&drive, settings, backend);
+                guest.check(&mut node);
+                guest.write_at_random(&mut node, 8, 600).unwrap();
+                drive.crash(node);
+            }
+            guest.check(&mut open(&drive, settings, Backend::Ring));
+        }
+    }
+}
+
+#[test]
+fn a_store_fills_overwrites_starts_and_deletes_on_a_file_system_with_no_free_block_as_root() {
+    for (kind, backend) in FILE_SYSTEMS.into_iter().zip([Backend::Inline, Backend::Ring, Backend::Threads]) {
+        let (drive, mut guest) = (Drive::new(kind), Guest::new());
+        let mut node = open(&drive, settings(64 * MIB), backend);
+        drive.fill();
+
+        assert!(guest.fill(&mut node) >= 60 * MIB, "{kind:?}");
+        guest.write_at_random(&mut node, 15, 4000).unwrap();
+        drop(node);
+        let mut node = open(&drive, settings(64 * MIB), backend);
+        guest.check(&mut node);
+        run(&mut node, [DROP_ALL]);
+        assert_eq!(node.store.used_bytes(), 0);
+    }
+}
+
+#[test]
+fn a_thin_store_is_full_when_its_file_system_refuses_to_grow_it_and_grows_again_later_as_root() {
+    for kind in FILE_SYSTEMS {
+        let (drive, mut guest) = (Drive::new(kind), Guest::new());
+        let mut node = open(&drive, thin(128 * MIB), Backend::Ring);
+        drive.fill();
+        let before = guest.fill(&mut node);
+        assert!(before < 32 * MIB && node.store.capacity_bytes() < 32 * MIB, "{kind:?}");
+
+        drive.empty();
+        until(&mut node, "it has grown", |store| store.free_bytes(ReserveAccess::Ordinary) > 64 * MIB);
+        assert!(guest.fill(&mut node) >= 120 * MIB, "{kind:?}");
+        guest.check(&mut node);
+    }
+}
+
+#[test]
+fn a_store_that_does_not_fit_its_file_system_is_refused_and_leaves_the_space_free_as_root() {
+    for kind in FILE_SYSTEMS {
+        let drive = Drive::new(kind);
+        let free_bytes = drive.free_bytes();
+        assert!(Driver::open::<Store>(&drive.store, settings(4096 * MIB)).is_err());
+        assert!(drive.free_bytes() + MIB > free_bytes, "{kind:?} keeps the space");
+        open(&drive, settings(64 * MIB), Backend::Ring);
+    }
+}
+
+#[test]
+fn a_full_copy_on_write_file_system_fails_the_drive_and_loses_nothing_as_root() {
+    let (drive, mut guest) = (Drive::new(Kind::Btrfs), Guest::new());
+    let mut node = open(&drive, settings(64 * MIB), Backend::Ring);
+    guest.write_at_random(&mut node, 8, 200).unwrap();
+    drive.fill();
+    let error = guest.write_at_random(&mut node, 8, 100_000).unwrap_err();
+    assert!(error.to_string().contains("its file system is full"), "{error}");
+    drop(node);
+
+    drive.empty();
+    guest.check(&mut open(&drive, settings(64 * MIB), Backend::Ring));
+}
+
+#[test]
+fn a_device_that_has_grown_is_used_and_one_that_has_shrunk_is_refused_as_root() {
+    let (drive, mut guest, settings) = (Drive::new(Kind::Raw), Guest::new(), settings(4096 * MIB));
+    let before = guest.fill(&mut open(&drive, settings, Backend::Ring));
+    drive.device.resize(2 * Drive::BYTES);
+    let mut node = open(&drive, settings, Backend::Ring);
+    assert!(guest.fill(&mut node) > 2 * before);
+    guest.check(&mut node);
+    drop(node);
+
+    drive.device.resize(2 * Drive::BYTES - MIB);
+    let refusal = Driver::open::<Store>(&drive.store, settings).map(drop);
+    assert!(
+        matches!(refusal, Err(FileError::Refused { cause: OpenError::TooSmall { .. }, .. })),
+        "{refusal:?}"
+    );
+}
+
+#[test]
+fn a_device_hears_of_the_space_that_a_deletion_frees_as_root() {
+    for backend in BACKENDS {
+        let (drive, mut guest) = (Drive::new(Kind::Raw), Guest::new());
+        let mut node = open(&drive, settings(64 * MIB), backend);
+        guest.fill(&mut node);
+        let before = drive.device.discarded_bytes();
+        run(&mut node, [DROP_ALL]);
+        until(&mut node, "it has discarded", |_| drive.device.discarded_bytes() >= before + 40 * MIB);
+    }
+}
+
+#[test]
+fn each_engine_refuses_the_other_s_store_untouched() {
+    let _no_children = CHILDREN.read();
+    let (old, new) = (tempfile::NamedTempFile::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let open_old = |path| Driver::open::<paddock_store::Store>(path, crate::settings(16 * MIB)).map(drop);
+    let open_new = |path| Driver::open::<Store>(path, settings(16 * MIB)).map(drop);
+    open_old(old.path()).and(open_new(new.path())).unwrap();
+    let contents = || [&old, &new].map(|file| fs::read(file.path()).unwrap());
+    let before = contents();
+
+    let (by_new, by_old) = (open_new(old.path()), open_old(new.path()));
+    assert!(matches!(by_new, Err(FileError::Refused { cause: OpenError::OlderFormat { .. }, .. })));
+    assert!(matches!(by_old, Err(FileError::Refused { cause: OpenError::NewerFormat { .. }, .. })));
+    assert!(contents() == before);
+}
