@@ -36,20 +36,36 @@ struct Forger<'a> {
     next_page: Page,
 }
 
-/// Takes any record. One in eight claims data that no page has.
-#[derive(Debug, Default)]
-struct Records(Vec<(Vec<u8>, bool)>);
+/// Takes any record.
+#[derive(Debug)]
+pub(super) struct Records {
+    /// Each with whether it came from the ring.
+    pub(super) records: Vec<(Vec<u8>, bool)>,
+    /// One record in eight claims data that no page has.
+    claims_data: bool,
+}
+
+impl Records {
+    pub(super) fn without_data() -> Self {
+        Self { records: Vec::new(), claims_data: false }
+    }
+}
 
 impl Replay for Records {
     type Tag = ();
 
     fn apply(&mut self, _: Position, record: &[u8], is_from_ring: bool) -> Result<(), OpenError> {
-        self.0.push((record.into(), is_from_ring));
+        self.records.push((record.into(), is_from_ring));
         Ok(())
     }
 
     fn data(&self, record: &[u8]) -> Result<Vec<(Page, ())>, OpenError> {
-        Ok(record.first().filter(|&byte| byte % 8 == 7).map(|&byte| (byte.into(), ())).into_iter().collect())
+        Ok(record
+            .first()
+            .filter(|&byte| self.claims_data && byte % 8 == 7)
+            .map(|&byte| (byte.into(), ()))
+            .into_iter()
+            .collect())
     }
 
     fn matches(&self, (): &(), _: &[u8]) -> bool {
@@ -65,11 +81,11 @@ pub fn run(bytes: &[u8]) -> Reached {
         Err(_) => return reached,
     };
     let has_long_record =
-        before.0.iter().any(|(record, is_from_ring)| record.len() > PAGE_BYTES && !is_from_ring);
+        before.records.iter().any(|(record, is_from_ring)| record.len() > PAGE_BYTES && !is_from_ring);
     let milestones = [
         has_long_record,
         !has_long_record && log.journal_page_count() > 2,
-        before.0.iter().any(|&(_, is_from_ring)| is_from_ring),
+        before.records.iter().any(|&(_, is_from_ring)| is_from_ring),
         log.has_lost_commits(),
     ];
     reached.extend(
@@ -89,8 +105,11 @@ pub fn run(bytes: &[u8]) -> Reached {
     log.check_invariants();
     match recover(&mut device) {
         Ok((_, after)) => {
-            let expected = before.0.into_iter().map(|(record, _)| record).chain([vec![0]]);
-            assert!(expected.eq(after.0.into_iter().map(|(record, _)| record)), "the records have changed");
+            let expected = before.records.into_iter().map(|(record, _)| record).chain([vec![0]]);
+            assert!(
+                expected.eq(after.records.into_iter().map(|(record, _)| record)),
+                "the records have changed"
+            );
         }
         // Some count has passed the limit that no real store reaches.
         Err(OpenError::Inconsistent) => {}
@@ -100,7 +119,8 @@ pub fn run(bytes: &[u8]) -> Reached {
 }
 
 fn recover(device: &mut MemoryDevice) -> Result<(Log, Records), OpenError> {
-    let (superblock, mut records) = (Superblock::find(device)?, Records::default());
+    let (superblock, mut records) =
+        (Superblock::find(device)?, Records { claims_data: true, ..Records::without_data() });
     Ok((Log::recover(device, &superblock, Settings::default(), &mut records)?, records))
 }
 

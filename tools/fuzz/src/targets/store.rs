@@ -23,13 +23,36 @@ pub const MILESTONES: &[&str] =
     &["a write survives", "a damaged block is reported", "lost stamps are reported"];
 
 /// Writes stay within so many blocks of an object, which keeps a run quick.
-const BLOCKS: u16 = 48;
+pub(super) const BLOCKS: u16 = 48;
+pub(super) const IDENTITY: Identity = Identity { cluster: 1, node: NodeId(1) };
+pub(super) const CAPACITY_BYTES: u64 = 256 << 20;
 const SLOTS: u32 = 2;
 const TICK: Duration = Duration::from_millis(100);
 
-struct Harness {
-    device: MemoryDevice,
-    store: Store,
+/// What the harness needs of an engine besides [`BlockStore`].
+pub(super) trait Engine: BlockStore {
+    /// `start` must differ each time, as the store id that a real node draws does.
+    fn settings(start: u64) -> Self::Settings;
+
+    /// Reads an object of a stopped store, as `paddock inspect` does.
+    fn inspect(device: MemoryDevice, object: ObjectId);
+}
+
+impl Engine for Store {
+    fn settings(start: u64) -> Settings {
+        Settings::new(IDENTITY, StoreId(start), Keys::PREDICTABLE, CAPACITY_BYTES).tiny()
+    }
+
+    fn inspect(device: MemoryDevice, object: ObjectId) {
+        if let Ok(mut inspection) = Inspection::open(device) {
+            _ = inspection.blocks(object, BlockRange::new(0, BLOCKS));
+        }
+    }
+}
+
+pub(super) struct Harness<S> {
+    pub(super) device: MemoryDevice,
+    store: S,
     now: Time,
     /// The stamp of each block's latest acknowledged write. `None` once the drive has done damage.
     acknowledged: Option<BTreeMap<(ObjectId, u16), Stamp>>,
@@ -40,7 +63,7 @@ struct Harness {
 /// a run several times slower, so few runs begin with one.
 static DRIVES_WITH_A_FULL_OBJECT: LazyLock<[MemoryDevice; 2]> = LazyLock::new(|| {
     [MemoryDevice::new(1), MemoryDevice::fixed(2, 1 << 30)].map(|device| {
-        let mut harness = Harness::on(device);
+        let mut harness = Harness::<Store>::on(device);
         harness.submit(object(&mut Input(&[])), BlockRange::OBJECT, Content::Data, 0);
         harness.run(usize::MAX);
         harness.device
@@ -48,13 +71,17 @@ static DRIVES_WITH_A_FULL_OBJECT: LazyLock<[MemoryDevice; 2]> = LazyLock::new(||
 });
 
 pub fn run(bytes: &[u8]) -> Reached {
-    let (input, mut reached) = (&mut Input(bytes), Reached::new());
-    let mut harness = Harness::on(match input.byte() {
+    let input = &mut Input(bytes);
+    let mut harness = Harness::<Store>::on(match input.byte() {
         seed @ 0..112 => MemoryDevice::new(seed.into()),
         seed @ 112..224 => MemoryDevice::fixed(seed.into(), 1 << 30),
         224.. => input.choose(&*DRIVES_WITH_A_FULL_OBJECT),
     });
-    let mut earlier = harness.device.clone();
+    play(&mut harness, input)
+}
+
+pub(super) fn play<S: Engine>(harness: &mut Harness<S>, input: &mut Input<'_>) -> Reached {
+    let (mut earlier, mut reached) = (harness.device.clone(), Reached::new());
     while !input.is_empty() {
         match input.byte() {
             0..144 => harness.write(input),
@@ -78,10 +105,8 @@ pub fn run(bytes: &[u8]) -> Reached {
                     }
                 }
                 // `paddock inspect` reads a stopped store through other code, which must not panic either.
-                if let Ok(mut inspection) = Inspection::open(harness.device.clone()) {
-                    _ = inspection.blocks(object(input), BlockRange::new(0, BLOCKS));
-                }
-                let Some(store) = open(&mut harness.device, harness.now.as_micros()) else {
+                S::inspect(harness.device.clone(), object(input));
+                let Ok(store) = S::open(&mut harness.device, S::settings(harness.now.as_micros())) else {
                     assert!(harness.acknowledged.is_none(), "a sound store does not open");
                     return reached;
                 };
@@ -94,15 +119,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     reached
 }
 
-/// Opens the store. `start` must differ each time, as the store id that a real node draws does.
-fn open(device: &mut MemoryDevice, start: u64) -> Option<Store> {
-    let settings =
-        Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(start), Keys::PREDICTABLE, 256 << 20)
-            .tiny();
-    Store::open(device, settings).ok()
-}
-
-fn object(input: &mut Input<'_>) -> ObjectId {
+pub(super) fn object(input: &mut Input<'_>) -> ObjectId {
     let choice = u32::from(input.byte());
     ObjectId { slot: SlotId(choice % SLOTS), layer: LayerId(1), index: ObjectIndex(choice / SLOTS % 3) }
 }
@@ -132,9 +149,9 @@ fn damage(device: &mut MemoryDevice, earlier: &MemoryDevice, input: &mut Input<'
     device.damage(offset, &Vec::from_iter(old.iter().zip(&new).map(|(old, new)| old ^ new)));
 }
 
-impl Harness {
-    fn on(mut device: MemoryDevice) -> Self {
-        let store = open(&mut device, 1).expect("the drive is sound");
+impl<S: Engine> Harness<S> {
+    pub(super) fn on(mut device: MemoryDevice) -> Self {
+        let store = S::open(&mut device, S::settings(1)).expect("the drive is sound");
         let mut harness =
             Self { device, store, now: Time::ZERO, acknowledged: Some(BTreeMap::new()), writes: Vec::new() };
         harness.begin_assignments();
