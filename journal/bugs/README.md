@@ -67,6 +67,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Fixed
 
+- [A host with a wrong clock or address waited, and did not say why](cause-of-a-wait-is-hidden.md)
 - [The revocation that `credential replace` prints is refused for an issued credential that was never used](printed-revocation-is-refused.md)
 - [A resumed roll rebooted a node again that had just gone down, and two zones were down at once](roll-commands-a-node-twice.md)
 - [Import and export reported success for the wrong bytes](copies-succeed-with-the-wrong-bytes.md)

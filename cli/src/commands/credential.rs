@@ -128,7 +128,11 @@ pub(crate) struct IssuedCredential {
 
 impl IssuedCredential {
     /// The node's credential and its contacts, if the operator gave them.
-    pub(super) fn load(&self, name: &str) -> Outcome<Option<(Credential, Vec<SocketAddr>)>> {
+    pub(super) fn load(
+        &self,
+        name: &str,
+        address: SocketAddr,
+    ) -> Outcome<Option<(Credential, Vec<SocketAddr>)>> {
         let Some(file) = &self.credential else { return Ok(None) };
         let credential = load(file)?;
         if credential.identity().subject() != Role::Node.subject(name) {
@@ -136,6 +140,7 @@ impl IssuedCredential {
             return Err(Problem::new(Kind::Invalid, "credential", message)
                 .next(format!("paddock credential issue node {name} FILE")));
         }
+        check_reachable(address, &self.contacts)?;
         Ok(Some((credential, self.contacts.clone())))
     }
 }
@@ -250,6 +255,21 @@ impl TokenSource {
         name: &str,
         replaces: Option<u64>,
     ) -> Outcome<(Credential, Vec<SocketAddr>)> {
+        enrolment::enrol(&self.token(role)?, name, replaces).map_err(not_enrolled)
+    }
+
+    /// As [`enrol`](Self::enrol). The address is checked first, since a token admits a node's name only once.
+    pub(super) fn enrol_node(
+        &self,
+        name: &str,
+        address: SocketAddr,
+    ) -> Outcome<(Credential, Vec<SocketAddr>)> {
+        let token = self.token(Role::Node)?;
+        check_reachable(address, &[token.invitation.issuer])?;
+        enrolment::enrol(&token, name, None).map_err(not_enrolled)
+    }
+
+    fn token(&self, role: Role) -> Outcome<Token> {
         let token: Token =
             self.read()?.parse().map_err(|error| Problem::from_error(Kind::Invalid, "bad_token", &error))?;
         if token.invitation.role != role {
@@ -257,7 +277,7 @@ impl TokenSource {
             return Err(Problem::new(Kind::Invalid, "bad_token", message)
                 .next(format!("paddock token create --role {role}")));
         }
-        enrolment::enrol(&token, name, replaces).map_err(not_enrolled)
+        Ok(token)
     }
 
     fn read(&self) -> Outcome<String> {
@@ -268,6 +288,18 @@ impl TokenSource {
                 console::Term::stderr().read_secure_line().map_err(failed("bad_token"))
             }
             None => io::read_to_string(io::stdin()).map_err(failed("bad_token")),
+        }
+    }
+}
+
+/// Debian gives a host's own name a loopback address, so a script that looks that name up passes one.
+fn check_reachable(address: SocketAddr, nodes: &[SocketAddr]) -> Outcome {
+    match nodes.iter().find(|node| address.ip().is_loopback() && !node.ip().is_loopback()) {
+        None => Ok(()),
+        Some(node) => {
+            let message =
+                format!("{} is a loopback address, which the node at {node} cannot reach", address.ip());
+            Err(Problem::new(Kind::Invalid, "bad_address", message).next("ip -brief address"))
         }
     }
 }

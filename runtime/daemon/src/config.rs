@@ -20,7 +20,7 @@ pub struct Config {
     // Off unless set; `init` and `join` set it for a node on the default port. It gains metrics, and a node's web
     // page. It is off because it answers anybody over plain HTTP. Set it where Prometheus scrapes this process. The
     // gain was not measured. See journal/web-page.md.
-    pub metrics: Option<SocketAddr>,
+    pub metrics: Option<MetricsAddress>,
     // Off by default, because a node uses its own address and the kernel's choice suits most gateways. It gains a
     // fixed address for outgoing connections. Set it on a host with several, if a firewall or a route needs one of
     // them. The gain was not measured. No journal entry covers it.
@@ -32,6 +32,14 @@ pub struct Config {
     pub node: Option<NodeConfig>,
     #[serde(default)]
     pub nbd: GatewayConfig,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = r#"write a port, such as 7401, or an address, such as "10.0.0.4:7401""#)]
+pub enum MetricsAddress {
+    /// At the IP address of the node, so that it moves with the node.
+    Port(u16),
+    Full(SocketAddr),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +117,15 @@ impl Config {
             paddock_durable::replace(path, file.to_string())
         };
         edit().map_err(DaemonError::file(path))
+    }
+
+    pub(crate) fn metrics_address(&self) -> Result<Option<SocketAddr>, DaemonError> {
+        match (self.metrics, &self.node) {
+            (None, _) => Ok(None),
+            (Some(MetricsAddress::Full(address)), _) => Ok(Some(address)),
+            (Some(MetricsAddress::Port(port)), Some(node)) => Ok(Some((node.address.ip(), port).into())),
+            (Some(MetricsAddress::Port(port)), None) => Err(DaemonError::MetricsWithoutAddress(port)),
+        }
     }
 
     /// The newest format that this process admits to understanding.

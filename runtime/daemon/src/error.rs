@@ -57,6 +57,15 @@ pub enum DaemonError {
          next:  start the node again; it then verifies its data, as after a loss of power"
     )]
     ClockJumped,
+    #[error(
+        "a gateway has no address of its own at which to serve metrics\n  next:  write metrics = \"IP:{0}\" in its configuration"
+    )]
+    MetricsWithoutAddress(u16),
+    #[error(
+        "cannot serve metrics on {address}: {source}\n  \
+         next:  correct `metrics` in the configuration; on a node, a port alone follows the node's address"
+    )]
+    Metrics { address: SocketAddr, source: io::Error },
     #[error("cannot listen on {address}: {source}")]
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]

@@ -46,7 +46,7 @@ pub(crate) fn registry(shared: Weak<Shared>) -> Registry {
 }
 
 pub(crate) async fn listen(address: SocketAddr) -> Result<TcpListener, DaemonError> {
-    TcpListener::bind(address).await.map_err(|source| DaemonError::Listen { address, source })
+    TcpListener::bind(address).await.map_err(|source| DaemonError::Metrics { address, source })
 }
 
 /// The port needs no credential, so each connection is limited to one request, a small buffer and a short time.

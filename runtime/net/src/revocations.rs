@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use paddock_credentials::{Credential, Identity, NODE_HOST_NAME, RevokedNode, RevokedNodes, Testimony};
-use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use rustls::{AlertDescription, CertificateError, ClientConfig, ClientConnection, StreamOwned};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tracing::{debug, warn};
@@ -26,6 +26,10 @@ const SOCKET_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most contacts that a round asks, and the most voters that an answer may add to those.
 const MAX_ASKED: usize = 16;
 const MAX_ANSWER_BYTES: u64 = 1 << 20;
+/// Failures are logged only once the inquiry has lasted this long. Before that, some nodes may just be starting.
+const FIRST_WARNING_AFTER: Duration = Duration::from_secs(5);
+/// For each address.
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// A search for two nodes that agree on who is revoked.
 pub struct Inquiry {
@@ -41,6 +45,9 @@ pub struct Inquiry {
     sender: mpsc::Sender<Reply>,
     replies: mpsc::Receiver<Reply>,
     testimony: Testimony,
+    began: Instant,
+    /// When each address's failure was last logged.
+    warned: BTreeMap<SocketAddr, Instant>,
 }
 
 type Reply = (SocketAddr, io::Result<(Identity, Answer)>);
@@ -73,6 +80,8 @@ impl Inquiry {
             sender,
             replies,
             testimony: Testimony::default(),
+            began: Instant::now(),
+            warned: BTreeMap::new(),
         }
     }
 
@@ -93,11 +102,23 @@ impl Inquiry {
                     self.named.insert(witness.name.clone(), voters);
                     self.testimony.add(witness, revoked);
                 }
-                Err(error) => debug!("{address} has not said who is revoked: {error}"),
+                Err(error) => self.log_failure(address, &error),
             }
         }
         warn_unless_saved(self.revoked.learn_from(&self.testimony));
         self.testimony.is_conclusive()
+    }
+
+    /// Every process inquires while it waits to start, so this is where an operator learns why it waits.
+    fn log_failure(&mut self, address: SocketAddr, error: &io::Error) {
+        let is_due = self.warned.get(&address).is_none_or(|last| last.elapsed() >= WARNING_INTERVAL);
+        if self.began.elapsed() < FIRST_WARNING_AFTER || !is_due {
+            return debug!("{address} has not said who is revoked: {error}");
+        }
+        self.warned.insert(address, Instant::now());
+        let advice = if is_about_dates(error) { "; check the clocks of both hosts" } else { "" };
+        let from = self.source.map(tracing::field::display);
+        warn!(from, "cannot talk to the node at {address}: {error}{advice}");
     }
 
     fn ask_next_contacts(&mut self) {
@@ -122,6 +143,18 @@ pub fn remember(revoked: &RevokedNodes, nodes: &[RevokedNode]) {
 fn warn_unless_saved(saved: io::Result<()>) {
     if let Err(error) = saved {
         warn!("cannot save the list of revoked nodes, so the next start must hear of them again: {error}");
+    }
+}
+
+/// Whether either side has found the other's certificate too old or too new.
+fn is_about_dates(error: &io::Error) -> bool {
+    use CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(fault)) => {
+            matches!(fault, Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. })
+        }
+        Some(rustls::Error::AlertReceived(alert)) => *alert == AlertDescription::CertificateExpired,
+        _ => false,
     }
 }
 

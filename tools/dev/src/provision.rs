@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
 use paddock_credentials::{Authority, Credential, Role};
-use paddock_daemon::{Config, GatewayConfig, NodeConfig, notes, store_in};
+use paddock_daemon::{Config, GatewayConfig, MetricsAddress, NodeConfig, notes, store_in};
 use paddock_membership::{Format, Settings};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -205,7 +205,7 @@ impl Provisioner<'_> {
         let config = Config {
             credential,
             contacts: contacts.collect::<Result<_, Error>>()?,
-            metrics: Some((process.address, METRICS_PORT).into()),
+            metrics: Some(MetricsAddress::Full((process.address, METRICS_PORT).into())),
             source: Some(process.address.into()),
             hold_format: self.options.hold_format,
             node,

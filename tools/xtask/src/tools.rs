@@ -11,6 +11,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("chromium", "chromium"),
     ("curl", "curl"),
     ("dpkg-shlibdeps", "dpkg-dev"),
+    ("faketime", "faketime"),
     ("fio", "fio"),
     ("libvirtd", "libvirt-daemon"),
     ("mkfs.btrfs", "btrfs-progs"),

@@ -9,7 +9,7 @@ use humantime::parse_duration;
 use paddock_admin_client::{AdminConfig, Client};
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::{Authority, Credential, Role, Serial};
-use paddock_daemon::{Config, GatewayConfig, NodeConfig};
+use paddock_daemon::{Config, GatewayConfig, MetricsAddress, NodeConfig};
 use paddock_membership::Settings;
 use serde_json::json;
 
@@ -174,9 +174,12 @@ impl Init {
 impl Join {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
-            Self::Node { host, node, token, issued } => host.join(context, Some(node), |name| {
-                issued.load(name)?.map_or_else(|| token.enrol(Role::Node, name, None), Ok)
-            }),
+            Self::Node { host, node, token, issued } => {
+                let address = node.address;
+                host.join(context, Some(node), |name| {
+                    issued.load(name, address)?.map_or_else(|| token.enrol_node(name, address), Ok)
+                })
+            }
             Self::Gateway { host, token } => {
                 host.join(context, None, |name| token.enrol(Role::Gateway, name, None))
             }
@@ -280,13 +283,11 @@ impl Host {
     }
 
     fn config(&self, role: Role, contacts: Vec<SocketAddr>, node: Option<NodeConfig>) -> Outcome<Config> {
-        let on_default_port =
-            node.as_ref().map(|node| node.address).filter(|address| address.port() == DEFAULT_PORT);
+        let is_on_default_port = node.as_ref().is_some_and(|node| node.address.port() == DEFAULT_PORT);
+        let usual = is_on_default_port.then_some(MetricsAddress::Port(DEFAULT_METRICS_PORT));
         Ok(Config {
             contacts,
-            metrics: self
-                .metrics
-                .or(on_default_port.map(|address| (address.ip(), DEFAULT_METRICS_PORT).into())),
+            metrics: self.metrics.map(MetricsAddress::Full).or(usual),
             node,
             nbd: GatewayConfig { socket: Some(absolute(&self.socket)?), ..GatewayConfig::default() },
             ..Config::new(format!("{role}.pem").into())

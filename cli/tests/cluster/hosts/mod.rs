@@ -1,5 +1,6 @@
 //! Clusters that are set up the way an operator does it: `init`, tokens and `join`, one host at a time.
 
+mod addresses;
 mod daemon;
 mod reboots;
 mod requests;

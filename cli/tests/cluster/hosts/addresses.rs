@@ -1,0 +1,77 @@
+//! Hosts whose address or clock is wrong, or has changed.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::process::Command;
+
+use super::{Site, free_address, join_gateway, node_arguments};
+use crate::rig::{PADDOCK, until};
+
+#[test]
+fn a_node_that_is_moved_as_the_guide_says_takes_its_metrics_along() {
+    let mut site = Site::with_nodes(2);
+    let [old, new] = [(); 2].map(|()| free_address().ip());
+    let arguments = node_arguments("n3", SocketAddr::new(old, 7400));
+    site.run_with(&site.run("token create"), &format!("join node {arguments}"));
+    site.start("node", "n3");
+    until("it is up", || site.status().nodes.up == 3);
+    site.stop("n3");
+
+    let config = fs::read_to_string(site.path("n3/node.toml")).unwrap();
+    fs::write(site.path("n3/node.toml"), config.replace(&format!("{old}:7400"), &format!("{new}:7400")))
+        .unwrap();
+    site.start("node", "n3");
+
+    site.run("wait --timeout 120s");
+    assert_eq!(minreq::get(format!("http://{new}:7401/metrics")).send().unwrap().status_code, 200);
+}
+
+#[test]
+fn a_node_with_a_loopback_address_does_not_join_a_cluster_on_other_hosts() {
+    let mut site = Site::founded();
+    site.start("node", "n1");
+    let (token, join) =
+        (site.run("token create"), format!("join node {}", node_arguments("n2", free_address())));
+    site.run("credential issue node n2 issued.pem --authority n1/authority.pem");
+    // This is no loopback address, and yet a connection to it could only reach this machine.
+    let elsewhere = format!("0.0.0.0:{}", site.founder.port());
+    let mut invitation = token.parse::<paddock_credentials::Token>().unwrap().invitation;
+    invitation.issuer = elsewhere.parse().unwrap();
+    let authority = paddock_credentials::Authority::load(&site.path("n1/authority.pem")).unwrap();
+
+    for said in [
+        site.refusal(&authority.invite(invitation).reveal(), &join),
+        site.refusal("", &format!("{join} --credential issued.pem --contact {elsewhere}")),
+    ] {
+        assert!(said.contains("is a loopback address"), "{said}");
+    }
+
+    site.run_with(&token, &join);
+}
+
+#[test]
+fn a_gateway_whose_clock_is_a_year_behind_says_so() {
+    let mut site = Site::with_nodes(3);
+    site.run_with(&site.run("token create --role gateway"), &join_gateway("g1"));
+    let mut command = Command::new(PADDOCK);
+    command.args(["gateway", "run", "g1/gateway.toml"]).current_dir(site.path(""));
+    command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+    command.envs([("FAKETIME", "-1y"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
+
+    site.start_with("g1", command);
+
+    until("it names the cause", || site.log("g1").contains("check the clocks"));
+}
+
+#[test]
+fn a_node_that_reaches_no_contact_says_why() {
+    let mut site = Site::with_nodes(1);
+    site.run_with(&site.run("token create"), &format!("join node {}", node_arguments("n2", free_address())));
+    site.stop("n1");
+
+    site.start("node", "n2");
+
+    until("it names the cause", || {
+        site.log("n2").lines().any(|line| line.contains("WARN") && line.contains("Connection refused"))
+    });
+}
