@@ -90,6 +90,16 @@ impl Store {
         self.state.map.index.check_invariants();
     }
 
+    /// The space that is not free for reuse: data, leaves, the journal and the ring.
+    pub fn occupied_bytes(&self) -> u64 {
+        (self.state.allocator.taken_pages() + self.state.log.journal_page_count()) * PAGE
+    }
+
+    /// The space of the blocks whose leaves were lost, as far as the store has yet to find it.
+    pub fn leaked_bytes(&self) -> u64 {
+        self.state.leaked_pages() * PAGE
+    }
+
     fn operations(&mut self) -> (&mut Queue, Operations<'_>) {
         let Self { state, space, upkeep, reads, replies, queue, .. } = self;
         (queue, Operations { state, space, upkeep, reads, replies, relies_on: self.relies_on })

@@ -4,7 +4,7 @@
 //! the fault may pass and its blocks may be the last copy. Either way its objects become doubtful, so that no
 //! resync passes over them as equal.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use paddock_types::{
     BlockRange, Digest, Generation, Losses, OBJECT_BLOCKS, ObjectId, SlotId, Stamp, Version,
@@ -13,7 +13,7 @@ use paddock_types::{
 use super::super::state::{Cause, State};
 use crate::index::cache::Fault;
 use crate::index::change::Change;
-use crate::index::group::{Group, Key};
+use crate::index::group::{Entry, Group, Key, NO_ENTRIES};
 use crate::index::{Object, Standing, Status};
 
 #[derive(Debug, Default)]
@@ -80,23 +80,29 @@ impl LostLeaves {
         let (index, slot) = (&state.map.index, first.slot());
         let dependents = index.dependents(first);
         tracing::warn!(%slot, ?fault, groups = dependents.len(), "neither copy of a leaf can be used");
-        let objects = BTreeSet::from_iter(dependents.iter().map(|key| key.object()));
-        let live =
-            objects.into_iter().map(|id| (id, index.object(id))).filter(|(_, object)| object.is_live());
-        let mut changes =
-            Vec::from_iter(live.map(|(id, object)| Change::Object(id, doubted(state, id, object))));
+        let ids = dependents.iter().map(|key| key.object());
+        let mut objects = BTreeMap::from_iter(ids.map(|id| (id, doubted(state, id, index.object(id)))));
+        let mut changes = Vec::new();
         if fault == Fault::Unreadable {
             self.unreadable.insert(first, Unreadable { dependents, is_reported: false });
         } else {
-            if !changes.is_empty() {
+            if objects.values().any(|object| object.is_live()) {
                 self.since_boots.iter_mut().for_each(|losses| *losses = losses.with(slot));
                 let losses = state.status().losses.with(slot);
                 changes.push(Change::Status(Status { losses, ..state.status().clone() }));
             }
-            changes.extend(dependents.into_iter().map(|key| {
-                let known = index.deltas().get(&key).cloned().unwrap_or_default().entries();
-                Change::Delta(key, Group::encode(0, &known.map(|it| it.is_none().then(Default::default))))
-            }));
+            for key in dependents {
+                let known = index.deltas().get(&key).map_or(NO_ENTRIES, Group::entries);
+                let lost = known.map(|entry| entry.is_none().then(Entry::default));
+                changes.push(Change::Delta(key, Group::encode(0, &lost)));
+                // No leaf keeps an empty group, so one that still counted would seem to need the leaf before.
+                if !known.iter().flatten().any(|entry| entry.is_written()) {
+                    objects.entry(key.object()).and_modify(|object| object.parts &= !(1 << key.part));
+                }
+            }
+        }
+        for (id, object) in objects.into_iter().filter(|&(id, object)| object != index.object(id)) {
+            changes.push(Change::Object(id, if object.parts == 0 { Object::default() } else { object }));
         }
         if !changes.is_empty() {
             state.commit(Cause::Upkeep, BlockRange::OBJECT, changes);
@@ -118,7 +124,7 @@ impl Unreadable {
 
 /// Its digest gains that of a block which no object has, under a stamp that only this store uses.
 fn doubted(state: &State, id: ObjectId, object: Object) -> Object {
-    if object.standing == Standing::Doubtful {
+    if object.standing != Standing::Sound {
         return object;
     }
     let stamp = Stamp { generation: Generation(state.superblock.store.0), sequence: 1 };

@@ -1,0 +1,117 @@
+//! What the engine takes of its device, and writes to it. Run these with `--nocapture` to see the figures.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use paddock_page_store::{Settings, log};
+use paddock_store_api::{Action, BlockStore, Device, Op};
+use paddock_store_conformance::bench::{MIB, read, version, write};
+use paddock_store_conformance::model::object;
+use paddock_types::BlockRange;
+use paddock_types::Content::Data;
+
+use crate::{Bench, checkpoint, settings};
+
+#[derive(Debug, Default)]
+struct Traffic {
+    written_bytes: usize,
+    reads: usize,
+}
+
+/// Performs the operations, `depth` at a time.
+fn perform(bench: &mut Bench, depth: usize, ops: impl Iterator<Item = Op>) -> Traffic {
+    let (mut traffic, mut ops) = (Traffic::default(), ops.peekable());
+    while ops.peek().is_some() {
+        ops.by_ref().take(depth).for_each(|op| bench.store.submit(0, op));
+        while let Some(io) = bench.store.poll_io().or_else(|| bench.store.poll_background_io()) {
+            match &io.action {
+                Action::Write { parts, .. } => {
+                    traffic.written_bytes += parts.iter().map(|it| it.len()).sum::<usize>()
+                }
+                Action::Read { .. } => traffic.reads += 1,
+                _ => {}
+            }
+            bench.store.complete(io.id, bench.device.perform(&io.action).unwrap());
+        }
+        assert!(std::iter::from_fn(|| bench.store.poll_done()).all(|(_, result)| result.is_ok()));
+    }
+    traffic
+}
+
+/// A large store with 128 MiB of data.
+fn filled(settings: Settings) -> Bench {
+    let mut bench = Bench::new(settings);
+    perform(
+        &mut bench,
+        1,
+        (0..32).map(|index| write(object(index % 8, 0, index), 0..1024, version(1, Data))),
+    );
+    bench
+}
+
+#[test]
+fn a_block_is_written_once() {
+    let (usual, lazily) = (settings(64 << 30), Duration::from_millis(100));
+    let lazy = Settings { log: log::Settings { seal_after: lazily, ..usual.log }, ..usual };
+    let jobs = [
+        ("4 KiB, one after another", usual, 1, 1, 13.0),
+        ("4 KiB, one after another, sealed late", lazy, 1, 1, 9.0),
+        ("4 KiB, 32 at a time", usual, 1, 32, 5.0),
+        ("64 KiB, 16 at a time", usual, 16, 16, 70.0),
+    ];
+    for (job, settings, blocks, depth, most) in jobs {
+        let (mut bench, mut random, count) =
+            (filled(settings), Rng::with_seed(1), 40_000 / u32::from(blocks));
+        let ops = (0..count).map(|number| {
+            let (index, start) = (random.u32(..32), random.u16(..1024 / blocks) * blocks);
+            write(object(index % 8, 0, index), start..start + blocks, version(2 + u64::from(number), Data))
+        });
+        let kibibytes = perform(&mut bench, depth, ops).written_bytes as f64 / 1024.0 / f64::from(count);
+        println!("{job}: {kibibytes:.2} KiB written for each");
+        assert!(kibibytes < most, "{job}: {kibibytes:.2} KiB");
+    }
+}
+
+#[test]
+fn a_lone_block_takes_little_more_than_its_page() {
+    for (job, objects, most) in [("over a snapshot", 32, 4.1), ("each in an object of its own", 20_000, 4.1)]
+    {
+        let mut bench = filled(Settings { delta_bytes: 64 << 10, ..settings(64 << 30) });
+        checkpoint(&mut bench);
+        let before = bench.store.occupied_bytes();
+        let mut blocks =
+            Vec::from_iter((0..20_000).map(|number| (number % objects, number / objects * 7 % 1024)));
+        Rng::with_seed(1).shuffle(&mut blocks);
+        let ops = (100_000..).zip(blocks).map(|(sequence, (index, block))| {
+            let block = u16::try_from(block).unwrap();
+            write(object(index % 8, 1, index), block..block + 1, version(sequence, Data))
+        });
+        perform(&mut bench, 32, ops);
+        checkpoint(&mut bench);
+        let kibibytes = (bench.store.occupied_bytes() - before) as f64 / 1024.0 / 20_000.0;
+        println!("{job}: {kibibytes:.3} KiB for each block");
+        assert!(kibibytes < most, "{job}: {kibibytes:.3} KiB");
+    }
+}
+
+#[test]
+fn a_cold_read_through_eight_layers_mostly_reads_one_leaf() {
+    let (mut bench, mut random) =
+        (filled(Settings { delta_bytes: 0, cache_bytes: 0, ..settings(1024 * MIB) }), Rng::with_seed(1));
+    let ops = (0..7 * 32 * 30).map(|number| {
+        let (layer, index, block) = (1 + number / (32 * 30), random.u32(..32), random.u16(..1024));
+        write(object(index % 8, layer, index), block..block + 1, version(2 + number, Data))
+    });
+    perform(&mut bench, 32, ops);
+    let ops = (0..1000).map(|_| {
+        let (index, block) = (random.u32(..32), random.u16(..1024));
+        let mut op = read(object(index % 8, 0, index), BlockRange::new(block, block + 1));
+        if let Op::Read { layers, .. } = &mut op {
+            layers.extend((1..8).map(paddock_types::LayerId));
+        }
+        op
+    });
+    let reads = perform(&mut bench, 1, ops).reads;
+    println!("{reads} device reads for 1,000 blocks");
+    assert!((1900..2400).contains(&reads), "{reads}");
+}

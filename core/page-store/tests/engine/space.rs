@@ -1,0 +1,205 @@
+//! A store uses only space that it has been granted, stays usable when that is gone, and gives back what it frees.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use paddock_page_store::{Settings, Store};
+use paddock_store_api::{BlockStore, FileSystemSpace, MemoryDevice, Op, OpError, OpenError};
+use paddock_store_conformance::bench::{Dying, MIB, version, write};
+use paddock_store_conformance::model::{build_at, object};
+use paddock_types::Content::{Damaged, Data, Zero};
+use paddock_types::{BlockRange, Epoch, Generation, LayerId, ReserveAccess, SlotId, Stamp, Time, Version};
+
+use crate::{Bench, checkpoint, settings};
+
+fn thin(capacity_bytes: u64) -> Settings {
+    Settings { is_thin: true, ..settings(capacity_bytes) }
+}
+
+/// Another program leaves the store's file this much in all.
+fn limit_file(device: &mut MemoryDevice, bytes: u64) {
+    let left = FileSystemSpace { free_bytes: bytes - device.allocated_bytes(), overflow_bytes: 0 };
+    device.fill_file_system(Time::ZERO, left, Duration::from_secs(1));
+}
+
+fn let_time_pass(bench: &mut Bench, seconds: u64) {
+    bench.store.expire(Time::ZERO + Duration::from_secs(seconds));
+    bench.run_until_idle();
+}
+
+fn whole(index: u32, sequence: u64) -> Op {
+    write(object(0, 0, index), 0..1024, version(sequence, Data))
+}
+
+/// Writes whole objects from this one on, and returns the first that does not fit.
+fn fill(bench: &mut Bench, from: u32) -> u32 {
+    (from..).find(|&index| bench.attempt(whole(index, 1)) == Err(OpError::Full)).unwrap()
+}
+
+#[test]
+fn a_thin_store_is_full_before_its_file_system_is_and_grows_again_with_it() {
+    let mut bench = Bench::new(thin(256 * MIB));
+    let mut refused = 0;
+    for file_bytes in [128 * MIB, 192 * MIB] {
+        limit_file(&mut bench.device, file_bytes);
+        let_time_pass(&mut bench, file_bytes);
+        refused = fill(&mut bench, refused);
+        assert!(bench.store.used_bytes() > file_bytes / 10 * 8, "only {refused} objects fit");
+        assert!(bench.store.used_bytes() > bench.store.capacity_bytes() / 10 * 8, "nobody was warned");
+        assert!(bench.store.fill().file_system > 90 && bench.store.fill().capacity < 80);
+        (0..refused).for_each(|index| bench.apply(whole(index, file_bytes)));
+        bench.lose_power();
+    }
+}
+
+#[test]
+fn a_thin_file_stays_near_the_size_of_its_data() {
+    let mut bench = Bench::new(thin(1 << 40));
+    assert!(bench.device.allocated_bytes() < 20 * MIB && bench.store.capacity_bytes() == 1 << 40);
+    for sequence in 1..4 {
+        (0..25).for_each(|index| bench.apply(whole(index, sequence)));
+    }
+    assert!(bench.device.allocated_bytes() < 180 * MIB, "{} bytes", bench.device.allocated_bytes());
+}
+
+#[test]
+fn stamps_without_data_count_against_the_file_system() {
+    let mut bench = Bench::new(thin(1024 * MIB).tiny());
+    limit_file(&mut bench.device, 20 * MIB);
+    let zero = |index| write(object(0, 0, index), 0..1, version(1, Zero));
+    let stored = (0..200_000).find(|&index| bench.attempt(zero(index)) == Err(OpError::Full));
+    assert!(stored > Some(1000) && bench.store.fill().file_system > 95);
+
+    bench.lose_power();
+    bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
+    bench.apply(whole(0, 1));
+}
+
+#[test]
+fn heavy_overwriting_and_deleting_need_nothing_of_a_full_file_system() {
+    for settings in [settings(68 * MIB), thin(1024 * MIB)] {
+        let mut bench = Bench::new(settings);
+        (0..16).for_each(|index| bench.apply(whole(index, 1)));
+        let file_bytes = bench.device.allocated_bytes();
+        limit_file(&mut bench.device, file_bytes);
+        bench.lose_power();
+
+        for (index, start) in (0..16).flat_map(|index| [0, 256, 512, 768].map(|start| (index, start))) {
+            bench.store.submit(0, write(object(0, 0, index), start..start + 256, version(2, Data)));
+            bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+        }
+        bench.run_until_idle();
+        assert_eq!(
+            std::iter::from_fn(|| bench.store.poll_done()).filter(|(_, done)| done.is_ok()).count(),
+            64
+        );
+        bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
+        assert!(fill(&mut bench, 0) >= 16);
+    }
+}
+
+#[test]
+fn a_file_gets_its_whole_capacity_or_is_not_formatted() {
+    let mut device = MemoryDevice::new(1);
+    limit_file(&mut device, 64 * MIB);
+    assert!(matches!(Store::open(&mut device, settings(64 * MIB)), Err(OpenError::Device(_))));
+    assert_eq!(device.pages(), []);
+
+    limit_file(&mut device, 80 * MIB);
+    assert_eq!(fill(&mut Bench::on(device, settings(64 * MIB)), 0), 15);
+}
+
+#[test]
+fn a_store_follows_its_setting_up_and_down() {
+    let mut bench = Bench::new(settings(32 * MIB));
+    assert_eq!(fill(&mut bench, 0), 7);
+    bench.settings.capacity_bytes = 64 * MIB;
+    bench.lose_power();
+    assert_eq!(fill(&mut bench, 7), 15);
+
+    bench.settings.capacity_bytes = 16 * MIB;
+    bench.lose_power();
+    assert_eq!(fill(&mut bench, 15), 15);
+    (0..15).for_each(|index| bench.apply(whole(index, 2)));
+}
+
+#[test]
+fn a_device_that_has_grown_is_used_and_one_that_has_shrunk_is_refused_untouched() {
+    let mut bench = Bench::on(MemoryDevice::fixed(1, 40 * MIB), settings(u64::MAX));
+    let first = fill(&mut bench, 0);
+    bench.device.resize(80 * MIB);
+    bench.lose_power();
+    assert!(fill(&mut bench, first) >= first + 9);
+    bench.lose_power();
+    bench.contents(SlotId(0)).unwrap();
+
+    bench.device.resize(79 * MIB);
+    let mut read_only = Dying { device: &mut bench.device, changes_left: 0 };
+    assert!(matches!(Store::open(&mut read_only, bench.settings), Err(OpenError::TooSmall { .. })));
+}
+
+#[test]
+fn zeroed_and_deleted_data_leaves_a_block_device() {
+    let mut bench = Bench::on(MemoryDevice::fixed(1, 1024 * MIB), settings(u64::MAX));
+    for index in 0..64 {
+        bench.apply(write(object(index / 8, 0, index), 0..1024, version(1, Data)));
+    }
+    assert!(bench.device_bytes() < 260 * MIB, "data is stored only once");
+    for index in 0..32 {
+        bench.apply(write(object(index / 8, 0, index), 0..1024, version(2, Zero)));
+    }
+    let_time_pass(&mut bench, 1);
+    // A chunk that has a live page stays whole. The ring, and the first copies of metadata, lie in some.
+    assert_eq!(bench.store.used_bytes(), 128 * MIB);
+    assert!(bench.device_bytes() < 150 * MIB, "{} bytes", bench.device_bytes());
+    for slot in 0..8 {
+        bench.apply(Op::BeginAssignment { slot: SlotId(slot), assignment: Epoch(1) });
+        bench.apply(Op::DropSlot { slot: SlotId(slot), assignment: Epoch(1) });
+    }
+    let_time_pass(&mut bench, 2);
+    assert!(
+        bench.store.used_bytes() == 0 && bench.device_bytes() < 14 * MIB,
+        "{} bytes",
+        bench.device_bytes()
+    );
+}
+
+/// Each block gets a run of its own, with the longest stamp there is, and some get a mark too.
+#[test]
+fn no_choice_of_stamps_makes_a_full_store_hang_or_keeps_it_from_deleting() {
+    let (mut bench, mut random) =
+        (Bench::on(MemoryDevice::fixed(1, 64 * MIB), settings(u64::MAX)), Rng::with_seed(1));
+    let objects = fill(&mut bench, 0);
+    let mut outcomes = [0; 2];
+    for round in 0..4000 {
+        let object = object(0, 0, random.u32(..if round < 500 { objects } else { 400 }));
+        let content =
+            if object.index.0 < objects { random.choice([Data, Data, Damaged]).unwrap() } else { Zero };
+        let start = random.u16(..8) * 128;
+        let blocks = build_at(object.index, BlockRange::new(start, start + 128), true, |block| {
+            let stamp = Stamp {
+                generation: Generation(u64::MAX),
+                sequence: u64::MAX / 2 + round * 1024 + u64::from(block),
+            };
+            Version { stamp, ..version(1, content) }
+        });
+        let result = bench.attempt(Op::Write { object, blocks, reserve_access: ReserveAccess::WholeReserve });
+        assert!(
+            result.is_ok() || result == Err(OpError::Full) && content == Zero,
+            "{result:?} in round {round}"
+        );
+        outcomes[usize::from(result.is_ok())] += 1;
+        bench.store.check_invariants();
+    }
+    assert!(outcomes.iter().all(|&count| count > 500), "{outcomes:?}");
+
+    bench.lose_power();
+    bench.apply(write(
+        object(0, 0, 0),
+        0..1024,
+        Version::zero(Stamp { generation: Generation(u64::MAX), sequence: u64::MAX }),
+    ));
+    bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
+    checkpoint(&mut bench);
+    assert_eq!(fill(&mut bench, 0), objects);
+}
