@@ -24,7 +24,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "Some data has too few trusted copies left."
+          summary: "Some data has too few copies left."
           runbook: operating.md#data_lost
 
       - alert: PaddockDisksStalled

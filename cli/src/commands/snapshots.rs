@@ -1,4 +1,4 @@
-//! The `disk` commands that concern snapshots, clones and migration.
+//! The `disk` commands that concern snapshots, clones, older data and migration.
 
 use std::str::FromStr;
 use std::time::{Duration, Instant};
@@ -45,6 +45,18 @@ pub(crate) enum Command {
         /// Return at once; the copying goes on either way
         #[arg(long)]
         no_wait: bool,
+    },
+    /// Overwrite the blocks that have no good copy with their older data, also while the disk is in use
+    #[command(after_help = "\
+Example:
+  paddock disk recover web-1
+
+A block's last write may be missing afterwards, and the guest is not told. Check its file system.
+Only damage that a read or a scrub has found is recovered. Snapshots stay as they are.")]
+    Recover {
+        name: String,
+        #[command(flatten)]
+        confirmation: Confirmation,
     },
     /// Let another gateway open a disk too, for a live migration; its first write moves the disk
     #[command(
@@ -109,6 +121,9 @@ impl Command {
                 let disk = poll_while(client, client.flatten(&name)?, |disk| disk.flattening)?;
                 context.show(&disk, format!("{name} depends on no other disk"));
             }
+            Self::Recover { name, confirmation } => {
+                recover(context, &client.as_of_now()?, &name, &confirmation)?
+            }
             Self::Migrate { name, finish: true, .. } => {
                 context.show(&client.finish_migration(&name)?, format!("{name} has moved"));
             }
@@ -123,6 +138,35 @@ impl Command {
         }
         Ok(())
     }
+}
+
+fn recover(context: &Context, client: &Client, name: &str, confirmation: &Confirmation) -> Outcome {
+    let disk = client.disk(name)?;
+    confirmation.ask(format!("This puts older data in the lost blocks of {name}, for good."), name)?;
+    let waiting = spinner("looking for lost blocks; this goes on if you stop waiting");
+    let disk =
+        poll_while(client, client.recover(&format!("{}:{}", disk.name, disk.id))?, |disk| disk.recovering)?;
+    drop(waiting);
+    let outcome = disk
+        .recovered
+        .ok_or_else(|| Problem::new(Kind::Conflict, "withdrawn", format!("{name} was replaced meanwhile")))?;
+    let text = match (outcome.restored_blocks, outcome.zeroed_blocks) {
+        (0, 0) => format!("changed no block of {name}"),
+        (restored, zeroed) => format!(
+            "lost blocks of {name} that have older data again: {restored}; that read as zeroes: {zeroed}"
+        ),
+    };
+    if outcome.lost_blocks > 0 {
+        return Err(Problem::new(
+            Kind::Failed,
+            "blocks_lost",
+            format!("{text}; still lost: {}", outcome.lost_blocks),
+        )
+        .because("no replica has older data for them")
+        .next("restore their files from a backup; paddock status says where they are"));
+    }
+    context.show(&outcome, text);
+    Ok(())
 }
 
 /// Returns once the snapshot exists. `disk` is the response to the request for it.

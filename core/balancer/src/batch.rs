@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_membership::{MAX_MOVES_INTO_NODE, PlannedMove, Rebalance, SpaceEstimate, State};
+use paddock_membership::{MAX_MOVES_INTO_NODE, Member, PlannedMove, Rebalance, SpaceEstimate, State};
 use paddock_types::{NodeId, SlotId};
 
 use crate::Tuning;
@@ -30,10 +30,6 @@ pub(crate) struct Batch {
     /// How many moves will be open after this batch, for each incoming replica and in all.
     incoming: BTreeMap<NodeId, usize>,
     open: usize,
-    /// The slots whose moves may wait for a node that is out, and how many of `incoming` are theirs. Such moves have a
-    /// bound of their own, or they would keep every other move into that node from beginning.
-    may_wait: BTreeSet<SlotId>,
-    waiting: BTreeMap<NodeId, usize>,
     opened: BTreeSet<SlotId>,
     /// The slots whose moves are called off because they did not fit.
     oversized: BTreeSet<SlotId>,
@@ -44,7 +40,6 @@ pub(crate) struct Batch {
 impl Batch {
     pub(crate) fn begin(state: &State, space: &SpaceEstimate) -> Self {
         let mut oversized = BTreeSet::new();
-        let (may_wait, mut waiting) = (state.slots_that_may_wait_for_a_last_copy(), BTreeMap::new());
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
         let max_steps = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(MIN_MOVES_IN_BATCH);
         for (slot, moving) in state.moves() {
@@ -66,22 +61,10 @@ impl Batch {
                 oversized.insert(slot);
             } else {
                 *incoming.entry(incoming_replica).or_default() += 1;
-                *waiting.entry(incoming_replica).or_default() += usize::from(may_wait.contains(&slot));
                 open += 1;
             }
         }
-        Self {
-            steps,
-            next: 0,
-            incoming,
-            open,
-            may_wait,
-            waiting,
-            opened: BTreeSet::new(),
-            oversized,
-            max_steps,
-            first_moves: 0,
-        }
+        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), oversized, max_steps, first_moves: 0 }
     }
 
     /// Puts the slots that did not fit behind the others of their urgency, which they would otherwise keep from ever
@@ -109,18 +92,12 @@ impl Batch {
             self.next += 1;
             let limit_factor = if needed.urgent { 2 } else { 1 };
             let incoming = self.incoming.get(&needed.incoming_replica).copied().unwrap_or(0);
-            let waiting = self.waiting.get(&needed.incoming_replica).copied().unwrap_or(0);
-            let has_room = if self.may_wait.contains(&needed.slot) {
-                waiting < (per_node * limit_factor).min(MAX_MOVES_INTO_NODE / 2)
-            } else {
-                incoming - waiting < per_node * limit_factor
-            };
             // Most needed moves wait for a busy incoming replica. Skipping one is too cheap to count against
             // the budget.
             if self.open < tuning.max_moves * limit_factor
                 && self.opened.len() < self.max_steps
                 && incoming < MAX_MOVES_INTO_NODE
-                && has_room
+                && incoming < per_node * limit_factor
             {
                 budget -= 1;
                 let unmet = state
@@ -162,19 +139,23 @@ impl Batch {
         let NeededMove { slot, incoming_replica, target, .. } = needed;
         let is_first_move =
             state.slot_count(incoming_replica) == 0 && !self.incoming.contains_key(&incoming_replica);
-        if !state.is_free_to_move(slot)
+        // A running home drive gets its seat back first, if it stays and has room.
+        let home = state.move_in(slot).map(|moving| replicas[moving.seat]).filter(|&it| state.is_present(it));
+        let stays = |home| state.member(home).is_some_and(Member::is_target);
+        if home.is_some_and(|home| stays(home) && space.free_slots_on(home) != Some(0))
             || self.opened.contains(&slot)
             || (is_first_move && self.first_moves == MAX_FIRST_MOVES)
         {
             return;
         }
-        // Prefer to replace a replica that is absent or untrusted, which gains the slot a copy.
+        // Prefer to replace a replica that is absent or has no seat, which gains the slot a copy.
         replicas.sort_by_key(|&node| state.is_source(node, slot));
         let step = replicas
             .map(|outgoing_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
             .into_iter()
             .find(|&step| {
-                state.leads_to(target, replicas, step)
+                state.is_free_to_move(step)
+                    && state.leads_to(target, replicas, step)
                     && state.may_open(replicas, step)
                     && !space.must_keep_slots(step.outgoing_replica)
             });
@@ -182,7 +163,6 @@ impl Batch {
             self.steps.open.push(step);
             self.opened.insert(slot);
             *self.incoming.entry(incoming_replica).or_default() += 1;
-            *self.waiting.entry(incoming_replica).or_default() += usize::from(self.may_wait.contains(&slot));
             self.open += 1;
             self.first_moves += usize::from(is_first_move);
         }

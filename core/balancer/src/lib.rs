@@ -1,11 +1,12 @@
 //! The balancer, which the leader runs. It proposes the events that need a clock or the heartbeats: it times
-//! absences, maintenance reservations and holds, plans moves, logs watermarks, and raises the format.
+//! absences, maintenance reservations and holds, opens levellings, plans moves, logs watermarks, and raises the format.
 //!
 //! The balancer has no authority. All that it yields are proposals, which `apply` checks again, so the
 //! balancer of a deposed leader can waste a little time and nothing more. It keeps nothing that its successor
 //! needs.
 
 mod batch;
+mod leveller;
 mod move_planner;
 mod scan;
 mod stopwatches;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use paddock_membership::{Elapsed, Event, HoldElapsed, Member, MemberState, Reports, State, store_of};
 use paddock_types::{Epoch, NodeId, Position, Time};
 
+use self::leveller::Leveller;
 use self::move_planner::MovePlanner;
 use self::stopwatches::{Stopwatches, Wait};
 
@@ -26,6 +28,7 @@ pub struct Balancer {
     absences: Stopwatches<NodeId, Epoch>,
     reservations: Stopwatches<NodeId, Position>,
     holds: Stopwatches<Position, ()>,
+    leveller: Leveller,
     move_planner: MovePlanner,
     watermarks_checked: Time,
     all_watermarks_checked: Option<Time>,
@@ -76,6 +79,7 @@ impl Balancer {
             absences: Stopwatches::new(tuning.tick),
             reservations: Stopwatches::new(tuning.tick),
             holds: Stopwatches::new(tuning.tick),
+            leveller: Leveller::new(tuning),
             move_planner: MovePlanner::new(tuning),
             watermarks_checked: Time::ZERO,
             all_watermarks_checked: None,
@@ -114,7 +118,8 @@ impl Balancer {
             limit: state.settings().hold,
             run: Some(Epoch::default()),
         });
-        let mut events = self.move_planner.poll(now, state, reports);
+        let mut events = self.leveller.poll(now, state);
+        events.extend(self.move_planner.poll(now, state, reports));
         if let Some(readings) =
             self.absences.read(now, absences, |node, since, elapsed| Elapsed { node, since, elapsed })
         {
@@ -144,6 +149,7 @@ impl Balancer {
             .deadline()
             .min(self.reservations.deadline())
             .min(self.holds.deadline())
+            .min(self.leveller.deadline())
             .min(self.move_planner.deadline())
             .min(self.watermarks_due)
     }

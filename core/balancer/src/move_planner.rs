@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Event, Reports, SpaceEstimate, State};
+use paddock_membership::{Event, Reports, SpaceEstimate, State, store_of};
 use paddock_placement::Placement;
-use paddock_types::{Position, Time};
+use paddock_types::{Peer, Position, Time};
 
 use crate::Tuning;
 use crate::batch::Batch;
@@ -78,7 +78,13 @@ impl MovePlanner {
         let steps = self.batch.take().map(|batch| batch.steps).filter(|steps| !steps.is_empty());
         self.last_batch_finished = now;
         self.next_batch = self.schedule(state);
-        let retiring = state.members().filter(|&(node, _)| state.may_retire(node));
+        // An old copy may still have the last good copy of a block.
+        let is_empty = |node| {
+            reports.contains_key(&Peer::Node(node)) && store_of(reports, node).is_none_or(|it| !it.has_copies)
+        };
+        let retiring = state
+            .members()
+            .filter(|&(node, member)| state.may_retire(node) && (member.is_given_up || is_empty(node)));
         retiring.map(|(node, _)| Event::Retire { node }).chain(steps.map(Event::Rebalance)).collect()
     }
 

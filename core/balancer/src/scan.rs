@@ -30,7 +30,7 @@ impl Scan {
         for (slot, replicas) in slots.by_ref().take(slice) {
             let Some(target) = state.placement().target(slot) else { return Some(Vec::new()) };
             for incoming_replica in target.into_iter().filter(|node| !replicas.contains(node)) {
-                let urgent = replicas.iter().any(|&node| state.is_out(node) || !state.trusts(node, slot));
+                let urgent = replicas.iter().any(|&node| state.is_out(node) || !state.is_holder(node, slot));
                 let needed_moves = if urgent { &mut self.urgent } else { &mut self.routine };
                 needed_moves.push(NeededMove { slot, incoming_replica, target, urgent });
             }

@@ -10,7 +10,7 @@ use std::mem;
 use std::time::Duration;
 
 use paddock_membership::{Event, Report, Reports, State};
-use paddock_types::Time;
+use paddock_types::{Epoch, SlotId, Time};
 
 const ROUND_TRIPS_PER_GAP: u32 = 2;
 /// The longest ordinary gap before moves and rebuilds.
@@ -62,11 +62,7 @@ impl EpochGaps {
             }
             _ if !event.is_recovery() => wanted.min(MAX_DISK_GAP),
             // Guests wait for these.
-            Event::Rebuilt { slots, .. } | Event::RebuiltStamps { slots, .. }
-                if wanted > ordinary && slots.iter().any(|&slot| state.is_stalled(slot)) =>
-            {
-                ordinary
-            }
+            _ if wanted > ordinary && ends_a_stall(event, state) => ordinary,
             _ => {
                 let asked = ordinary.max(self.for_resyncs).max(self.long_gap(state).unwrap_or_default());
                 asked.max(verification_gap(event, state))
@@ -101,9 +97,20 @@ impl EpochGaps {
     }
 }
 
+/// Whether the event is a step towards serving a slot that is stalled.
+pub(crate) fn ends_a_stall(event: &Event, state: &State) -> bool {
+    let has_stalled = |moves: &[(SlotId, Epoch)]| moves.iter().any(|&(slot, _)| state.is_stalled(slot));
+    match event {
+        Event::Verified { node, .. } => state.unverified_slots(*node).any(|slot| state.is_stalled(slot)),
+        Event::Backfilled { moves, .. } => has_stalled(moves),
+        Event::Rebalance(steps) => has_stalled(&steps.hand_over),
+        _ => false,
+    }
+}
+
 fn verification_gap(event: &Event, state: &State) -> Duration {
     match *event {
-        Event::Rebuilt { node, .. } if state.distrusted_slots(node).next().is_none() => {
+        Event::Verified { .. } => {
             let members = u32::try_from(state.members().len()).unwrap_or(u32::MAX);
             (VERIFICATION_GAP_PER_MEMBER * members).min(longest_ordinary(state))
         }

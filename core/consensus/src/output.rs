@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use paddock_learner::Output as LearnerOutput;
 use paddock_membership::{Outcome, ProposalId, View};
-use paddock_types::{Epoch, Peer, Position, SlotId};
+use paddock_types::{Epoch, Peer, Position};
 
 use crate::{ControlUpdate, Exit, Message, QuorumStatus, Unencoded, Write};
 
@@ -26,11 +26,7 @@ pub enum Output {
     Ordered { id: ProposalId, position: Position, outcome: Outcome },
     /// Answers [`Control::request_rejoin`](crate::Control::request_rejoin). Follows the `Install` that
     /// contains the epoch.
-    Rejoined {
-        epoch: Epoch,
-        /// The slots that the node's store must empty first (rejoin rule).
-        forfeited: Vec<SlotId>,
-    },
+    Rejoined { epoch: Epoch },
     /// Answers [`Control::request_quorum_status`](crate::Control::request_quorum_status).
     QuorumStatus(Arc<QuorumStatus>),
     /// Pass the update to [`Liveness::control_update`](crate::Liveness::control_update).
@@ -46,7 +42,7 @@ impl From<LearnerOutput> for Output {
             LearnerOutput::Contact { address, message } => Self::Contact { address, message },
             LearnerOutput::Install(view) => Self::Install(view),
             LearnerOutput::Ordered { id, position, outcome } => Self::Ordered { id, position, outcome },
-            LearnerOutput::Rejoined { epoch, forfeited } => Self::Rejoined { epoch, forfeited },
+            LearnerOutput::Rejoined { epoch } => Self::Rejoined { epoch },
             LearnerOutput::QuorumStatus(status) => Self::QuorumStatus(status),
             LearnerOutput::Liveness(update) => Self::Liveness(update),
             LearnerOutput::Exit(exit) => Self::Exit(exit),

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use paddock_membership::{Event, GatewayProcess, View};
-use paddock_types::{DiskId, Generation, Stamp, Time};
+use paddock_membership::{Event, GatewayProcess, MoveKind, View};
+use paddock_types::{DiskId, Generation, ObjectIndex, Stamp, Time};
 
 use crate::quorum::rollbacks::Rollbacks;
 use crate::{Output, Tuning};
@@ -28,8 +28,8 @@ pub(crate) struct Context {
     /// abandons it again.
     pub abandoned: BTreeSet<Stamp>,
     pub rollbacks: Rollbacks,
-    /// Until when each disk's reads wait for an exclusion, instead of restamping.
-    expected_exclusions: BTreeMap<DiskId, Time>,
+    /// Until when each disk's reads wait for a levelling, instead of restamping.
+    levelling_waits: BTreeMap<DiskId, Time>,
     /// The sequence number of the latest stamp. It is shared by all disks and never reset, so that no order
     /// of attaching and detaching can give two writes the same stamp.
     sequence: u64,
@@ -53,7 +53,7 @@ impl Context {
             out: VecDeque::new(),
             abandoned: BTreeSet::new(),
             rollbacks: Rollbacks::default(),
-            expected_exclusions: BTreeMap::new(),
+            levelling_waits: BTreeMap::new(),
             sequence: 0,
             serial: 0,
         }
@@ -80,17 +80,28 @@ impl Context {
         }
     }
 
-    /// Notes whether the consistency check that begins now is to end in an exclusion. That usually takes a few
-    /// milliseconds, but a fault in any slot can hold it up, so reads do not wait for long.
-    pub(crate) fn set_expects_exclusion(&mut self, disk: DiskId, is_expected: bool) {
-        self.expected_exclusions.retain(|&other, &mut until| other != disk && self.now < until);
-        if is_expected {
-            self.expected_exclusions.insert(disk, self.now + self.tuning.repropose);
-        }
+    /// Lets the reads of a disk that has just been found unclean wait for levellings. One usually takes a few
+    /// milliseconds, but a fault can hold it up, so reads do not wait for long.
+    pub(crate) fn begin_levelling_wait(&mut self, disk: DiskId) {
+        self.levelling_waits.retain(|_, &mut until| self.now < until);
+        self.levelling_waits.insert(disk, self.now + self.tuning.repropose);
     }
 
-    pub(crate) fn expects_exclusion(&self, disk: DiskId) -> bool {
-        self.expected_exclusions.get(&disk).is_some_and(|&until| self.now < until)
+    pub(crate) fn expects_levelling(&self, disk: DiskId, index: ObjectIndex) -> bool {
+        let is_levelled = |slot| {
+            let moving = self.view.slot(slot).and_then(|slot| slot.moving);
+            moving.is_some_and(|it| matches!(it.kind, MoveKind::Levelling { .. }))
+                || self.view.seat_to_level(slot).is_some()
+        };
+        self.levelling_waits.get(&disk).is_some_and(|&until| self.now < until)
+            && self.view.disk(disk).is_some_and(|disk| is_levelled(disk.slot_of(index)))
+    }
+
+    /// Whether another host may have left the replicas of the disk's sealed layers in disagreement. The disk then stays
+    /// unclean until they are reconciled (unclean-disk rule).
+    pub(crate) fn doubts_sealed_layers(&self, disk: DiskId) -> bool {
+        let newest_sealed = self.view.disk(disk).and_then(|disk| self.view.chain(disk.top).nth(1));
+        newest_sealed.is_some_and(|layer| self.view.awaits_reconciliation(layer, self.me.gateway))
     }
 
     pub(crate) fn propose(&mut self, event: Event) {

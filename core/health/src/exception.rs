@@ -6,7 +6,7 @@ use std::fmt;
 
 use paddock_membership::words::{count, list, natural, span};
 use paddock_membership::{
-    BlockId, Disk, Intent, Member, MemberState, Reports, SpaceEstimate, State, store_of,
+    BlockId, Disk, Intent, Member, MemberState, Reports, Seat, SpaceEstimate, State, store_of,
 };
 use paddock_types::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ codes! {
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
     CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
-    BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup";
+    BlocksLost = "BLOCKS_LOST", Degraded, "start any absent replica; otherwise restore the files there from a backup, or see paddock disk recover";
     RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks";
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
@@ -93,12 +93,12 @@ pub(crate) fn find(
 ) -> Vec<Exception> {
     let mut found = ExceptionList { state, list: Vec::new() };
     found.in_slots(reports, health, findings);
-    found.in_verifiers();
+    found.in_unverified_seats();
     found.in_drives(reports);
     found.in_blocks();
     found.in_guests(reports, health);
     found.in_ownership();
-    found.in_members(findings);
+    found.in_members();
     found.in_space(reports, space, findings);
     found.in_formats(reports);
     found.list.sort_by_key(|exception| exception.code);
@@ -145,10 +145,10 @@ impl ExceptionList<'_> {
 
     /// Names the nodes whose copies the lost slots lack.
     fn in_lost_slots(&mut self, slots: usize, findings: &Findings) {
-        let (out, untrusted) = (&findings.out_of_lost_slots, &findings.untrusted_in_lost_slots);
+        let (out, empty) = (&findings.out_of_lost_slots, &findings.without_data_in_lost_slots);
         let prefix =
-            format!("too few trusted copies are left of {}; out, or back without data", count(slots, "slot"));
-        self.nodes(Code::DataLost, &prefix, |node, _| out.contains(&node) || untrusted.contains(&node));
+            format!("too few copies are left of {}; out, or back without data", count(slots, "slot"));
+        self.nodes(Code::DataLost, &prefix, |node, _| out.contains(&node) || empty.contains(&node));
         if out.is_empty() {
             self.advise(
                 Code::DataLost,
@@ -158,15 +158,19 @@ impl ExceptionList<'_> {
     }
 
     /// Names the replicas that reads wait for, because other drives may be old (rejoin rule).
-    fn in_verifiers(&mut self) {
+    fn in_unverified_seats(&mut self) {
         let state = self.state;
         let (mut unverified, mut awaited) = (BTreeSet::new(), BTreeSet::new());
-        for (node, slot, verifier) in state.unverified_copies() {
-            // A copy whose verifier is running, and has its data, is only catching up.
-            let cannot_verify = !state.is_present(verifier) || state.has_lost_verifier(node, slot, verifier);
-            if cannot_verify && state.is_present(node) && !state.has_lost_data(slot) {
-                unverified.insert(node);
-                awaited.insert(verifier);
+        for (node, _) in state.members().filter(|(_, member)| member.state.is_present()) {
+            for id in state.unverified_slots(node).filter(|&slot| !state.has_lost_data(slot)) {
+                // A drive beside two that are running, and have their data, is only catching up.
+                let is_missed = |seat: &Seat| {
+                    seat.standing.may_have_had_writes() && !state.is_source(seat.drive.host(), id)
+                };
+                for seat in state.slot(id).into_iter().flat_map(|slot| slot.seats).filter(is_missed) {
+                    unverified.insert(node);
+                    awaited.insert(seat.drive.host());
+                }
             }
         }
         let unverified = list(&Vec::from_iter(unverified.into_iter().map(|node| state.name_of(node))));
@@ -212,19 +216,8 @@ impl ExceptionList<'_> {
         self.add(Code::BlocksLost, !places.is_empty(), || {
             format!("no good copy is left of {}: {}", count(places.len(), "block"), list(&places))
         });
-        let unconfirmed = self.state.unconfirmed_blocks().map(|(disk, _, block)| place((disk, block)));
-        let unconfirmed = Vec::from_iter(unconfirmed);
-        // Each code is shown once, so these wait their turn.
-        if places.is_empty() && !unconfirmed.is_empty() {
-            self.add(Code::BlocksLost, true, || {
-                let blocks = count(unconfirmed.len(), "block");
-                format!("no checksum is left to confirm the last copy of {blocks}: {}", list(&unconfirmed))
-            });
-            self.advise(Code::BlocksLost, "paddock accept-loss uses that copy");
-        }
         if let Some(exception) = self.list.iter_mut().find(|it| it.code == Code::BlocksLost) {
-            let lost = self.state.lost_blocks().map(|(disk, _)| disk);
-            let disks = lost.chain(self.state.unconfirmed_blocks().map(|(disk, ..)| disk));
+            let disks = self.state.lost_blocks().map(|(disk, _)| disk);
             exception.names = BTreeSet::from_iter(disks.map(|disk| disk.name.clone())).into_iter().collect();
         }
     }
@@ -248,7 +241,7 @@ impl ExceptionList<'_> {
         self.names(Code::HostsBarred, "barred from disks that were taken from them", names);
     }
 
-    fn in_members(&mut self, findings: &Findings) {
+    fn in_members(&mut self) {
         let state = self.state;
         let away = state.members().filter(|(_, member)| member.state == MemberState::Away);
         let left = away.map(|(_, member)| state.grace_left(member)).min().unwrap_or_default();
@@ -268,11 +261,17 @@ impl ExceptionList<'_> {
         let awaited = Vec::from_iter(awaited.map(|(node, _)| state.name_of(node)));
         if !awaited.is_empty() {
             let next = format!(
-                "start {}: moves wait for a node that may have the last good copy of a damaged block; \
+                "start {}: a node that is out may have the last good copy of a damaged block; \
                  if it is gone for good, paddock node remove NODE --force",
                 list(&awaited)
             );
             self.advise(Code::NodesOut, &next);
+            let next = format!(
+                "start {}, which may have a good copy; otherwise restore the files there from a backup, or see \
+                 paddock disk recover",
+                list(&awaited)
+            );
+            self.advise(Code::BlocksLost, &next);
         }
         self.nodes(Code::NodesFlapping, "rejoining again and again without catching up", |_, member| {
             member.is_flapping() && member.state != MemberState::Out
@@ -282,12 +281,9 @@ impl ExceptionList<'_> {
             member.state != MemberState::Out && member.host().is_some_and(|host| spanning.contains(host))
         });
         self.nodes(Code::Rebuilding, "rebuilding lost data", |node, member| {
-            member.state.is_present() && state.distrusted_slots(node).next().is_some()
+            member.state.is_present() && state.has_lost_data_on(node)
         });
-        self.nodes(Code::CatchingUp, "catching up", |node, member| {
-            member.state == MemberState::CatchingUp
-                || (member.state == MemberState::Up && findings.left_out.contains(&node))
-        });
+        self.nodes(Code::CatchingUp, "catching up", |_, member| member.state == MemberState::CatchingUp);
         self.nodes(Code::Drained, "drained", |node, member| {
             member.intent == Intent::Drain && state.slot_count(node) == 0
         });

@@ -20,12 +20,7 @@ pub(crate) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let senders = state
         .gateways()
         .filter(|&(id, it)| (it.live && owes(process_of(state, id, it))) || hinting.contains(&id));
-    // It is for a disk's gateway to end an exclusion, so that is held against it too.
-    let checking =
-        state.disks_with_exclusions().filter(|disk| state.may_end_exclusion(disk)).filter_map(|disk| {
-            disk.attachment.map(|it| it.gateway).or_else(|| disk.ownership.owner().map(Claim::host))
-        });
-    senders.map(|(id, _)| id).chain(unreported(state, reports)).chain(checking).collect()
+    senders.map(|(id, _)| id).chain(unreported(state, reports)).collect()
 }
 
 /// The gateways whose hints, delivered or lost, are newer than the report of a present node. That node may be behind
@@ -45,10 +40,8 @@ pub(crate) fn unreported(state: &State, reports: &Reports) -> BTreeSet<GatewayId
 
     // A node makes up for what a rejoined one knew of gone gateways, but only once it has heard of the rejoin.
     let last_rejoin = state.last_rejoin();
-    let is_rejoin_unheard = state.members().any(|(node, member)| {
-        let heard = store_of(reports, node).map(|store| store.recorded.max(member.rejoin_epoch));
-        member.state.is_present() && heard.is_some_and(|epoch| epoch < last_rejoin)
-    });
+    let is_rejoin_unheard =
+        of_nodes.iter().any(|it| it.report.store.is_some_and(|it| it.epoch < last_rejoin));
     let attached = is_rejoin_unheard.then(|| state.disks().filter_map(|disk| disk.attachment));
     let writers = attached.into_iter().flatten().map(|it| it.gateway);
     let gone = writers.filter(|&id| state.gateway(id).is_some_and(|it| !it.live));

@@ -11,7 +11,9 @@ use std::time::Duration;
 pub use exception::{Code, Exception};
 pub use hints::unaccounted_gateways;
 use paddock_membership::words::count;
-use paddock_membership::{MemberState, Rates, ReceivedReport, Reports, SpaceEstimate, State, store_of};
+use paddock_membership::{
+    MemberState, Rates, ReceivedReport, Reports, SpaceEstimate, Standing, State, store_of,
+};
 use paddock_types::{Epoch, GatewayId, NodeId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
@@ -69,13 +71,13 @@ pub struct NodeCounts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotCounts {
     pub in_use: usize,
-    /// With a replica that is absent, catching up, not trusted, left out of a layer, or known to lack a write.
+    /// With a replica that is absent, catching up, unverified, without its seat, or known to lack a write.
     pub degraded: usize,
     /// Not yet at their target, whether or not a move is open.
     pub moving: usize,
     /// With too few usable copies to serve. They count as degraded too.
     pub stalled: usize,
-    /// With too few trusted copies, even if every node that is away rejoined (no-silent-loss rule).
+    /// With too few copies, even if every node that is away rejoined (no-silent-loss rule).
     pub lost: usize,
 }
 
@@ -92,9 +94,7 @@ struct Findings {
     unaccounted: BTreeSet<GatewayId>,
     /// The nodes that are out, and those that have lost data, among the replicas of the lost slots.
     out_of_lost_slots: BTreeSet<NodeId>,
-    untrusted_in_lost_slots: BTreeSet<NodeId>,
-    /// The nodes that are left out of a layer (reconciliation rule).
-    left_out: BTreeSet<NodeId>,
+    without_data_in_lost_slots: BTreeSet<NodeId>,
     /// Whether a replica of any stalled slot is absent.
     stalls_for_absent_node: bool,
 }
@@ -126,7 +126,6 @@ impl Health {
         health.add_reports(state, reports, &mut findings);
         findings.behind += hints::unheard(state, reports).union(&findings.unaccounted).count();
         findings.behind += hints::unreported(state, reports).len();
-        findings.behind += state.disks_with_exclusions().filter(|disk| state.may_end_exclusion(disk)).count();
         // A gateway can forge damage, so it counts no longer than a gateway's word does.
         if waited < state.settings().grace {
             findings.behind += state.slots_to_repair().len();
@@ -175,8 +174,8 @@ impl Health {
                 MemberState::Out => self.nodes.out += 1,
             }
             self.removals_pending |= state.may_retire(node);
-            if member.state.is_present() {
-                findings.copies_left += state.distrusted_slots(node).count() as u64;
+            if member.state.is_present() && state.has_lost_data_on(node) {
+                findings.copies_left += state.unheld_slots(node).count() as u64;
             }
         }
     }
@@ -184,15 +183,10 @@ impl Health {
     fn count_slots(&mut self, state: &State, findings: &mut Findings) {
         let not_up = state.members().filter(|(_, member)| member.state != MemberState::Up);
         let not_up: BTreeSet<_> = not_up.map(|(node, _)| node).collect();
-        let left_out = BTreeSet::from_iter(state.left_out_copies());
-        findings.left_out = left_out.iter().map(|&(_, node)| node).collect();
         let mut stalled = Vec::new();
         for (slot, replicas) in state.slots() {
             self.slots.in_use += 1;
-            let is_whole = |node| {
-                state.trusts(node, slot) && state.is_verified(node, slot) && !left_out.contains(&(slot, node))
-            };
-            if replicas.iter().any(|&node| not_up.contains(&node) || !is_whole(node)) {
+            if replicas.iter().any(|&node| not_up.contains(&node) || !state.is_verified(node, slot)) {
                 self.slots.degraded += 1;
                 if state.is_stalled(slot) {
                     stalled.push(slot);
@@ -201,7 +195,7 @@ impl Health {
             let target = state.placement().target(slot).unwrap_or(replicas);
             let incoming_replicas = target.iter().filter(|node| !replicas.contains(node));
             let copies = incoming_replicas.clone().count();
-            if copies > 0 || state.move_in(slot).is_some() {
+            if copies > 0 || state.planned_move(slot).is_some() {
                 self.slots.moving += 1;
                 findings.copies_left += copies as u64;
                 findings.incoming.extend(incoming_replicas);
@@ -217,8 +211,8 @@ impl Health {
                 for node in replicas {
                     if state.is_out(node) {
                         findings.out_of_lost_slots.insert(node);
-                    } else if !state.trusts(node, slot) {
-                        findings.untrusted_in_lost_slots.insert(node);
+                    } else if state.slot(slot).and_then(|it| it.standing_of(node)) == Some(Standing::Lost) {
+                        findings.without_data_in_lost_slots.insert(node);
                     }
                 }
             }

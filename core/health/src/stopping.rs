@@ -2,7 +2,6 @@
 //!
 //! Every write needs both other replicas while the wave is down. The state knows which nodes are absent or catching
 //! up, and [`State::check_wave`] refuses for those. Only the reports show a node that is up and yet cannot take writes.
-//! A replica that is left out of a layer takes writes, but the layer would be left with one copy that counts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -51,9 +50,6 @@ pub fn reason_not_to_stop(
         if store.utilization.limits().iter().any(|&(_, percent)| percent >= FULL_PERCENT) {
             return Some(format!("{} is full", describe(*node)));
         }
-    }
-    if let Some((_, node)) = state.left_out_copies().find(|(_, node)| relied_on.contains_key(node)) {
-        return Some(format!("{} has copies of snapshots that are yet to be compared", describe(node)));
     }
     let unaccounted = hints::unaccounted_gateways(state, reports, asked);
     if hints::are_overruled(state, reports, &unaccounted, waited) {

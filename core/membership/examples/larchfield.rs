@@ -43,12 +43,37 @@ fn main() {
     (1..=31).for_each(|i| cluster.stop(&format!("n{i}")));
     let health = timed("status, a crash during the wave", || cluster.health());
     println!("{}", health.verdict);
+    step_until_quiet("level them away", &mut cluster);
+    timed("30 rejoin", || (1..=30).for_each(|i| cluster.start(&format!("n{i}"))));
+    step_until_quiet("give their seats back", &mut cluster);
     cluster.wipe("n31");
     timed("return with an empty store", || cluster.start("n31"));
 
     cluster.state = decoded;
     (601..=660).for_each(|i| cluster.join(&format!("n{i}"), &format!("z{}", i % 20 + 1)));
     rebalance(&mut cluster);
+}
+
+/// Each event gets an entry of its own, and each resync ends at once.
+fn step_until_quiet(what: &str, cluster: &mut Cluster) {
+    let (mut longest_poll, mut longest_apply, mut total) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
+    loop {
+        cluster.now += Duration::from_millis(250);
+        let clock = Instant::now();
+        let mut events = cluster.balancer.poll(cluster.now, &cluster.state, &cluster.reports);
+        longest_poll = longest_poll.max(clock.elapsed());
+        events.extend(cluster.backfill_events());
+        if events.is_empty() {
+            return println!(
+                "{what}: {total:.1?} to apply, {longest_apply:.1?} at most; longest poll {longest_poll:.1?}"
+            );
+        }
+        for event in events {
+            let (_view, clock) = (cluster.state.clone(), Instant::now());
+            _ = cluster.order(event);
+            (longest_apply, total) = (longest_apply.max(clock.elapsed()), total + clock.elapsed());
+        }
+    }
 }
 
 /// Incoming replicas backfill at once, so this measures planning alone.

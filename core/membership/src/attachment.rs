@@ -66,15 +66,15 @@ impl State {
         let abandoned = |attachment: GatewayProcess| self.live_process(attachment).is_none();
         // Replacing an attachment that was not quiesced leaves the disk unclean.
         let will_be_unclean = disk.unclean || disk.attachment.is_some();
-        (disk.history.needs_seal() || (will_be_unclean && self.needs_to_be_clean(disk)))
+        (disk.history.needs_attachment() || (will_be_unclean && self.needs_to_be_clean(disk)))
             && !self.is_switching_over(disk)
             && self.connected_owner(disk).is_none()
             && disk.attachment.is_none_or(abandoned)
     }
 
-    /// Whether a background attachment of the disk has work left: a seal, or a consistency check.
+    /// Whether a background attachment of the disk has work left: a seal, a recovery, or a consistency check.
     pub fn has_background_work(&self, disk: &Disk) -> bool {
-        disk.history.needs_seal() || (disk.unclean && self.needs_to_be_clean(disk))
+        disk.history.needs_attachment() || (disk.unclean && self.needs_to_be_clean(disk))
     }
 
     /// Whether a consistency check cannot wait until the disk's next guest.
@@ -82,9 +82,8 @@ impl State {
     /// An orphan write that is damaged has no good copy from which to repair it. Only a consistency check
     /// undoes it. Without one, the damage would be reported for as long as no guest opens the disk.
     /// And the reads of a migration's destination wait for the check while the source has a claim.
-    /// An excluded replica that is back may have an orphan in place of a block's third copy.
     fn needs_to_be_clean(&self, disk: &Disk) -> bool {
-        self.has_damaged_top(disk) || disk.ownership.has_two_claims() || self.may_end_exclusion(disk)
+        self.has_damaged_top(disk) || disk.ownership.has_two_claims()
     }
 
     /// The disks that this node's own gateway should attach in the background now.

@@ -117,6 +117,10 @@ pub enum Command {
     Flatten {
         disk: DiskId,
     },
+    /// Has the disk's lost blocks overwritten with the older data that lies beneath their marks (damage rule).
+    Recover {
+        disk: DiskId,
+    },
     /// Begins a migration, which lets `to` open the disk beside its owner. `None` cancels the migration.
     Migrate {
         disk: DiskId,
@@ -224,6 +228,7 @@ impl Command {
             | Self::RollBack { disk, .. }
             | Self::Clone { disk, .. }
             | Self::Flatten { disk }
+            | Self::Recover { disk }
             | Self::Migrate { disk, .. }
             | Self::LimitDisk { disk, .. }
             | Self::SetAccess { disk, .. }

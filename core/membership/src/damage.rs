@@ -65,36 +65,20 @@ impl State {
             self.slot_count(node) > 0 && self.expect_member(other).zone != self.expect_member(node).zone
         };
         self.damage_in_slots_of(node).any(|block| !self.damage_on(node).contains(&block))
+            || self.may_have_lost_block(node)
             || self
                 .damage_lists()
                 .any(|(other, it)| it.len() == BlockId::MAX_LISTED && may_share_slots(other))
     }
 
-    /// The versions that are damaged on another replica of the slot. The third may list nothing only because it has
-    /// missed the write. Any check sees their stamps, so a copy of one is no orphan write that was ruled out.
-    pub fn wanted_versions(&self, node: NodeId, slot: SlotId) -> BTreeSet<(BlockId, Stamp)> {
-        let is_wanted = |lister, block: &BlockId| {
-            let layer = block.object.layer;
-            block.object.slot == slot
-                && self.excluded_copy(layer, slot).is_none_or(|copy| copy.node != lister)
-                && self.left_out(layer, slot) != Some(lister)
-        };
-        let listed_by = |it| self.stamped_damage_on(it).filter(move |(block, _)| is_wanted(it, block));
-        self.other_replicas(node, slot).flat_map(listed_by).collect()
-    }
-
-    /// Whether the node may have the last good copy of a block in the slot that no list has room for.
-    pub(crate) fn may_back_unlisted_damage(&self, node: NodeId, slot: SlotId) -> bool {
-        self.other_replicas(node, slot).any(|it| self.has_full_list(it))
-            && self.other_replicas(node, slot).all(|it| self.has_full_list(it) || !self.is_present(it))
+    /// Whether a block is lost, and the node has gone `Out` without offering its old copies. The state does not know which
+    /// slots those are.
+    pub(crate) fn may_have_lost_block(&self, node: NodeId) -> bool {
+        self.is_out(node) && !self.expect_member(node).is_given_up && self.lost_blocks().next().is_some()
     }
 
     pub(crate) fn has_full_list(&self, node: NodeId) -> bool {
         self.damage_on(node).len() == BlockId::MAX_LISTED
-    }
-
-    fn other_replicas(&self, node: NodeId, slot: SlotId) -> impl Iterator<Item = NodeId> {
-        self.slots.nodes(slot).into_iter().flatten().filter(move |&other| other != node)
     }
 
     /// The blocks that any replica lists in the node's slots.
@@ -113,13 +97,6 @@ impl State {
             })
         };
         self.listed_blocks().filter(may_be_repaired).map(|block| block.object.slot).collect()
-    }
-
-    /// The slots with a listed block and a replica that is out, which may have the block's last good copy.
-    pub fn slots_that_may_wait_for_a_last_copy(&self) -> BTreeSet<SlotId> {
-        let is_awaited = |node| self.is_out(node) && self.member(node).is_some_and(|it| !it.is_given_up);
-        let slots = self.listed_blocks().map(|block| block.object.slot);
-        slots.filter(|&slot| self.slots.nodes(slot).into_iter().flatten().any(is_awaited)).collect()
     }
 
     /// The disk of each block that a node lists. A disk comes once for each such block.

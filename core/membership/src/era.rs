@@ -5,7 +5,7 @@
 //! so does every leader that it helps to elect. The first entry of such a term begins the era, before anything
 //! else can be ordered. Generations and ids carry their era in their high bits, and so outrank all that were lost.
 
-use paddock_types::{Epoch, Generation, HistoryMark, NodeId, Position, SlotId};
+use paddock_types::{Epoch, Generation, HistoryMark, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
@@ -94,15 +94,6 @@ impl State {
     pub(crate) fn has_had(&self, mark: HistoryMark) -> bool {
         let mut ends = self.eras.iter().map(|start| start.follows).chain([self.mark]);
         ends.any(|end| end.era_term == mark.era_term && (mark.position < end.position || mark == end))
-    }
-
-    /// The slot's replicas whose stores have acted on entries that were given up, and have not been rebuilt since. Such
-    /// a copy may have later writes in a snapshot's layer, and the slot may have had writes that no replica has.
-    pub(crate) fn abandoned_copies(&self, slot: SlotId) -> impl Iterator<Item = NodeId> {
-        self.slots.nodes(slot).into_iter().flatten().filter(move |&node| {
-            let abandoned_at = self.expect_member(node).continuity.abandoned_at;
-            self.distrusted.get(&(node, slot)).is_some_and(|&last_trusted| last_trusted < abandoned_at)
-        })
     }
 
     /// Whether the entry is of an era that this history has neither shared nor skipped. Stamps of that era could

@@ -1,18 +1,13 @@
 //! What an operator gives up with `accept-loss`, and whose data that changes (no-silent-loss rule).
 //!
-//! A slot that [is lost](State::is_lost) waits for the operator, for one of three reasons:
+//! A slot that [is lost](State::is_lost) waits for the operator. Accepting that leaves an ordinary state, in which the
+//! remaining seats are unverified.
 //!
-//! - Fewer than two copies are left that the cluster trusts. The other two may have been alone with some writes,
-//!   so its data [counts as lost](State::has_lost_data), and its clients must get an error. So it does if one of
-//!   two is excluded or left out, and the other may lack what that one has.
-//! - A replica has acted on entries that a forced quorum gave up. The other two verify against it, and may so get its
-//!   later writes into a snapshot. Its data counts as lost too, as it does if such entries may have handed it over,
-//!   or if they verify against a superseded drive, which may have an orphan write that reads have ruled out.
-//! - Two trusted copies are left, but one waits for a verifier that is out or has lost its data. Nothing is
-//!   known to be lost. The operator vouches for the drives, and the clients go on.
-//!
-//! The operator also decides about a [last copy that nobody can confirm](State::unconfirmed_blocks). To accept it may
-//! change that disk's snapshots, and leaves the slot's other disks alone.
+//! - If two holders are left, nothing is known to be lost. The operator vouches for their drives, the third seat
+//!   becomes vacant, and the clients go on.
+//! - Otherwise the slot's data [counts as lost](State::has_lost_data), and its clients must get an error. The seats go
+//!   to their home drives with whatever those have, or else to running drives. So it is, too, if the slot has not been
+//!   verified since such an acceptance, or since a forced quorum, which may have given one up without a trace.
 
 use std::collections::BTreeSet;
 use std::iter;
@@ -21,7 +16,9 @@ use paddock_types::{DiskId, Epoch, LayerId, Lineage, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Command, Disk, Intent, PlannedMove, Refusal, ReplicaSet, Snapshot, SnapshotId, State};
+use crate::{
+    Command, Disk, Intent, PlannedMove, Refusal, ReplicaSet, Seat, Snapshot, SnapshotId, Standing, State,
+};
 
 /// When a loss was last accepted in a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,21 +33,19 @@ pub(crate) struct AcceptedLoss {
 pub struct LossPlan {
     /// The nodes that the operator has named. Those that are absent are removed.
     pub named: Vec<NodeId>,
-    /// The nodes that are no longer waited for, because they are out, or have lost data or its checksums.
+    /// The nodes that are no longer waited for, because they are out, or have lost their seats.
     pub given_up: BTreeSet<NodeId>,
     /// The slots in which nothing is known to be lost.
     pub unverified_slots: Vec<SlotId>,
-    /// The exceptions among those: a remaining copy may have damaged blocks, or only their stamps. The copy that is given
-    /// up may have had their last data.
+    /// The exceptions among those: a remaining copy may have damaged blocks. The copy that is given up may have had
+    /// their last data.
     pub damaged_slots: Vec<SlotId>,
     /// The slots whose blocks may go back to older data or to zeroes.
     pub lost_slots: Vec<SlotId>,
     /// The lost slots that have too few nodes to go on. Nothing is given up there. Their copies may yet return, and
-    /// must then meet every wait and exclusion that they left.
+    /// must then meet every wait that they left.
     pub kept_slots: Vec<SlotId>,
-    /// The layers of which a replica that is left out gets to supply blocks unchecked, with the slots of those blocks.
-    pub unconfirmed: BTreeSet<(LayerId, SlotId)>,
-    /// The disks that show data of `lost_slots` or `unconfirmed`, in order of name.
+    /// The disks that show data of `lost_slots`, in order of name.
     pub disks: Vec<DiskId>,
     /// The snapshots that do.
     pub snapshots: Vec<(DiskId, SnapshotId)>,
@@ -65,7 +60,7 @@ impl LossPlan {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.unverified_slots.is_empty() && self.lost_slots.is_empty() && self.unconfirmed.is_empty()
+        self.unverified_slots.is_empty() && self.lost_slots.is_empty()
     }
 }
 
@@ -79,7 +74,9 @@ impl State {
         }
         let is_covered = |slot, replicas: [NodeId; 3]| {
             named.is_empty()
-                || (replicas.iter().any(|&node| named.contains(&node) && state.is_missed(node, slot))
+                || (replicas
+                    .iter()
+                    .any(|&node| named.contains(&node) && !state.has_copy_in_reach(node, slot))
                     && replicas.iter().all(|node| named.contains(node) || !state.is_out(*node)))
         };
         let mut plan = LossPlan { named: named.to_vec(), ..LossPlan::default() };
@@ -93,29 +90,28 @@ impl State {
             }
             let is_data_lost = state.has_lost_data(slot);
             if is_data_lost { &mut plan.lost_slots } else { &mut plan.unverified_slots }.push(slot);
-            let is_damaged = |node| !state.is_missed(node, slot) && state.may_lack_data(node, slot);
+            let is_damaged = |node| state.has_copy_in_reach(node, slot) && state.may_lack_data(node, slot);
             if !is_data_lost && replicas.into_iter().any(is_damaged) {
                 plan.damaged_slots.push(slot);
             }
-            let accepted_at = state.loss_accepted_at(slot).unwrap_or_default();
-            numbers.extend([slot.0.into(), is_data_lost.into(), accepted_at.0]);
-            for node in replicas.into_iter().filter(|&node| state.is_missed(node, slot)) {
-                plan.given_up.insert(node);
-                // These epochs tell this absence or loss of the node from any later one.
-                let continuity = &state.expect_member(node).continuity;
-                let left_at = if state.is_out(node) { continuity.left_at.0 } else { 0 };
-                numbers.extend([node.0.into(), left_at, continuity.lost_at.0]);
+            numbers.extend([u64::from(slot.0), is_data_lost.into()]);
+            for seat in state.slot(slot).into_iter().flat_map(|it| it.seats) {
+                let (node, member) = (seat.drive.host(), state.expect_member(seat.drive.host()));
+                // These epochs tell this absence or loss from any later one.
+                let left_at = if state.is_out(node) { member.left_at.0 } else { 0 };
+                numbers.extend([
+                    node.0.into(),
+                    seat.standing.is_held().into(),
+                    seat.since.0,
+                    left_at,
+                    member.lost_at.0,
+                ]);
+                if state.is_out(node) || seat.standing == Standing::Lost {
+                    plan.given_up.insert(node);
+                }
             }
         }
-        let mut lineages = state.lineages_in(&plan.lost_slots);
-        for (disk, layer, slot) in state.unconfirmed_copies().filter(|_| named.is_empty()) {
-            if plan.unconfirmed.insert((layer, slot)) {
-                lineages.insert(disk.lineage);
-                let others = state.slots.nodes(slot).into_iter().flatten();
-                plan.given_up.extend(others.filter(|&node| Some(node) != state.left_out(layer, slot)));
-                numbers.extend([layer.0, slot.0.into()]);
-            }
-        }
+        let lineages = state.lineages_in(&plan.lost_slots);
         for disk in state.disks().filter(|_| !lineages.is_empty()) {
             if state.shows_any_of(disk.top, &lineages) {
                 plan.disks.push(disk.id);
@@ -135,13 +131,9 @@ impl State {
         Ok(LossPlan { fingerprint: hasher.digest(), ..plan })
     }
 
-    /// Whether the node's copy may have a block's stamp without its data. Its list of damage comes late, and is bounded.
-    /// So every copy counts that may stem from a rebuild of stamps alone, which is not recorded after an accepted loss.
+    /// Whether the node's copy may have a damaged block. A full list may leave out any.
     fn may_lack_data(&self, node: NodeId, slot: SlotId) -> bool {
-        self.damage_on(node).iter().any(|it| it.object.slot == slot)
-            || self.has_full_list(node)
-            || self.may_have_only_stamps(node, slot)
-            || self.data_given_up_at(slot).is_some()
+        self.damage_on(node).iter().any(|it| it.object.slot == slot) || self.has_full_list(node)
     }
 
     /// Whether the slot has enough nodes that are not out, once those that can be replaced have been.
@@ -171,35 +163,14 @@ impl State {
         iter::from_fn(next_step).collect()
     }
 
-    /// Whether accepting the slot's loss may change what its disks and snapshots show.
-    pub fn has_lost_data(&self, slot: SlotId) -> bool {
-        self.lacks_trusted_copies(slot)
-            || (self.is_lost(slot)
-                && (self.abandoned_copies(slot).next().is_some()
-                    || self.superseded_copies(slot).next().is_some()
-                    || self.may_miss_write_after_handover(slot)))
-    }
-
-    /// Whether a replica is missed that may have shared a write with an incoming one alone, after a handover that a forced
-    /// quorum gave up. No other store need have recorded that.
-    fn may_miss_write_after_handover(&self, slot: SlotId) -> bool {
-        let Some(&outgoing) = self.moves_when_forced.get(&slot) else { return false };
-        let replicas = || self.slots.nodes(slot).into_iter().flatten();
-        let is_unverified_since_forced = |node| {
-            !self.is_verified(node, slot)
-                && self.expect_member(node).continuity.complete_before == Epoch::default()
+    /// Whether the slot is lost, and accepting that may change what its disks and snapshots show.
+    pub fn has_lost_data(&self, id: SlotId) -> bool {
+        let Some(slot) = self.slot(id).filter(|_| self.is_lost(id)) else { return false };
+        let is_unverified_since_override = |seat: &Seat| {
+            seat.standing == Standing::Unverified && self.slots.is_doubted_since_override(seat.drive)
         };
-        replicas().any(|node| node != outgoing && self.is_missed(node, slot))
-            && replicas().any(is_unverified_since_forced)
-    }
-
-    /// Whether the slot is lost even if every drive that the cluster has no evidence against is intact, or can get its
-    /// data only from a copy that does not count.
-    pub(crate) fn lacks_trusted_copies(&self, slot: SlotId) -> bool {
-        let counts = |node| !self.is_out(node) && (self.trusts(node, slot) || self.is_accepted(slot));
-        self.slots.nodes(slot).is_some_and(|replicas| !ReplicaSet::new(replicas).has_enough_copies(counts))
-            || (self.is_lost(slot)
-                && (self.may_rule_out_last_copy(slot) || self.may_leave_out_last_data(slot)))
+        !slot.replica_set().has_enough_copies(|node| !self.is_out(node))
+            || slot.seats.iter().any(is_unverified_since_override)
     }
 
     /// The disks that read from any of these slots, in order of name. A clone reads from the slots of the
@@ -221,14 +192,14 @@ impl State {
             .collect()
     }
 
-    pub(crate) fn has_trusted_copy(&self, node: NodeId, slot: SlotId) -> bool {
-        !self.is_out(node) && self.trusts(node, slot)
+    /// Whether the node holds a seat, and is running or expected back.
+    pub(crate) fn has_copy_in_reach(&self, node: NodeId, slot: SlotId) -> bool {
+        !self.is_out(node) && self.is_holder(node, slot)
     }
 
-    /// Whether the replica is out, or lacks data that the slot is waiting for.
-    fn is_missed(&self, node: NodeId, slot: SlotId) -> bool {
-        let mut replicas = self.slots.nodes(slot).into_iter().flatten();
-        !self.has_trusted_copy(node, slot) || replicas.any(|copy| self.has_lost_verifier(copy, slot, node))
+    /// The epoch in which an operator last accepted that the slot's data is lost.
+    pub fn data_given_up_at(&self, slot: SlotId) -> Option<Epoch> {
+        self.accepted_losses.get(&slot)?.data_given_up_at
     }
 
     /// The lineages that store objects in any of these slots.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use paddock_types::{Epoch, Position, Watermark};
+use paddock_types::{Epoch, NodeId, Position, Watermark};
 use serde::{Deserialize, Serialize};
 
-use crate::{Continuity, Session};
+use crate::{HeartbeatId, Session, State};
 
 /// Names the processes of a node that share one note, and so remember each other's votes (voter-recovery rule).
 /// A process that finds no note begins a later boot, and the voters then ignore all earlier ones.
@@ -41,14 +41,19 @@ pub struct Member {
     /// The latest boot in which it has asked to vote, and the entry that says so.
     pub voter_boot: (VoterBoot, Position),
     pub intent: Intent,
-    /// The operator has removed it by force since it last rejoined, so no move waits for its last good copies.
+    /// Nothing on its drive is wanted any more: since it last rejoined, it has retired or been removed by force.
     pub is_given_up: bool,
     /// Lasts from when the node leaves until it rejoins. Each absence has a grace period of its own.
     pub absence: Option<Absence>,
     /// How often it has rejoined since it was last `Up`.
     pub rejoins_while_behind: u8,
     pub maintenance: Option<MaintenanceReservation>,
-    pub continuity: Continuity,
+    /// The epoch in which it last left.
+    pub left_at: Epoch,
+    /// The last epoch in which it stopped serving with data that it has lost since.
+    pub lost_at: Epoch,
+    /// The last heartbeat that was logged, and the process that sent it.
+    pub heartbeat: Option<(Session, HeartbeatId)>,
 }
 
 impl Member {
@@ -94,6 +99,19 @@ impl Member {
     /// may have been rolled back since it was heard.
     pub fn is_newer_watermark(&self, watermark: Watermark) -> bool {
         watermark.boot == self.rejoin_epoch && watermark != self.watermark && watermark.covers(self.watermark)
+    }
+}
+
+impl State {
+    /// A heartbeat that this process of the node has sent, and so must remember.
+    pub fn logged_heartbeat(&self, node: NodeId, session: Session) -> Option<HeartbeatId> {
+        let (sender, id) = self.member(node)?.heartbeat?;
+        (sender == session).then_some(id)
+    }
+
+    /// The last epoch in which a node left or rejoined. Every node records that epoch on its drive.
+    pub fn last_departure(&self) -> Epoch {
+        self.members().map(|(_, it)| it.left_at.max(it.rejoin_epoch)).max().unwrap_or_default()
     }
 }
 

@@ -73,12 +73,6 @@ impl ReplicaSet {
         !sources.is_empty()
     }
 
-    /// Whether `replica`, which has lost data, is whole again after resyncing from these sources (rejoin
-    /// rule). A write that it acknowledged and lost may be on either other replica alone, so it needs both.
-    pub fn can_rebuild_from(self, replica: NodeId, is_source: impl Fn(NodeId) -> bool) -> bool {
-        self.has_enough_copies(|node| node != replica && is_source(node))
-    }
-
     /// Whether a drive has every acknowledged write once it has been made equal to these nodes. It takes two seats
     /// that are verified and heard, or vacant.
     pub fn can_fill_from(self, is_heard: impl Fn(NodeId) -> bool) -> bool {
@@ -95,6 +89,18 @@ impl ReplicaSet {
     pub fn can_verify_from(self, holder: NodeId, is_heard: impl Fn(NodeId) -> bool) -> bool {
         let mut others = self.seats.into_iter().filter(|&(node, _)| node != holder);
         others.all(|(node, it)| !it.may_have_had_writes() || (it.is_held() && is_heard(node)))
+    }
+
+    /// Whether the node's answer shows every write that it has acknowledged, together with the answers of these nodes.
+    /// Only an unverified holder that has not resynced needs those.
+    pub fn is_backed(self, node: NodeId, has_answered: impl Fn(NodeId) -> bool) -> bool {
+        !self.seats.contains(&(node, Standing::Unverified)) || self.can_verify_from(node, has_answered)
+    }
+
+    /// Whether the node holds a seat beside an unverified one, and so may have the last copy of a write.
+    pub fn is_needed_to_verify(self, node: NodeId) -> bool {
+        self.holders().contains(&Some(node))
+            && self.seats.iter().any(|&(other, standing)| other != node && standing == Standing::Unverified)
     }
 
     /// Every node that a write is sent to, and so every node that may have a write that was never

@@ -119,10 +119,8 @@ pub struct StoreReport {
     pub watermark: Watermark,
     /// How far the node has installed the log for the purpose of refusing requests (fencing rule).
     pub installed: Position,
-    /// The last epoch that this process has durably recorded on its drive, since its rejoin (unclean-disk rule).
-    pub recorded: Epoch,
-    /// A consistency check has relied on that record, so an exclusion may be waiting for this report.
-    pub is_record_awaited: bool,
+    /// The epoch at that position.
+    pub epoch: Epoch,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     /// Slots in which the node knows that it lacks writes, moves aside. A disk that a gateway writes although
@@ -144,6 +142,8 @@ pub struct StoreReport {
     pub oversized_slot: Option<SlotId>,
     /// The node has read or been sent a damaged block that the cluster does not list yet, and that may not be repaired.
     pub has_unlisted_damage: bool,
+    /// The store has some slot, if only as an old copy.
+    pub has_copies: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,17 +12,6 @@ use crate::{ReplicaSet, Seat, Standing};
 pub struct Slot {
     pub seats: [Seat; ReplicaSet::COPIES],
     pub moving: Option<Move>,
-    /// An operator accepted the loss (no-silent-loss rule): a replica that is not trusted rebuilds from
-    /// whatever the other present replicas have, trusted or not.
-    pub loss_accepted: bool,
-}
-
-/// A replica of a slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AssignedReplica {
-    pub node: NodeId,
-    /// See [`Seat::since`].
-    pub assignment: Epoch,
 }
 
 /// A change of one seat that is under way (joint-quorum rule).
@@ -109,6 +98,19 @@ impl Slot {
     /// Whether the move returns a vacant or lost seat to its home drive. No limit of moves applies to that.
     pub fn is_home_fill(&self) -> bool {
         self.moving.is_some_and(|moving| moving.incoming() == Some(self.seats[moving.seat].drive.host()))
+    }
+
+    /// The move once this node has reported its part. `None` if it has no part.
+    pub(crate) fn move_after_report_of(&self, node: NodeId) -> Option<Move> {
+        let mut moving = self.moving?;
+        match &mut moving.kind {
+            MoveKind::Fill { incoming, is_reported } if incoming.host() == node => *is_reported = true,
+            MoveKind::Fill { .. } => return None,
+            MoveKind::Levelling { reported } => {
+                reported[self.seat_of(node).filter(|&it| it != moving.seat)?] = true
+            }
+        }
+        Some(moving)
     }
 
     /// `None` unless the node is a replica.

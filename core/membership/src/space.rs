@@ -28,7 +28,7 @@ impl<'a> SpaceEstimate<'a> {
                 continue;
             };
             // A node that is rebuilding has less data than its slots contain, and would lower the mean.
-            if member.state.is_present() && state.distrusted_slots(node).next().is_none() {
+            if member.state.is_present() && !state.has_lost_data_on(node) {
                 used += u128::from(store.used_bytes);
                 copies += u128::from(state.slot_count(node));
             }

@@ -85,19 +85,23 @@ impl History {
             self.cluster.wipe(name);
         }
         if roll < 20 {
-            return Some(Event::Arrive(Box::new(self.cluster.arrival(name, &zone))));
+            let mut arrival = self.cluster.arrival(name, &zone);
+            arrival.proof.last.take_if(|_| self.rng.u8(..4) == 0);
+            return Some(Event::Arrive(Box::new(arrival)));
         }
         let state = &self.cluster.state;
         let rejoin_epoch = state.member(node)?.rejoin_epoch;
         Some(match roll {
             ..32 => self.cluster.departure(name),
             32..50 => Event::CaughtUp { node, rejoin_epoch },
-            50..62 => Event::Rebuilt {
+            50..60 => Event::Verified {
                 node,
                 rejoin_epoch,
                 as_of: state.epoch(),
-                slots: state.distrusted_slots(node).collect(),
+                except: state.slots_of(node).filter(|_| self.rng.u8(..8) == 0).collect(),
+                watermark: Watermark { boot: rejoin_epoch, ..state.member(node)?.watermark },
             },
+            60..62 => Event::Unreadable { node, rejoin_epoch, slots: state.slots_of(node).take(2).collect() },
             62..72 => {
                 let steps = state.slots().map(|(slot, replicas)| PlannedMove {
                     slot,
@@ -147,7 +151,7 @@ impl History {
             _ = cluster.order(Event::CaughtUp { node: id(name), rejoin_epoch: cluster.state.epoch() });
         }
         _ = cluster.command(cluster.state.plan_loss(&[]).unwrap().command());
-        NAMES.into_iter().for_each(|name| _ = cluster.rebuild(name));
+        NAMES.into_iter().for_each(|name| _ = cluster.verify(name));
         cluster.settle();
         check_state(&cluster.state, cluster.state.placement().zones() >= 3);
     }
@@ -164,18 +168,8 @@ fn check_state(state: &State, in_three_zones: bool) {
         let zones = BTreeSet::from(replicas.map(|node| &state.member(node).unwrap().zone));
         assert!(!in_three_zones || zones.len() == 3);
     }
-    for (slot, moving) in state.moves() {
-        let incoming_replica = state.member(moving.incoming().unwrap()).unwrap();
-        assert!(
-            incoming_replica.state.is_present()
-                && incoming_replica.rejoin_epoch <= moving.epoch
-                && incoming_replica.maintenance.is_none()
-        );
-        assert!(state.slot(slot).unwrap().outgoing().is_some());
-    }
     for (node, member) in state.members() {
         assert_eq!(state.slot_count(node) as usize, state.slots_of(node).count());
-        assert!(state.distrusted_slots(node).all(|slot| state.slot(slot).unwrap().is_holder(node)));
         assert!(member.state != MemberState::Away || member.absence.is_some());
     }
 }
@@ -189,8 +183,8 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     };
     assert!(made_epoch || states(before) == states(after));
     let either: BTreeSet<_> = before.slots().chain(after.slots()).map(|(slot, _)| slot).collect();
-    let replicas =
-        |state: &State, slot| state.slot(slot).map(|slot| slot.seats.map(|seat| (seat.drive, seat.since)));
+    let place = |seat: Seat| seat.after(SeatChange::Verified).unwrap_or(seat);
+    let replicas = |state: &State, slot| state.slot(slot).map(|slot| slot.seats.map(place));
     let changed = either.into_iter().filter(|&slot| replicas(before, slot) != replicas(after, slot));
     assert!(changed.eq(after.slots_changed_since(before)));
     if events().any(|event| matches!(event, Event::Command(Command::RemoveDisk { .. }, _))) {
@@ -200,39 +194,31 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     for (id, old, new) in
         before.slots().map(|(id, _)| (id, before.slot(id).unwrap(), after.slot(id).unwrap()))
     {
-        assert!(made_epoch || old.all_replicas().eq(new.all_replicas()));
-        // A read must start again once a copy's answer counts by itself (pruning rule).
-        let standing =
-            |state: &State| old.homes().map(|node| (state.trusts(node, id), state.is_verified(node, id)));
-        assert!(made_epoch || standing(before) == standing(after));
-        for (node, assignment) in new.seats.map(|seat| (seat.drive.host(), seat.since)) {
-            let said = |event: &Event| matches!(event, Event::Backfilled { node: n, moves, .. } if *n == node && moves.contains(&(id, assignment)));
-            let backfilled = old.moving.is_some_and(|moving| {
-                (moving.incoming(), moving.epoch) == (Some(node), assignment)
-                    && (moving.is_reported() || events().any(said))
+        assert!(made_epoch || (old.seats == new.seats && old.all_replicas().eq(new.all_replicas())));
+        for (was, is) in old.seats.into_iter().zip(new.seats) {
+            let node = is.drive.host();
+            let reports = |event: &Event| matches!(event, Event::Backfilled { node: n, moves, .. } if *n == node && moves.contains(&(id, is.since)));
+            let is_filled = old.moving.is_some_and(|moving| {
+                (moving.incoming(), moving.epoch) == (Some(node), is.since)
+                    && (moving.is_reported() || events().any(reports))
             });
-            let kept = old.is_holder(node) && old.assignment(node) == Some(assignment);
-            // A superseded drive is given its slot anew, so that it empties it, once both others are trusted.
-            let is_whole = |other| {
-                let rebuilds = |event: &Event| matches!(event, Event::Rebuilt { node, slots, .. } if *node == other && slots.contains(&id));
-                before.trusts(other, id) || events().any(rebuilds)
-            };
-            let arrives = |event: &Event| matches!(event, Event::Arrive(it) if NodeId::of(&it.name) == node);
-            let is_emptied = old.is_holder(node)
-                && (!before.trusts(node, id) || events().any(arrives))
-                && !after.trusts(node, id)
-                && after.member(node).is_some_and(|it| it.continuity.superseded_drive.is_some())
-                && new.holders().all(|other| other == node || is_whole(other));
+            let is_kept = (was.drive, was.since) == (is.drive, is.since);
+            let is_taken = accepts_loss && is.standing == Standing::Unverified;
             assert!(
-                kept || backfilled || is_emptied || (accepts_loss && !after.trusts(node, id)),
+                !is.standing.is_held() || is_kept || is_filled || is_taken,
                 "{node} has no data of slot {id}"
             );
 
-            let (was, is) = (before.member(node), after.member(node).unwrap());
-            let wiped = was.is_some_and(|was| was.watermark.store != is.watermark.store);
-            assert!(!(wiped && after.trusts(node, id)), "{node} is trusted with another store");
-            let rebuilt = |event: &Event| matches!(event, Event::Rebuilt { node: n, rejoin_epoch, .. } if (*n, *rejoin_epoch) == (node, was.unwrap().rejoin_epoch));
-            assert!(!kept || before.trusts(node, id) || !after.trusts(node, id) || events().any(rebuilt));
+            let store = |state: &State| state.member(node).map(|member| member.watermark.store);
+            let is_other_store = was.standing.is_held() && is_kept && store(before) != store(after);
+            assert!(!(is_other_store && is.standing.is_held()), "{node} keeps its seat with another store");
+            let verifies = |event: &Event| matches!(event, Event::Verified { node: n, except, .. } if *n == node && !except.contains(&id));
+            let is_verified =
+                is_kept && (was.standing, is.standing) == (Standing::Unverified, Standing::Verified);
+            assert!(
+                !is_verified || events().any(verifies),
+                "{node} is verified in slot {id} without a report"
+            );
         }
     }
 }

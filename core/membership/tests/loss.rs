@@ -59,7 +59,7 @@ fn one_command_gives_up_a_node_that_did_not_survive_a_blackout_and_cuts_nobody_o
 }
 
 #[test]
-fn a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block() {
+fn a_plan_names_the_slots_in_which_the_third_seat_may_have_the_last_data_of_a_block() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     black_out(&mut cluster, &["n2"]);
     assert_eq!(cluster.state.plan_loss(&[id("n2")]).unwrap().damaged_slots, []);
@@ -75,30 +75,28 @@ fn a_plan_names_the_slots_in_which_a_verifier_may_have_the_last_data_of_a_block(
 
 #[test]
 fn a_plan_names_the_slots_whose_damage_no_list_shows() {
-    for is_list_full in [false, true] {
-        let mut cluster = Cluster::new(3, 3).with_disks(1);
-        let (disk, node) = (cluster.disk("d1").clone(), id("n1"));
-        if is_list_full {
-            let index = ObjectIndex(0);
-            let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
-            let blocks = (0..).map(|block| (BlockId { object, block }, Stamp::default()));
-            cluster
-                .order(Event::Damaged { node, blocks: blocks.take(BlockId::MAX_LISTED).collect() })
-                .unwrap();
-            black_out(&mut cluster, &["n2"]);
-        } else {
-            replace_drives(&mut cluster, &["n1"]);
-            let (rejoin_epoch, as_of) = (cluster.member("n1").rejoin_epoch, cluster.state.epoch());
-            cluster.order(Event::RebuiltStamps { node, rejoin_epoch, as_of, slots: disk.slots() }).unwrap();
-            cluster.stop("n2");
-        }
-        let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
-        assert!(plan.unverified_slots.len() > 1 && plan.damaged_slots == plan.unverified_slots, "{plan:?}");
-    }
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (disk, node, index) = (cluster.disk("d1").clone(), id("n1"), ObjectIndex(0));
+    let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
+    let blocks = (0..).map(|block| (BlockId { object, block }, Stamp::default()));
+    cluster.order(Event::Damaged { node, blocks: blocks.take(BlockId::MAX_LISTED).collect() }).unwrap();
+    black_out(&mut cluster, &["n2"]);
+    let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
+    assert!(plan.unverified_slots.len() > 1 && plan.damaged_slots == plan.unverified_slots, "{plan:?}");
 }
 
 #[test]
-fn a_verifier_that_is_out_is_not_reported_as_lost_data() {
+fn a_late_report_of_a_fill_does_not_vouch_for_a_seat_that_was_given_up() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    replace_drives(&mut cluster, &["n1"]);
+    let late = cluster.backfill_events().remove(0);
+    replace_drives(&mut cluster, &["n2"]);
+    cluster.command(cluster.state.plan_loss(&[]).unwrap().command()).unwrap();
+    assert_eq!(cluster.order(late), Err(Refusal::Stale));
+}
+
+#[test]
+fn an_awaited_node_that_is_out_is_not_reported_as_lost_data() {
     let mut cluster = Cluster::new(4, 4).with_disks(1);
     black_out(&mut cluster, &["n2"]);
     cluster.run_for(seconds(3600));
@@ -221,33 +219,6 @@ fn an_import_that_was_written_before_a_loss_was_accepted_is_not_finished_after_i
 }
 
 #[test]
-fn a_late_report_of_a_rebuild_does_not_vouch_for_a_copy_that_was_given_up() {
-    let mut cluster = Cluster::new(3, 3).with_disks(1);
-    replace_drives(&mut cluster, &["n1"]);
-    let (node, rejoin_epoch, slots) =
-        (id("n1"), cluster.member("n1").rejoin_epoch, cluster.disk("d1").slots());
-    let late = Event::Rebuilt { node, rejoin_epoch, as_of: cluster.state.epoch(), slots };
-    cluster.stop("n1");
-    replace_drives(&mut cluster, &["n2"]);
-    cluster.command(cluster.state.plan_loss(&[node]).unwrap().command()).unwrap();
-    assert_eq!(cluster.order(late), Err(Refusal::Stale));
-}
-
-#[test]
-fn a_late_report_of_stamps_does_not_vouch_for_a_copy_that_was_given_up() {
-    let mut cluster = Cluster::new(3, 3).with_disks(1);
-    replace_drives(&mut cluster, &["n1"]);
-    let (node, rejoin_epoch, slots) =
-        (id("n1"), cluster.member("n1").rejoin_epoch, cluster.disk("d1").slots());
-    let late = Event::RebuiltStamps { node, rejoin_epoch, as_of: cluster.state.epoch(), slots };
-    cluster.stop("n1");
-    replace_drives(&mut cluster, &["n2"]);
-    cluster.command(cluster.state.plan_loss(&[node]).unwrap().command()).unwrap();
-    cluster.rebuild("n2").unwrap();
-    assert_eq!(cluster.order(late), Err(Refusal::Stale));
-}
-
-#[test]
 fn naming_a_node_that_has_all_its_data_gives_up_nothing() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     replace_drives(&mut cluster, &["n1", "n3"]);
@@ -290,22 +261,6 @@ fn lost_stamps_that_are_reported_again_after_a_restart_of_every_node_are_not_los
         let plan = cluster.state.plan_loss(&[]).unwrap();
         assert_eq!((plan.lost_slots.len(), plan.unverified_slots.len()), (0, has_lost_power.into()));
     }
-}
-
-#[test]
-fn a_node_that_has_only_stamps_has_incomplete_copies_until_it_is_rebuilt() {
-    let mut cluster = Cluster::new(3, 3).with_disks(1);
-    replace_drives(&mut cluster, &["n1"]);
-    let (node, rejoin_epoch, slots) =
-        (id("n1"), cluster.member("n1").rejoin_epoch, cluster.disk("d1").slots());
-    let as_of = cluster.state.epoch();
-    cluster.order(Event::RebuiltStamps { node, rejoin_epoch, as_of, slots: slots.clone() }).unwrap();
-    assert!(slots.iter().all(|&slot| cluster.state.trusts(node, slot)));
-    assert!(cluster.state.has_incomplete_copies(node), "`recovery watch` would end");
-
-    let as_of = cluster.state.epoch();
-    cluster.order(Event::Rebuilt { node, rejoin_epoch, as_of, slots }).unwrap();
-    assert!(!cluster.state.has_incomplete_copies(node));
 }
 
 #[test]

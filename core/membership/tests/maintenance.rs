@@ -38,6 +38,7 @@ fn the_plan_takes_every_node_through_a_reboot_and_stalls_nothing() {
         assert_eq!(cluster.health().level, Level::Degraded);
         for name in &names {
             cluster.start(name);
+            cluster.order_all(cluster.backfill_events());
             cluster.catch_up(name);
             rebooted += 1;
         }
@@ -68,7 +69,7 @@ fn a_wave_is_refused_until_the_other_copies_are_whole() {
     assert!(matches!(refusal(&mut cluster, &["n1"]), UnsafeToStop::PeerCatchingUp { .. }));
     cluster.catch_up("n4");
     assert!(matches!(refusal(&mut cluster, &["n1"]), UnsafeToStop::LosesQuorum { peer, .. } if peer == "n4"));
-    cluster.rebuild("n4").unwrap();
+    cluster.order_all(cluster.backfill_events());
     cluster.command(begin(&["n1", "n2", "n3"])).unwrap();
 }
 

@@ -1,4 +1,4 @@
-//! Joining, leaving, grace and trust.
+//! Joining, leaving, grace and the drives of other histories.
 
 mod cluster;
 
@@ -7,8 +7,6 @@ use std::time::Duration;
 use cluster::*;
 use paddock_health::{Code, Health, Level};
 use paddock_membership::*;
-use paddock_placement::{Salts, slot_of};
-use paddock_types::Losses;
 use paddock_types::*;
 
 #[test]
@@ -166,65 +164,6 @@ fn a_repeated_arrival_or_a_predecessors_is_void() {
     assert_eq!(cluster.arrive(own.clone()), Err(Refusal::Stale));
     assert_eq!(cluster.arrive(predecessor), Err(Refusal::Stale));
     assert_eq!(cluster.member("n1").session, own.session);
-}
-
-#[test]
-fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
-    let distrusted = |change: fn(&mut Arrival)| {
-        let mut cluster = Cluster::new(3, 3).with_disks(1);
-        cluster.store("n1").watermark.commits = 100;
-        cluster.run_for(seconds(6));
-        let mut arrival = cluster.arrival("n1", "");
-        change(&mut arrival);
-        cluster.arrive(arrival).unwrap();
-        cluster.state.distrusted_slots(id("n1")).count()
-    };
-    assert_eq!(distrusted(|_| {}), 0);
-    assert_eq!(distrusted(|it| it.drive_watermark.commits = 99), 16, "behind the logged watermark");
-    assert_eq!(
-        distrusted(|it| it.heard_watermark = Some(Watermark { commits: 101, ..it.drive_watermark })),
-        16,
-        "behind a heard watermark"
-    );
-    assert_eq!(distrusted(|it| it.drive_watermark.store = StoreId(9)), 16, "another store");
-    assert_eq!(
-        distrusted(|it| it.losses =
-            Losses::Slots(vec![slot_of(Lineage(1), Salts::NONE, ObjectIndex(0)), SlotId(1 << 30)])),
-        1
-    );
-}
-
-#[test]
-fn a_copy_from_before_a_restart_is_distrusted_as_soon_as_the_node_has_been_up() {
-    let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let copy = cluster.store("n1").watermark;
-    cluster.start("n1");
-    cluster.catch_up("n1");
-
-    // Everything stops before the balancer has logged a watermark, so no voter remembers one.
-    cluster.store("n1").watermark = copy;
-    cluster.start("n1");
-    assert_eq!(cluster.state.distrusted_slots(id("n1")).count(), 16);
-}
-
-#[test]
-fn distrust_outlives_restarts_and_ends_only_by_an_event_of_the_latest_rejoin() {
-    let mut cluster = Cluster::new(3, 3).with_disks(1);
-    cluster.wipe("n1");
-    cluster.start("n1");
-    let (node, rejoin_epoch) = (id("n1"), cluster.state.epoch());
-    cluster.start("n1");
-    cluster.catch_up("n1");
-    let late = Event::Rebuilt {
-        node,
-        rejoin_epoch,
-        as_of: cluster.state.epoch(),
-        slots: cluster.disk("d1").slots(),
-    };
-    assert_eq!(cluster.order(late), Err(Refusal::Stale));
-    assert_eq!(cluster.codes(), [Code::Rebuilding]);
-    cluster.rebuild("n1").unwrap();
-    assert_eq!(cluster.health().level, Level::Ok);
 }
 
 #[test]
@@ -480,7 +419,7 @@ fn a_view_brings_a_peer_up_to_date_unless_it_is_far_behind() {
 }
 
 #[test]
-fn a_verifier_that_rejoins_wiped_in_one_entry_with_an_unchecked_drive_loses_the_slot_in_either_order() {
+fn a_wiped_drive_that_rejoins_in_one_entry_with_an_unproven_one_loses_the_slot_in_either_order() {
     for order in [[0, 1], [1, 0]] {
         let mut cluster = Cluster::new(3, 3).with_disks(1);
         cluster.log_boots();
@@ -490,7 +429,7 @@ fn a_verifier_that_rejoins_wiped_in_one_entry_with_an_unchecked_drive_loses_the_
         let arrivals = [unchecked, cluster.arrival("n2", "")];
         cluster.order_all(order.map(|at| Event::Arrive(Box::new(arrivals[at].clone()))).to_vec());
         let slot = cluster.disk("d1").slots()[0];
-        assert!(cluster.state.has_lost_verifier(id("n1"), slot, id("n2")), "{order:?}");
+        assert!(cluster.state.is_lost(slot), "{order:?}");
     }
 }
 
@@ -568,7 +507,7 @@ fn a_store_is_refused_if_it_has_served_in_an_era_that_this_history_has_neither_s
 
 /// The forced log ends in entries that two deposed leaders never committed.
 #[test]
-fn a_store_is_not_trusted_if_the_forced_log_has_another_entry_in_the_place_of_the_one_that_it_relies_on() {
+fn a_store_loses_its_seats_if_the_forced_log_has_another_entry_in_the_place_of_the_one_that_it_relies_on() {
     let append = |cluster: &mut Cluster, term, events: Vec<Event>| {
         let proposals = events.into_iter().map(|event| cluster.propose(event)).collect();
         cluster.state.apply(&Entry { position: cluster.state.position().next(), term, proposals });
@@ -589,12 +528,12 @@ fn a_store_is_not_trusted_if_the_forced_log_has_another_entry_in_the_place_of_th
         arrival.proof.relies_on = abandoned.state.mark();
         forced.arrive(arrival).unwrap();
         let slot = forced.state.slots_of(id("n1")).next().unwrap();
-        assert_eq!(forced.state.trusts(id("n1"), slot), !has_deleted);
+        assert_eq!(forced.state.is_holder(id("n1"), slot), !has_deleted);
     }
 }
 
 #[test]
-fn a_store_is_not_trusted_if_the_forced_log_ends_in_other_events_at_the_position_that_it_relies_on() {
+fn a_store_loses_its_seats_if_the_forced_log_ends_in_other_events_at_the_position_that_it_relies_on() {
     for abandoned_term in [1, 2] {
         let [mut abandoned, mut forced] = [(); 2].map(|()| Cluster::new(3, 3).with_disks(1));
         for (cluster, term) in [(&mut abandoned, abandoned_term), (&mut forced, 1)] {
@@ -608,41 +547,6 @@ fn a_store_is_not_trusted_if_the_forced_log_ends_in_other_events_at_the_position
         arrival.proof.relies_on = abandoned.state.mark();
         forced.arrive(arrival).unwrap();
         let slot = forced.state.slots_of(id("n1")).next().unwrap();
-        assert_eq!(forced.state.trusts(id("n1"), slot), abandoned_term == 1);
+        assert_eq!(forced.state.is_holder(id("n1"), slot), abandoned_term == 1);
     }
-}
-
-#[test]
-fn a_drive_needs_no_proof_until_the_log_relies_on_something_that_it_has_stored_since_its_rejoin() {
-    for has_reported in [false, true] {
-        let mut cluster = Cluster::new(3, 3).with_disks(1);
-        let slots = cluster.disk("d1").slots();
-        cluster.wipe("n1");
-        let (node, empty) = (id("n1"), cluster.store("n1").watermark);
-        cluster.start("n1");
-        let epoch = cluster.state.epoch();
-        cluster
-            .order(Event::Rebuilt { node, rejoin_epoch: epoch, as_of: epoch, slots: slots.clone() })
-            .unwrap();
-        if !has_reported {
-            cluster.start("n1");
-        }
-
-        let drive_watermark = if has_reported { empty } else { cluster.member("n1").watermark };
-        let arrival = Arrival { drive_watermark, proof: DriveProof::default(), ..cluster.arrival("n1", "") };
-        cluster.arrive(arrival).unwrap();
-        assert_eq!(cluster.state.trusts(node, slots[0]), !has_reported);
-        assert!(cluster.state.is_verified(node, slots[0]));
-    }
-}
-
-#[test]
-fn a_note_of_an_earlier_rejoin_proves_nothing() {
-    let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let proof = cluster.arrival("n1", "").proof;
-    cluster.start("n1");
-    cluster.log_boots();
-    let arrival = Arrival { proof, ..cluster.arrival("n1", "") };
-    cluster.arrive(arrival).unwrap();
-    assert!(!cluster.state.is_verified(id("n1"), cluster.disk("d1").slots()[0]));
 }

@@ -9,7 +9,7 @@ pub struct Counters {
     pub writes: u64,
     pub stale_epoch_refusals: u64,
     pub resync_received_bytes: ResyncBytes,
-    /// How often a resync task has been asked what to do next.
+    /// How often a resync task has tried to begin.
     pub resync_task_steps: u64,
     /// Damaged blocks found by reads and scrubs. A block counts again each time it is found.
     pub damaged_blocks: u64,

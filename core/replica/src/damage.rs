@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use paddock_membership::{Access, BlockId, Disk, Event, State};
+use paddock_membership::{BlockId, Event, State};
 use paddock_store_api::{BlockStore, Done};
 use paddock_types::{BlockRange, Content, ObjectId, SlotId, Stamp, Time, whole_slot};
 
@@ -127,16 +127,12 @@ impl DamageTracker {
     }
 }
 
-/// Adds a block to the list. If that is full, the host that has the most of it loses the last of its most listed disk. A
-/// gateway can forge damage on all its own disks, and could otherwise hide that of all others.
+/// Adds a block to the list. If that is full, the most listed disk loses its last, so that it hides no other's.
 fn add_fairly(list: &mut Vec<(BlockId, Stamp)>, block: (BlockId, Stamp), state: &State) {
     list.push(block);
     if list.len() > BlockId::MAX_LISTED {
         let lineage = |index: usize| state.layer(list[index].0.object.layer).map(|layer| layer.lineage);
-        // A disk counts against its last writer, also once that has released it. No host can write a detached one.
-        let host = |disk: &Disk| (disk.last_host, disk.access == Access::Nobody);
-        let of_host = largest_group(0..list.len(), |index| state.disk_of(lineage(index)?).map(host));
-        let last = largest_group(of_host, lineage).pop().expect("no group is empty");
+        let last = largest_group(0..list.len(), lineage).pop().expect("no group is empty");
         list.remove(last);
     }
 }

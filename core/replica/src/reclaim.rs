@@ -1,12 +1,17 @@
 //! Frees the space of what this node no longer stores: slots that it has handed over, and deleted layers.
+//!
+//! An *old copy* of a slot may be the last to have some of its data. So it stays until three other drives hold the slot,
+//! running and verified, and it has offered them its data for their damaged blocks (fill rule).
 
 use std::time::Duration;
 
+use paddock_membership::Standing;
 use paddock_store_api::{BlockStore, Op};
-use paddock_types::{LayerId, SlotId, Time, whole_layer, whole_slot};
+use paddock_types::{Epoch, LayerId, SlotId, Time, whole_layer, whole_slot};
 
 use crate::context::Context;
 use crate::job::Job;
+use crate::resync::Resync;
 
 /// A search runs in slices, with pauses between them so that guest I/O is not held up.
 const SLOTS_PER_SLICE: usize = 128;
@@ -35,10 +40,10 @@ impl Reclaim {
 
     /// Searches every slot without pausing, for a node that has just rejoined. The writes that waited for the
     /// rejoin come next, and could get `ENOSPC` if what was deleted during the absence still took space.
-    pub(crate) fn search_all(&mut self, cx: &mut Context<impl BlockStore>) {
+    pub(crate) fn search_all(&mut self, cx: &mut Context<impl BlockStore>, resync: &mut Resync) {
         *self = Self::default();
         for slot in Vec::from_iter(cx.store.slots().map(|(slot, _)| slot)) {
-            reclaim(cx, slot);
+            reclaim(cx, resync, slot);
         }
     }
 
@@ -48,7 +53,7 @@ impl Reclaim {
 
     /// Call this only after the node has rejoined. An earlier view may be older than the store, and would
     /// make live layers look deleted.
-    pub(crate) fn tick(&mut self, cx: &mut Context<impl BlockStore>) {
+    pub(crate) fn tick(&mut self, cx: &mut Context<impl BlockStore>, resync: &mut Resync) {
         if self.due.is_none_or(|at| cx.now < at) {
             return;
         }
@@ -59,7 +64,7 @@ impl Reclaim {
             self.rest_until = cx.now + MAX_REST.min(REST_PER_SLOT * slots);
         }
         for slot in self.slots.drain(self.slots.len().saturating_sub(SLOTS_PER_SLICE)..) {
-            reclaim(cx, slot);
+            reclaim(cx, resync, slot);
         }
         self.due = if self.slots.is_empty() {
             self.needs_another_search.then(|| self.next_search(cx))
@@ -78,10 +83,26 @@ impl Reclaim {
     }
 }
 
-fn reclaim(cx: &mut Context<impl BlockStore>, slot: SlotId) {
-    let Some(assignment) = cx.store.assignment(slot) else { return };
-    if cx.assignment(slot) != Some(assignment) {
-        return cx.submit(Job::Ignored, Op::DropSlot { slot, assignment });
+/// If three other drives hold the slot as an old copy's deletion needs, the epoch in which the last was assigned.
+pub(crate) fn is_held_by_others_since(cx: &Context<impl BlockStore>, id: SlotId) -> Option<Epoch> {
+    let slot = cx.view.slot(id).filter(|slot| slot.assignment(cx.me).is_none())?;
+    let is_sound = slot.seats.iter().all(|seat| seat.standing == Standing::Verified);
+    let are_running = slot.holders().all(|holder| cx.view.is_present(holder));
+    slot.seats.iter().map(|seat| seat.since).max().filter(|_| is_sound && are_running)
+}
+
+pub(crate) fn delete(cx: &mut Context<impl BlockStore>, slot: SlotId) {
+    if let Some(assignment) = cx.store.assignment(slot) {
+        cx.submit(Job::Ignored, Op::DropSlot { slot, assignment });
+    }
+}
+
+fn reclaim(cx: &mut Context<impl BlockStore>, resync: &mut Resync, slot: SlotId) {
+    if cx.view.slot(slot).is_none() {
+        return delete(cx, slot);
+    }
+    if let Some(since) = is_held_by_others_since(cx, slot) {
+        resync.offer(cx, slot, since);
     }
     let mut from = LayerId(0);
     while let Some(layer) = first_layer(cx, slot, from) {

@@ -22,14 +22,14 @@ pub struct Tuning {
     pub reservation_timeout: Duration,
     /// The most objects in one reply that lists objects or their digests.
     pub max_objects_per_page: usize,
-    /// The most parts in one summary. At least 2.
+    /// The most objects that a summary lists. It describes a larger group by the digests of its parts.
     pub summary_parts: usize,
     /// The most blocks that are fetched or scrubbed at once. This bounds how long a guest waits behind them.
     pub page_blocks: u16,
-    /// How many resync sessions of each priority run at once.
-    pub max_sessions: usize,
-    /// How many queries and store operations one session has in flight.
-    pub max_steps_per_session: usize,
+    /// How many resync tasks of each priority run at once.
+    pub max_tasks: usize,
+    /// How many steps of one task are under way at once.
+    pub max_steps_per_task: usize,
     /// A source that has unanswered queries and has been silent this long is late, and another is tried.
     pub late_after: Duration,
     /// How long a source is avoided after it has failed.
@@ -69,8 +69,8 @@ impl Default for Tuning {
             max_objects_per_page: 256,
             summary_parts: 48,
             page_blocks: 32,
-            max_sessions: 8,
-            max_steps_per_session: 8,
+            max_tasks: 8,
+            max_steps_per_task: 8,
             late_after: Duration::from_millis(50),
             retry_delay: Duration::from_millis(100),
             resend_interval: Duration::from_secs(2),

@@ -34,9 +34,7 @@ impl SlotModel {
                     }
                 }
             }
-            Op::BeginAssignment { assignment, .. } => {
-                *self = Self { assignment: Some(assignment), ..Self::default() }
-            }
+            Op::BeginAssignment { assignment, .. } => self.assignment = Some(assignment),
             Op::DropSlot { assignment, .. } if self.assignment == Some(assignment) => *self = Self::default(),
             Op::DropLayer { layer, .. } => {
                 self.blocks.retain(|(object, _), _| object.layer != layer);

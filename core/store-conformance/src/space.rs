@@ -6,7 +6,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use paddock_store_api::{BlockStore, Done, FileSystemSpace, MemoryDevice, Op, OpError, Requester};
 use paddock_types::Content::{Data, Zero};
-use paddock_types::{BlockRange, Epoch, GatewayId, LayerId, ObjectIndex, Peer, ReserveAccess, SlotId, Time};
+use paddock_types::{
+    BlockRange, Epoch, GatewayId, LayerId, ObjectId, ObjectIndex, Peer, ReserveAccess, SlotId, Time,
+};
 
 use crate::Engine;
 use crate::bench::{Bench, MIB, settings, version, write};
@@ -168,8 +170,8 @@ pub(crate) fn reserved_space_goes_to_no_other_write_until_it_is_released_or_expi
 pub(crate) fn a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned<E: Engine>() {
     let mut bench = Bench::<E>::new(settings::<E>(8 * MIB));
     let (source, into) = (object(0, 1, 0), object(0, 0, 0));
-    let one = |object, block, reserve_access| {
-        let blocks = build(BlockRange::new(block, block + 1), true, |_| version(1, Data));
+    let one = |object: ObjectId, block, reserve_access| {
+        let blocks = build_at(object.index, BlockRange::new(block, block + 1), true, |_| version(1, Data));
         Op::Write { object, blocks, reserve_access }
     };
     bench.apply(write(source, 0..1000, version(1, Data)));

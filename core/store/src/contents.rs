@@ -7,7 +7,7 @@ use std::{io, iter};
 
 use bytes::Bytes;
 use paddock_store_api::{Device, Outcome};
-use paddock_types::{BlockRange, Digest, DigestKey, Losses, ObjectId};
+use paddock_types::{BlockRange, Digest, DigestKey, ObjectId};
 use smallvec::SmallVec;
 
 use crate::commit::{Verdict, Written};
@@ -325,14 +325,11 @@ impl Contents {
         Ok(entry.matches(self.digest_key, object, block, &pages::read_pages(device, page, 1)?))
     }
 
-    /// The change that gives up the blocks of the object's corrupt and unreadable table pages, and keeps
-    /// all others. Every page of the table must have been tried.
+    /// The change that gives up the blocks of the object's corrupt table pages, and keeps all others. Every
+    /// page of the table must have been read.
     pub(crate) fn without_corrupt_pages(&self, object: ObjectId, mut record: Record) -> Change {
         for part in 0..TABLE_PAGES {
-            if record
-                .page(part)
-                .is_some_and(|page| self.tables.get(page).is_none() || self.unreadable.get(page).is_some())
-            {
+            if record.page(part).is_some_and(|page| self.tables.get(page).is_none()) {
                 record.parts &= !(1 << part);
                 record.part_digests[usize::from(part)] = 0;
             }
@@ -347,12 +344,6 @@ impl Contents {
         }
         record.extent = record.extent.filter(|_| record.data_blocks > 0);
         Change::Object(object, record)
-    }
-
-    /// The slots that have lost stamps, or have an unreadable table page of which the cluster has not been told.
-    pub(crate) fn losses(&self) -> Losses {
-        let unreported = self.unreadable.iter().filter(|(_, page)| !page.is_reported);
-        unreported.fold(self.index.losses.clone(), |losses, (_, page)| losses.with(page.object.slot))
     }
 
     /// The memory that this segment holds, beside the data that is in the write-ahead log too.

@@ -51,7 +51,7 @@ impl<D: Device> Inspection<D> {
     }
 
     pub fn lost(&self) -> Losses {
-        self.recovered.contents.losses()
+        self.recovered.contents.index.losses.clone()
     }
 
     pub fn data_bytes(&self) -> u64 {

@@ -1,5 +1,5 @@
 //! Table pages that the drive cannot read. The fault may pass, and their blocks may be the last copy, so such a
-//! page stays in its table until the store is told to give it up.
+//! page stays in its table until its whole object is replaced.
 //!
 //! Meanwhile every operation that needs the page fails, so only a replay changes it. Those changes stay in the
 //! manifest as [`deltas`](crate::deltas), and are applied when the page has been read.
@@ -22,8 +22,6 @@ pub(crate) struct UnreadablePage {
     pub(crate) part: u8,
     /// The entries that are newer than the page on the device, by block.
     pub(crate) newer: BTreeMap<u16, Entry>,
-    /// A rejoin has told the cluster that the page's slot needs a rebuild.
-    pub(crate) is_reported: bool,
 }
 
 impl UnreadablePages {
@@ -40,18 +38,12 @@ impl UnreadablePages {
     }
 
     pub(crate) fn insert(&mut self, object: ObjectId, part: u8, page: u64) {
-        let new = UnreadablePage { object, part, newer: BTreeMap::new(), is_reported: false };
+        let new = UnreadablePage { object, part, newer: BTreeMap::new() };
         self.0.entry(page).or_insert(new);
     }
 
     pub(crate) fn remove(&mut self, page: u64) {
         self.0.remove(&page);
-    }
-
-    pub(crate) fn mark_reported(&mut self) {
-        for page in self.0.values_mut() {
-            page.is_reported = true;
-        }
     }
 
     /// Forgets the pages that their objects no longer have, and returns their numbers.

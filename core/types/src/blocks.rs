@@ -16,12 +16,6 @@ pub struct Stamp {
     pub sequence: u64,
 }
 
-impl Stamp {
-    /// Higher sequence numbers are kept for nodes, so that a reconciliation can always supersede a gateway's
-    /// stamp.
-    pub const LAST_GATEWAY_SEQUENCE: u64 = u64::MAX / 2;
-}
-
 /// What a block holds under its stamp. The order of the variants breaks ties between copies of one write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Content {

@@ -5,9 +5,11 @@
 //! cores never meet a range outside an object, or data of the wrong length.
 
 mod frame;
+mod group;
 mod reply;
 mod request;
 
 pub use frame::{MAX_DATA_BLOCKS, MAX_FRAME_BYTES, WireError};
+pub use group::{Group, WholeObject};
 pub use reply::{IndexPage, ObjectPage, Part, RUN_BLOCKS, RUNS, Refusal, Reply, ReplyBody, Summary};
 pub use request::{FencingToken, Query, Request, RequestBody, RequestId, Target, WriteKind};

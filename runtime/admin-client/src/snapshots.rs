@@ -33,6 +33,11 @@ impl Client {
         self.send(&Request::new(Method::DELETE, format!("/disks/{}/base", escaped(disk))))
     }
 
+    /// Starts to overwrite the disk's lost blocks with older data, and returns without waiting for that to finish.
+    pub fn recover(&self, disk: &str) -> Result<Disk> {
+        self.send(&Request::new(Method::POST, format!("/disks/{}/recovery", escaped(disk))))
+    }
+
     /// Names the migration target. `None` cancels a migration.
     pub fn migrate(&self, disk: &str, gateway: Option<&str>) -> Result<Disk> {
         let path = format!("/disks/{}/migration-target", escaped(disk));

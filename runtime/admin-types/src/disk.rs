@@ -42,6 +42,22 @@ super::json! {
         /// The disk has only part of an image or of a diff. No other client can open it, and it cannot be
         /// snapshotted.
         pub unfinished: Option<Unfinished>,
+        /// Its lost blocks are being overwritten with older data.
+        #[serde(default)]
+        pub recovering: bool,
+        /// What the last such recovery did, once it has ended.
+        #[serde(default)]
+        pub recovered: Option<Recovered>,
+    }
+
+    /// What became of a disk's lost blocks.
+    pub struct Recovered {
+        /// They have older data again.
+        pub restored_blocks: u64,
+        /// They had no data before their lost write, as far as any replica knows.
+        pub zeroed_blocks: u64,
+        /// They are still lost, because no replica has older data.
+        pub lost_blocks: u64,
     }
 
     /// A command that has begun to write a disk, and is still running or has died.

@@ -15,7 +15,9 @@ mod status;
 
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{KnownCredentials, NewToken, Revocation, Revoked, Role, Token};
-pub use disk::{Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk, Snapshot, Unfinished};
+pub use disk::{
+    Disk, DiskSize, Limits, Location, MigrationTarget, Name, NewDisk, Recovered, Snapshot, Unfinished,
+};
 pub use loss::{Loss, LossAcceptance};
 pub use maintenance::{MaintenancePlan, MaintenanceReservation, Wave};
 pub use node::{

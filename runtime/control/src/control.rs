@@ -176,7 +176,7 @@ impl<M: ControlMachine> ControlThread<M> {
                         _ = answer.send((position, outcome.clone()));
                     }
                 }
-                ControlEffect::Rejoined { epoch, forfeited } => self.node().rejoined(epoch, forfeited),
+                ControlEffect::Rejoined { epoch } => self.node().rejoined(epoch),
                 ControlEffect::QuorumStatus(status) => {
                     for answer in self.quorum_status.drain(..) {
                         _ = answer.send(status.clone());

@@ -12,7 +12,7 @@ use paddock_learner::{Config, HeardNote, HeartbeatNote, QuorumStatus};
 use paddock_membership::{Event, Format, GatewayProcess, GatewayReport, Outcome, ProposalId, Session};
 use paddock_net::{Accepted, Endpoint};
 use paddock_process::{ControlMachine, ControlRequest, ControlTask, LivenessTask, Reports, ToControl};
-use paddock_types::{Epoch, GatewayId, Position, SlotId, Time};
+use paddock_types::{Epoch, GatewayId, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::control::ControlInput;
@@ -55,7 +55,7 @@ pub trait NodeDriver<M: ControlMachine>: Send + Sync {
 
     fn save_seed_peers(&self, addresses: &[String]);
 
-    fn rejoined(&self, epoch: Epoch, forfeited: Vec<SlotId>);
+    fn rejoined(&self, epoch: Epoch);
 
     fn set_lease(&self, until: Time);
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use paddock_consensus::{Control, HeardNote, HeartbeatNote};
 use paddock_control::{ControlPlane, NodeDriver};
 use paddock_process::{StorageEffect, ToNodeControl, ToReplica};
-use paddock_types::{Epoch, SlotId, Time};
+use paddock_types::{Epoch, Time};
 
 use crate::log_thread::LogJob;
 use crate::notes::{ClockGuard, HeardNotes, TrailNote};
@@ -52,8 +52,8 @@ impl NodeDriver<Control> for Node {
         });
     }
 
-    fn rejoined(&self, epoch: Epoch, forfeited: Vec<SlotId>) {
-        self.data.mailbox().post(DataInput::Task(ToReplica::Rejoined { epoch, forfeited }));
+    fn rejoined(&self, epoch: Epoch) {
+        self.data.mailbox().post(DataInput::Task(ToReplica::Rejoined { epoch }));
     }
 
     fn heartbeat_answered(&self, sent: Time) {

@@ -362,7 +362,7 @@ impl Cluster {
             replica::Output::Rejoin { found, lost, proof } => {
                 let session = self.nodes[index].session;
                 self.must_order(arrival(&self.view, NODES[index], session, found, lost, proof));
-                self.nodes[index].replica.rejoined(now, self.view.epoch(), &[]);
+                self.nodes[index].replica.rejoined(now, self.view.epoch());
             }
         }
     }

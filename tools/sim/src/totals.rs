@@ -40,7 +40,7 @@ pub enum Work {
     RequestsThrottled,
     Opens,
     ConsistencyChecks,
-    Exclusions,
+    Levellings,
     Epochs,
     Rejoins,
     Departures,

@@ -54,13 +54,15 @@ impl Trace {
     }
 }
 
-/// The epoch and the members in one line. `*` marks a voter, and `?` a node that is distrusted with some slot.
+/// The epoch and the members in one line. `*` marks a voter, `-` a node without some seat, and `?` one that is
+/// unverified.
 pub(crate) fn summary(state: &State) -> String {
     let mut line = format!("epoch {} ({}):", state.epoch(), state.epoch_record().cause);
     for (node, member) in state.members() {
         let voter = if state.is_voter(node) { "*" } else { "" };
-        let distrust = if state.distrusted_slots(node).next().is_some() { "?" } else { "" };
-        let _ = write!(line, " {}{voter}{distrust}={:?}", member.name, member.state);
+        let unheld = if state.unheld_slots(node).next().is_some() { "-" } else { "" };
+        let doubt = if state.doubted_at(node).is_some() { "?" } else { "" };
+        let _ = write!(line, " {}{voter}{unheld}{doubt}={:?}", member.name, member.state);
     }
     line
 }

@@ -119,7 +119,7 @@ fn every_promise_holds_through_every_kind_of_fault() {
         Work::Reads,
         Work::Writes,
         Work::ConsistencyChecks,
-        Work::Exclusions,
+        Work::Levellings,
         Work::Handovers,
         Work::SlotsRebuilt,
         Work::HungReplicaTrials,

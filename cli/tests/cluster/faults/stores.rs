@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use paddock_admin_types::{Intent, NodeChange};
+use paddock_admin_types::{Intent, NodeChange, NodeState};
 use paddock_daemon::Config;
 use paddock_dev::Options;
 use paddock_load::nbd::{self, Errno};
@@ -224,8 +224,47 @@ fn damaged_bytes_are_never_returned_as_data() {
     assert!(probe.read(0, 3 * 4096).unwrap() == data[..3 * 4096]);
     let answer = probe.read(3 * 4096, 4096).map(|_| "data");
     assert!(matches!(answer, Err(nbd::Error::Failed(Errno::IO))), "{answer:?}");
+    let recovery = rig.attempt("disk recover probe --yes");
+    assert!(
+        !recovery.status.success() && String::from_utf8_lossy(&recovery.stderr).contains("still lost: 1"),
+        "{recovery:?}"
+    );
     probe.write(3 * 4096, &NEW).unwrap();
     assert_eq!(probe.read(3 * 4096, 4096).unwrap(), NEW);
+}
+
+/// An unanswered write rots on its only replica, and another replica's drive is lost. Nothing then shows that the write
+/// was never acknowledged.
+#[test]
+fn disk_recover_brings_back_the_data_beneath_a_rotten_write_while_the_guest_runs() {
+    let rig = Rig::new();
+    let data = rig.write_noise("probe");
+    rig.settle();
+    let mut guest = rig.client("probe");
+    guest.read(0, 4096).unwrap();
+    let [rotten, sound, wiped] = rig.replicas("probe", 0).try_into().unwrap();
+    rig.kill(&[&sound, &wiped]).unwrap();
+    until("both are away", || [&sound, &wiped].iter().all(|node| rig.member(node).state == NodeState::Away));
+    let orphan = Vec::from_iter(data[..4096].iter().map(|byte| !byte));
+    guest.timeout = rig::options().lease;
+    assert!(matches!(guest.write(0, &orphan), Err(nbd::Error::TimedOut(_))));
+    until("one replica has the write", || !find(&rig.store(&rotten), &orphan).is_empty());
+    rig.kill(&["g1"]).unwrap();
+    rig.stop(&[&rotten]).unwrap();
+    rig.flip(&rotten, &[&orphan]);
+    rig.wipe(&[&wiped]).unwrap();
+    rig.start(&[&rotten, &sound, &wiped, "g1"]).unwrap();
+
+    let mut guest = rig.client("probe");
+    let answer = guest.read(0, 4096).map(|_| "data");
+    assert!(matches!(answer, Err(nbd::Error::Failed(Errno::IO))), "{answer:?}");
+    assert!(!rig.attempt("disk recover probe").status.success(), "it did not ask");
+    let outcome: serde_json::Value = rig.json("disk recover probe --yes");
+
+    assert_eq!(outcome, serde_json::json!({ "restored_blocks": 1, "zeroed_blocks": 0, "lost_blocks": 0 }));
+    assert!(guest.read(0, 1 << 20).unwrap() == data);
+    rig.settle();
+    assert!(rig.run("disk recover probe --yes").contains("changed no block"));
 }
 
 #[test]

@@ -353,7 +353,7 @@ impl DiskAttachment {
         if !self.stage.may_write() {
             return None;
         }
-        self.answer_probes(cx, disk).or_else(|| self.background_jobs.notice(disk))
+        self.answer_probes(cx, disk).or_else(|| self.background_jobs.notice(cx, disk))
     }
 
     /// Whether nothing here needs the disk any more, or a migration's destination waits for it.

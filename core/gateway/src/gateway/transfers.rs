@@ -51,8 +51,7 @@ impl Gateway {
 
     pub(super) fn advance_transfers(&mut self, disk: DiskId) {
         for copier in self.copiers.get_mut(&disk).into_iter().flatten() {
-            let machinery = (&mut self.tracker, &mut self.operations);
-            if let Some(at) = copier.advance(&mut self.cx, machinery, &mut self.reconciliation_pace) {
+            if let Some(at) = copier.advance(&mut self.cx, &mut self.tracker, &mut self.operations) {
                 self.timers.insert((at, disk));
             }
         }
@@ -69,7 +68,7 @@ impl Gateway {
         let Some(disk) = self.cx.view.disk(disk) else { return Vec::new() };
         match Role::of(&self.cx, disk) {
             Some(role @ Role::Owner) => self.cx.view.ready_transfers(disk).map(|it| (it, role)).collect(),
-            Some(role @ Role::StandIn) => Vec::from_iter(disk.history.reconciliation.map(|it| (it, role))),
+            Some(role @ Role::Helper) => Vec::from_iter(disk.history.reconciliation.map(|it| (it, role))),
             None => Vec::new(),
         }
     }

@@ -1,8 +1,8 @@
-//! Background work. The [`consistency_check`] falls to whichever gateway has the disk attached. A
+//! Background work. The [`consistency_check`] and a [`recovery`] fall to whichever gateway has the disk attached. A
 //! [`transfer`] needs no attachment, and falls to the gateway inside one of the disk's replicas.
 
-mod comparing;
 pub(crate) mod consistency_check;
+pub(crate) mod recovery;
 mod step;
 pub(crate) mod transfer;
 
@@ -14,6 +14,7 @@ use paddock_wire::FencingToken;
 
 use crate::context::{Context, OperationId};
 use crate::jobs::consistency_check::{CheckProgress, ConsistencyCheck};
+use crate::jobs::recovery::Recovery;
 use crate::operation::table::{Job, Operations, Requester};
 use crate::operation::target::IoTarget;
 use crate::quorum::tracker::ReplicaTracker;
@@ -25,6 +26,7 @@ pub(crate) struct BackgroundJobs {
     /// Once the check has found that the replicas agree: the operations from before then that may still restamp
     /// a block. One may have missed an orphan write that has since spread, and would still undo it.
     restamping: Option<BTreeSet<OperationId>>,
+    pub recovery: Option<Recovery>,
 }
 
 impl BackgroundJobs {
@@ -36,18 +38,28 @@ impl BackgroundJobs {
         operations: &mut Operations,
         disk: &Disk,
     ) -> Option<Time> {
+        let asked_at = disk.history.pending_recovery();
+        if self.recovery.as_ref().map(|it| it.asked_at) != asked_at {
+            self.recovery = asked_at.map(Recovery::new);
+        }
+        let recovery = self.recovery.as_mut().and_then(|it| it.advance(cx, operations, disk));
+        self.advance_check(cx, tracker, operations, disk).into_iter().chain(recovery).min()
+    }
+
+    fn advance_check(
+        &mut self,
+        cx: &mut Context,
+        tracker: &mut ReplicaTracker,
+        operations: &mut Operations,
+        disk: &Disk,
+    ) -> Option<Time> {
         if !disk.unclean {
             self.end_consistency_check(tracker, operations);
             return None;
         }
-        if self.consistency_check.as_mut().is_some_and(|check| check.is_superseded(&cx.view, disk)) {
-            self.end_consistency_check(tracker, operations);
-        }
         let consistency_check = self.consistency_check.get_or_insert_with(|| {
-            let check =
-                ConsistencyCheck::new(operations.new_job(Job::ConsistencyCheck(disk.id)), &cx.view, disk);
-            cx.set_expects_exclusion(disk.id, check.skips_replicas());
-            check
+            cx.begin_levelling_wait(disk.id);
+            ConsistencyCheck::new(operations.new_job(Job::ConsistencyCheck(disk.id)), disk)
         });
         match consistency_check.advance(cx, tracker) {
             CheckProgress::Pending(_) if consistency_check.is_done() => {
@@ -73,10 +85,13 @@ impl BackgroundJobs {
         }
     }
 
-    /// The result of the consistency check, if that has finished and the view does not show it yet.
-    pub(crate) fn notice(&self, disk: &Disk) -> Option<Event> {
-        let is_due = disk.unclean && self.restamping.as_ref().is_some_and(BTreeSet::is_empty);
-        self.consistency_check.as_ref().filter(|_| is_due)?.result()
+    /// The result of a job that has finished and the view does not show it yet.
+    pub(crate) fn notice(&self, cx: &Context, disk: &Disk) -> Option<Event> {
+        let is_due = disk.unclean
+            && !cx.doubts_sealed_layers(disk.id)
+            && self.restamping.as_ref().is_some_and(BTreeSet::is_empty);
+        let check = self.consistency_check.as_ref().filter(|_| is_due).and_then(ConsistencyCheck::result);
+        check.or_else(|| self.recovery.as_ref()?.result(disk))
     }
 
     /// Drops the consistency check. Its findings hold only for one generation, since the next may begin with

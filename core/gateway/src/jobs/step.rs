@@ -1,26 +1,28 @@
 //! One step of a [transfer](super::transfer), from its first request to its result.
 //!
 //! ```text
-//! Listing
+//! Listing, or Surveying
 //! Reading ─► Writing ─► Pruning, in a coalesce
 //! ```
 //!
+//! A coalesce that finds a block with no good copy first copies the data beneath it, since its end deletes the source.
+//!
 //! A step draws no stamps, and so needs no lock. It may be dropped at any point.
 
-use paddock_membership::{Outsider, Transfer, TransferSource};
-use paddock_types::{BlockRange, Blocks, DiskId, LayerId, NodeId, ObjectIndex, Time};
+use std::iter;
+
+use paddock_membership::{Transfer, TransferSource};
+use paddock_types::{BlockRange, Blocks, BlocksBuilder, DiskId, LayerId, NodeId, ObjectIndex, Time, Version};
 use paddock_wire::{FencingToken, Reply, Target};
 
-use super::comparing::Uncompared;
 use super::transfer::{self, Step};
 use crate::context::{Context, OperationId};
 use crate::quorum::call::QuorumCall;
-use crate::quorum::chain::{ChainRead, Found, Halt};
-use crate::quorum::comparison::{Comparison, Suspects};
+use crate::quorum::chain::{ChainRead, Halt};
 use crate::quorum::listing::{Listed, Listing};
-use crate::quorum::participants::Participants;
 use crate::quorum::prune::Prune;
-use crate::quorum::read::ReadSpec;
+use crate::quorum::read::{ReadLevel, ReadSpec, Wanted};
+use crate::quorum::survey::{Subject, Survey, Unsettled};
 use crate::quorum::tracker::{ReplicaTracker, Turn};
 use crate::quorum::write::{QuorumWrite, Write, WriteCause, Written};
 use crate::{IoError, WaitReason};
@@ -30,27 +32,22 @@ pub(crate) struct RunningStep {
     pub(super) id: OperationId,
     /// Its place among the operations that wait for a replica's window.
     turn: Turn,
-    pub(super) disk: DiskId,
-    pub(super) transfer: Transfer,
+    disk: DiskId,
+    transfer: Transfer,
     pub(super) step: Step,
-    pub(super) outsider: Option<Outsider>,
-    /// What an inspection has found on the replica that was left out, while it reads what to outrank that with.
-    pub(super) suspects: Option<Box<Suspects>>,
-    /// What a coalesce has read, while it looks for good copies on a replica that is left out of its source.
-    pub(super) damaged: Option<Box<Blocks>>,
-    /// What a reconciliation could not read, while it looks whether that is overwritten.
-    pub(super) uncompared: Option<Box<Uncompared>>,
-    pub(super) phase: Phase,
+    /// What a coalesce has read, while it copies the data beneath its damaged blocks.
+    lost: Option<Blocks>,
+    phase: Phase,
 }
 
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "few steps run at a time")]
-pub(super) enum Phase {
+enum Phase {
     /// The step begins at this time.
     Resting(Time),
     Listing(Listing),
     Reading(ChainRead),
-    Comparing(Comparison),
+    Surveying(Survey),
     Writing(QuorumWrite),
     /// A coalesce has copied the blocks, and frees them in its source.
     Pruning(Prune),
@@ -64,15 +61,9 @@ pub(crate) enum StepResult {
 }
 
 impl RunningStep {
-    pub(super) fn new(
-        id: OperationId,
-        (disk, transfer): (DiskId, Transfer),
-        step: Step,
-        outsider: Option<Outsider>,
-    ) -> Self {
-        let (suspects, damaged, uncompared) = Default::default();
+    pub(super) fn new(id: OperationId, (disk, transfer): (DiskId, Transfer), step: Step) -> Self {
         let (turn, phase) = (Turn::first_of(id), Phase::Resting(Time::ZERO));
-        Self { id, turn, disk, transfer, step, outsider, suspects, damaged, uncompared, phase }
+        Self { id, turn, disk, transfer, step, lost: None, phase }
     }
 
     pub(super) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
@@ -80,14 +71,15 @@ impl RunningStep {
             Phase::Resting(_) => {}
             Phase::Listing(listing) => listing.accept(cx, node, reply),
             Phase::Reading(chain) => chain.read.accept(cx, node, reply),
-            Phase::Comparing(comparison) => comparison.accept(cx, node, reply),
+            Phase::Surveying(survey) => survey.accept(cx, node, reply),
             Phase::Writing(write) => write.accept(cx, node, reply),
             Phase::Pruning(prune) => prune.accept(cx, node, reply),
         }
     }
 
     /// Answers of different epochs do not add up, so the step begins again. A copy only repeats its write. A
-    /// comparison's write could spread the blocks of a replica that has left since.
+    /// reconciliation's write ends with its epoch: it may be of a version that only a levelled drive had, and another
+    /// node may have found the layer settled since.
     pub(super) fn enter_epoch(&mut self, cx: &Context, tracker: &mut ReplicaTracker) {
         let Some(call) = self.call() else { return };
         call.end(tracker);
@@ -134,7 +126,7 @@ impl RunningStep {
             Phase::Resting(_) => None,
             Phase::Reading(chain) => Some(&chain.read.call),
             Phase::Listing(Listing { call, .. })
-            | Phase::Comparing(Comparison { call, .. })
+            | Phase::Surveying(Survey { call, .. })
             | Phase::Writing(QuorumWrite { call, .. })
             | Phase::Pruning(Prune { call, .. }) => Some(call),
         }
@@ -142,7 +134,6 @@ impl RunningStep {
 
     /// Goes through as many phases as the answers allow.
     fn go_on(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Result<Option<StepResult>, Halt> {
-        self.check_wanted(cx)?;
         let (index, range) = self.blocks();
         loop {
             let result = match &mut self.phase {
@@ -151,20 +142,21 @@ impl RunningStep {
                 Phase::Listing(listing) => return Ok(listing.advance(cx, tracker).map(StepResult::Objects)),
                 Phase::Reading(chain) => {
                     let Some(found) = chain.advance(cx, tracker)? else { return Ok(None) };
-                    let layer = chain.layer;
-                    self.after_read(cx, layer, found)?
+                    self.after_read(cx, found.blocks)?
                 }
-                Phase::Comparing(comparison) => {
-                    if !comparison.advance(cx, tracker) {
-                        return Ok(None);
-                    }
-                    comparison.call.end(tracker);
-                    self.after_comparison(cx)?
+                Phase::Surveying(survey) => {
+                    return Ok(survey.advance(cx, tracker).map(|unsettled| match unsettled {
+                        Unsettled::Objects(page) => StepResult::Objects(Listed { page, is_partial: false }),
+                        Unsettled::Blocks(versions) => StepResult::Versions(versions),
+                    }));
                 }
                 Phase::Writing(write) => {
                     let Some(written) = write.advance(cx, tracker) else { return Ok(None) };
                     write.call.end(tracker);
                     match written {
+                        Written::OnQuorum if let Some(lost) = self.lost.take() => {
+                            self.write(cx, lost).map(|()| None)?
+                        }
                         Written::OnQuorum if matches!(self.transfer.from, TransferSource::Layer(_)) => {
                             let (token, into, epoch) =
                                 (write.write.token, self.transfer.into, cx.view.epoch());
@@ -186,56 +178,57 @@ impl RunningStep {
     }
 
     fn begin(&mut self, cx: &Context) -> Result<(), Halt> {
-        (self.suspects, self.damaged, self.uncompared) = Default::default();
-        if let Step::List { lineage, slot, from } = self.step {
-            let layer = transfer::source(&cx.view, self.transfer, lineage).ok_or(IoError::Fenced)?;
-            let call = QuorumCall::new(cx, (self.id, self.turn), slot).ok_or(IoError::Fenced)?;
-            let (target, participants) = match self.transfer.from {
-                TransferSource::Layer(_) => (Target::Layer(layer), None),
-                TransferSource::Base(_) => (Target::Sealed(layer), None),
-                TransferSource::Replicas(_) | TransferSource::LeftOut(_) => {
-                    (Target::OwnCopy(layer), Some(self.participants()))
+        self.lost = None;
+        let call = |slot| QuorumCall::new(cx, (self.id, self.turn), slot).ok_or(IoError::Fenced);
+        self.phase =
+            match (self.transfer.from, self.step) {
+                (TransferSource::Replicas(layer), Step::List { slot, from, .. }) => {
+                    Phase::Surveying(Survey::new(call(slot)?, Target::OwnCopy(layer), Subject::Objects(from)))
                 }
+                (TransferSource::Replicas(layer), Step::FindBlocks { index }) => Phase::Surveying(
+                    Survey::new(self.call_to(cx, layer)?, Target::OwnCopy(layer), Subject::Blocks(index)),
+                ),
+                (source, Step::List { lineage, slot, from }) => {
+                    let layer = transfer::source(&cx.view, self.transfer, lineage).ok_or(IoError::Fenced)?;
+                    let target = if let TransferSource::Base(_) = source {
+                        Target::Sealed(layer)
+                    } else {
+                        Target::Layer(layer)
+                    };
+                    Phase::Listing(Listing::new(call(slot)?, target, from))
+                }
+                (TransferSource::Replicas(_), Step::Copy { .. }) => self.read(cx, Wanted::Data)?,
+                (_, Step::FindBlocks { .. }) => self.read(cx, Wanted::Versions)?,
+                (_, Step::Copy { .. }) => self.read(cx, Wanted::Copy)?,
             };
-            self.phase = Phase::Listing(Listing::new(call, target, participants, from));
-            return Ok(());
-        }
-        match self.transfer.from {
-            TransferSource::Layer(layer) => self.read(cx, Target::Layer(layer), layer),
-            TransferSource::Base(base) => self.read(cx, Target::Sealed(base), base),
-            TransferSource::Replicas(_) | TransferSource::LeftOut(_) => {
-                Ok(self.compare(cx, self.transfer.into, self.participants(), self.copies())?)
-            }
-        }
-    }
-
-    /// Returns `None` if the step has entered another phase.
-    fn after_read(&mut self, cx: &Context, layer: LayerId, found: Found) -> Result<Option<StepResult>, Halt> {
-        let blocks = match found {
-            Found::Blocks(found) => found.blocks,
-            Found::Uninspected(damaged) if self.begin_salvage(cx, layer, &damaged) => return Ok(None),
-            Found::Uninspected(_) => return Err(Halt::Wait(WaitReason::Inspection)),
-        };
-        match self.suspects.take() {
-            Some(suspects) => Ok(self.outrank(cx, &suspects, &blocks)?),
-            None if self.copies() => Ok(self.write(cx, blocks).map(|()| None)?),
-            None => Ok(Some(StepResult::Versions(blocks))),
-        }
-    }
-
-    pub(super) fn read(&mut self, cx: &Context, target: Target, layer: LayerId) -> Result<(), Halt> {
-        let (index, range) = self.blocks();
-        let spec = ReadSpec {
-            with_data: self.copies(),
-            copies_damage: true,
-            awaits_inspection: self.suspects.is_none(),
-            ..ReadSpec::plain(cx, (self.disk, target), index, range)?
-        };
-        self.phase = Phase::Reading(ChainRead::begin(cx, (self.id, self.turn), spec, layer)?);
         Ok(())
     }
 
-    pub(super) fn write(&mut self, cx: &Context, blocks: Blocks) -> Result<(), IoError> {
+    /// Returns `None` if the step has entered another phase.
+    fn after_read(&mut self, cx: &Context, blocks: Blocks) -> Result<Option<StepResult>, Halt> {
+        match (self.step, &self.lost) {
+            (Step::FindBlocks { .. }, _) => return Ok(Some(StepResult::Versions(blocks))),
+            (_, Some(lost)) => self.write(cx, older_data(lost, &blocks))?,
+            _ if blocks.has_damage() && matches!(self.transfer.from, TransferSource::Layer(_)) => {
+                (self.phase, self.lost) = (self.read(cx, Wanted::Beneath)?, Some(blocks));
+            }
+            _ => self.write(cx, blocks)?,
+        }
+        Ok(None)
+    }
+
+    fn read(&self, cx: &Context, wanted: Wanted) -> Result<Phase, Halt> {
+        let (target, layer, read_level) = match self.transfer.from {
+            TransferSource::Layer(layer) => (Target::Layer(layer), layer, ReadLevel::Quorum),
+            TransferSource::Base(base) => (Target::Sealed(base), base, ReadLevel::Quorum),
+            TransferSource::Replicas(layer) => (Target::OwnCopy(layer), layer, ReadLevel::Every),
+        };
+        let (index, range) = self.blocks();
+        let spec = ReadSpec { wanted, read_level, ..ReadSpec::plain(cx, (self.disk, target), index, range)? };
+        Ok(Phase::Reading(ChainRead::begin(cx, (self.id, self.turn), spec, layer)?))
+    }
+
+    fn write(&mut self, cx: &Context, blocks: Blocks) -> Result<(), IoError> {
         let token = FencingToken { disk: self.disk, generation: self.transfer.generation() };
         let (into, (index, _)) = (self.transfer.into, self.blocks());
         let write = Write { token, index, blocks, cause: WriteCause::Transfer(into) };
@@ -243,29 +236,27 @@ impl RunningStep {
         Ok(())
     }
 
-    pub(super) fn call_to(&self, cx: &Context, layer: LayerId) -> Result<QuorumCall, IoError> {
+    fn call_to(&self, cx: &Context, layer: LayerId) -> Result<QuorumCall, IoError> {
         QuorumCall::for_object(cx, (self.id, self.turn), layer, self.blocks().0)
     }
 
-    pub(super) fn participants(&self) -> Participants {
-        Participants::new(self.transfer, self.outsider.map(|it| it.node))
-    }
-
-    pub(super) fn copies(&self) -> bool {
-        matches!(self.step, Step::Copy { .. })
-    }
-
-    pub(super) fn blocks(&self) -> (ObjectIndex, BlockRange) {
+    fn blocks(&self) -> (ObjectIndex, BlockRange) {
         match self.step {
             Step::List { from: index, .. } | Step::FindBlocks { index } => (index, BlockRange::OBJECT),
             Step::Copy { index, range } => (index, range),
         }
     }
+}
 
-    /// An error if the transfer must begin the step's slot anew.
-    fn check_wanted(&self, cx: &Context) -> Result<(), IoError> {
-        let disk = cx.view.disk(self.disk).ok_or(IoError::Fenced)?;
-        let slot = if let Step::List { slot, .. } = self.step { slot } else { disk.slot_of(self.blocks().0) };
-        cx.view.is_still_outsider(self.transfer, slot, self.outsider).then_some(()).ok_or(IoError::Fenced)
+/// The good data that lies `beneath` the damaged blocks among the `lost` ones.
+fn older_data(lost: &Blocks, beneath: &Blocks) -> Blocks {
+    let mut older = BlocksBuilder::new(lost.start);
+    for (lost, (_, version, data)) in iter::zip(lost.versions(), beneath.iter()) {
+        if lost.is_damaged() && !version.is_damaged() && version < lost {
+            older.push(version, data);
+        } else {
+            older.push(Version::UNWRITTEN, None);
+        }
     }
+    older.finish()
 }

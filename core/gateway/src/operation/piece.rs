@@ -28,6 +28,11 @@ pub(crate) enum Purpose {
     /// Writes each block again under a new stamp, unless it has one of this generation. The consistency check
     /// uses this.
     Restamp,
+    /// Finds the blocks' versions, which show the damage that is known.
+    Versions,
+    /// Overwrites each block that has no good copy with the older data beneath it. The result has that data's version
+    /// for each such block, or a damaged one if there is none.
+    Recover,
 }
 
 impl Purpose {
@@ -41,7 +46,7 @@ impl Purpose {
     }
 
     pub(crate) fn writes(&self) -> bool {
-        !matches!(self, Self::Read | Self::Status { .. })
+        !matches!(self, Self::Read | Self::Status { .. } | Self::Versions)
     }
 }
 

@@ -226,9 +226,11 @@ impl QuorumCall {
         self.state(node) == CallState::Answered
     }
 
-    /// Whether `node` has yet to be rebuilt (rejoin rule).
-    pub(crate) fn is_untrusted(&self, cx: &Context, node: NodeId) -> bool {
-        self.slot.is_holder(node) && !cx.view.trusts(node, self.slot_id)
+    /// Whether `node` has refused a request that it was sent more than once.
+    pub(crate) fn has_refused(&self, node: NodeId) -> bool {
+        self.entries
+            .iter()
+            .any(|it| it.node == node && it.tries > 1 && matches!(it.state, CallState::Refused { .. }))
     }
 
     pub(crate) fn is_full(&self, node: NodeId) -> bool {
@@ -286,7 +288,13 @@ impl QuorumCall {
             CallState::Refused { .. } => CallStatus::Refused,
             CallState::Unasked | CallState::Postponed { .. } => CallStatus::NotAsked,
         };
-        let replicas = self.entries.iter().map(|entry| (entry.node, status(entry))).collect();
+        let mut replicas = Vec::from_iter(self.entries.iter().map(|entry| (entry.node, status(entry))));
+        // The return of a home drive may end the wait too.
+        for (seat, home) in cx.view.slot(self.slot_id).into_iter().flat_map(|slot| slot.homes()).enumerate() {
+            if !cx.view.is_present(home) && replicas.iter().all(|&(node, _)| node != home) {
+                replicas.insert(seat.min(replicas.len()), (home, CallStatus::Absent));
+            }
+        }
         WaitReason::Replicas { need, slot: self.slot_id, replicas }
     }
 

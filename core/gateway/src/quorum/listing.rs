@@ -11,15 +11,12 @@ use paddock_wire::{IndexPage, Reply, ReplyBody, RequestBody, Target};
 
 use crate::context::Context;
 use crate::quorum::call::QuorumCall;
-use crate::quorum::participants::Participants;
 use crate::quorum::tracker::ReplicaTracker;
 
 #[derive(Debug)]
 pub(crate) struct Listing {
     pub call: QuorumCall,
     target: Target,
-    /// Set for a reconciliation or an inspection, which look for what only one replica has.
-    participants: Option<Participants>,
     from: ObjectIndex,
     answers: BTreeMap<NodeId, ReplicaList>,
 }
@@ -41,13 +38,8 @@ struct ReplicaList {
 }
 
 impl Listing {
-    pub(crate) fn new(
-        call: QuorumCall,
-        target: Target,
-        participants: Option<Participants>,
-        from: ObjectIndex,
-    ) -> Self {
-        Self { call, target, participants, from, answers: BTreeMap::new() }
+    pub(crate) fn new(call: QuorumCall, target: Target, from: ObjectIndex) -> Self {
+        Self { call, target, from, answers: BTreeMap::new() }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
@@ -69,18 +61,12 @@ impl Listing {
             return Some(Listed { page: self.union(), is_partial: false });
         }
         let is_coalesce = matches!(self.target, Target::Layer(_));
-        if is_coalesce && self.has_heard_all_but(cx, |node| !cx.view.is_present(node)) {
+        if is_coalesce && self.has_heard_all_but(|node| !cx.view.is_present(node)) {
             return Some(Listed { page: self.union(), is_partial: true });
         }
-        match self.participants {
-            Some(participants) if !participants.are_ready(cx, &self.call) => return None,
-            Some(_) => {}
-            // A replica that was still catching up may have finished by the time that it is asked again.
-            None => {
-                for (&node, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
-                    self.call.reopen_later(cx, node);
-                }
-            }
+        // A replica that was still catching up may have finished by the time that it is asked again.
+        for (&node, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
+            self.call.reopen_later(cx, node);
         }
         let (Self { target, from, .. }, slot) = (&*self, self.call.slot_id());
         let request = RequestBody::List { target: *target, slot, from: *from };
@@ -91,25 +77,25 @@ impl Listing {
     /// A replica that has not caught up may lack a write that it once acknowledged (catch-up rule), so its
     /// list counts only when no other replica is left to hear. It must count then, because a full replica may
     /// need the space that this very coalesce frees in order to catch up. An unverified replica counts only
-    /// together with its verifiers (rejoin rule).
+    /// together with every other holder (rejoin rule).
     fn has_heard_enough(&self, cx: &Context) -> bool {
         let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
-        if let Some(participants) = self.participants {
-            return participants.have_answered(cx, &self.call);
-        }
         let is_out = |node| cx.view.member(node).is_none_or(|member| member.state == MemberState::Out);
-        self.call.replicas().is_read_quorum(has_caught_up) || self.has_heard_all_but(cx, is_out)
+        self.call.replicas().is_read_quorum(has_caught_up) || self.has_heard_all_but(is_out)
     }
 
-    /// Whether a read quorum has answered, and every other replica too unless it is untrusted or excused.
-    fn has_heard_all_but(&self, cx: &Context, is_excused: impl Fn(NodeId) -> bool) -> bool {
-        let is_gone = |node| is_excused(node) || self.call.is_untrusted(cx, node);
+    /// Whether a read quorum has answered, and every other replica too unless it is excused.
+    fn has_heard_all_but(&self, is_excused: impl Fn(NodeId) -> bool) -> bool {
         let is_backed = |node| {
             self.answers.contains_key(&node)
-                && cx.view.is_backed(node, self.call.slot_id(), |it| self.answers.contains_key(&it))
+                && self.call.replicas().is_backed(node, |it| self.answers.contains_key(&it))
         };
         self.call.replicas().is_read_quorum(is_backed)
-            && self.call.replicas().is_every_replica(|node| self.answers.contains_key(&node) || is_gone(node))
+            && self
+                .call
+                .replicas()
+                .every_replica()
+                .all(|node| self.answers.contains_key(&node) || is_excused(node))
     }
 
     /// The union of the replicas' pages, cut off where the shortest ends. Beyond that, one replica's objects

@@ -41,13 +41,12 @@ enum MoveRole {
     Incoming,
 }
 
-/// The replicas that are present and that `is_eligible` picks, those likely to answer soonest first.
+/// The replicas that are present, those likely to answer soonest first.
 pub(super) fn best_first(
     cx: &Context,
     tracker: &ReplicaTracker,
     call: &QuorumCall,
     spec: ReadSpec,
-    is_eligible: impl Fn(NodeId) -> bool,
 ) -> SmallVec<[Candidate; 4]> {
     let left_out = match spec.target {
         Target::Sealed(layer) => spread::left_out(&cx.view, layer, spec.index, spec.range),
@@ -55,9 +54,7 @@ pub(super) fn best_first(
     };
     let mut candidates = SmallVec::new();
     for (turn, node) in (spec.index.0 as usize..).zip(call.slot.all_replicas()) {
-        let Some(member) =
-            cx.view.member(node).filter(|member| member.state.is_present() && is_eligible(node))
-        else {
+        let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else {
             continue;
         };
         let mut promptness = tracker.promptness(cx.now, node);

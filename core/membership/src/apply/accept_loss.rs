@@ -5,8 +5,7 @@ use paddock_types::{NodeId, SlotId};
 
 use super::{Change, Outcome};
 use crate::loss::AcceptedLoss;
-use crate::tables::Role;
-use crate::{LossPlan, PlannedMove, Refusal};
+use crate::{LossPlan, Refusal, SeatChange, Standing};
 
 impl Change<'_> {
     /// Refused unless the loss is still the one that the operator saw.
@@ -15,7 +14,7 @@ impl Change<'_> {
         if plan.is_empty() {
             return Err(if !plan.kept_slots.is_empty() {
                 Refusal::NoReplacements
-            } else if self.state.lost_slots().is_empty() && self.state.unconfirmed_copies().next().is_none() {
+            } else if self.state.lost_slots().is_empty() {
                 Refusal::NothingLost
             } else {
                 Refusal::LossNotCovered
@@ -31,83 +30,55 @@ impl Change<'_> {
             }
         }
         for &slot in &plan.unverified_slots {
-            self.give_up_verifiers(slot);
+            self.go_on_with_two_holders(slot);
         }
         for &slot in &plan.lost_slots {
-            // The trusted copies must have all that an abandoned one has before they are read, or it must be discarded.
-            let is_discarded = self.state.abandoned_copies(slot).any(|node| self.state.is_out(node));
-            if is_discarded || self.state.lacks_trusted_copies(slot) {
-                self.rebuild_from_what_is_left(slot);
-            } else {
-                self.give_up_verifiers(slot);
-            }
-        }
-        for &(layer, _) in &plan.unconfirmed {
-            self.believe_left_out_data(layer);
+            self.go_on_with_what_is_left(slot);
         }
         self.cut_off_clients(&plan);
-        self.review_transfers_after_loss(
-            &plan.unverified_slots.iter().chain(&plan.lost_slots).copied().collect(),
-        );
+        self.review_transfers_after_loss(&plan.unverified_slots, &plan.lost_slots);
         Ok(())
     }
 
-    /// Ends the acceptance in the slots of a node that is going out. The operator gave up the copies that were
-    /// missing then, and this one may be the last.
-    pub(super) fn withdraw_acceptances(&mut self, node: NodeId) {
-        let is_replica = |slot: &SlotId| self.state.slots.nodes(*slot).is_some_and(|it| it.contains(&node));
-        for slot in Vec::from_iter(self.state.loss_accepted.iter().copied().filter(is_replica)) {
-            self.state.loss_accepted.remove(&slot);
+    /// The two holders make themselves equal, as in a levelling.
+    fn go_on_with_two_holders(&mut self, slot: SlotId) {
+        self.state.slots.set_move(slot, None);
+        for node in self.state.slots.nodes(slot).expect("the plan lists slots in use") {
+            let is_left = self.state.has_copy_in_reach(node, slot);
+            self.change_seat_of(
+                node,
+                slot,
+                if is_left { SeatChange::Doubted } else { SeatChange::Vacated(self.epoch) },
+            );
         }
-    }
-
-    /// Stops waiting for a verifier that is out. One that has lost data goes on verifying with what it has
-    /// left, because the write that another drive lacks may be among that.
-    fn give_up_verifiers(&mut self, slot: SlotId) {
-        let out = self.state.slots.nodes(slot).into_iter().flatten().find(|&node| self.state.is_out(node));
-        self.state.update_verifiers(slot, |_, by, role| {
-            if role == Role::None || Some(by) == out { Role::None } else { Role::Verifier }
-        });
+        self.open_home_fill(slot);
         let loss = AcceptedLoss { at: self.epoch, data_given_up_at: self.state.data_given_up_at(slot) };
         self.state.accepted_losses.insert(slot, loss);
-        self.causes.count("slot", "taken without a verifier");
+        self.causes.count("slot", "taken without its third seat");
     }
 
-    /// Replaces the replicas that are out, and lets each untrusted one rebuild from all that are not.
-    fn rebuild_from_what_is_left(&mut self, slot: SlotId) {
-        self.call_off(slot);
-        let third = self.untrusted_third(slot);
-        for PlannedMove { outgoing_replica, incoming_replica, .. } in self.state.replacements(slot) {
-            self.assign_empty(slot, outgoing_replica, incoming_replica);
+    /// Only here is an old copy merged. A home drive that is `Away` gets its seat too and is waited for: if it was
+    /// levelled away, it may have the only full copy.
+    fn go_on_with_what_is_left(&mut self, slot: SlotId) {
+        self.state.slots.set_move(slot, None);
+        let replacements = self.state.replacements(slot);
+        for seat in self.state.slot(slot).expect("the plan lists slots in use").seats {
+            let node = seat.drive.host();
+            let replacement = replacements.iter().find(|step| step.outgoing_replica == node);
+            let change = match replacement {
+                Some(step) => SeatChange::Taken(step.incoming_replica.drive(), self.epoch),
+                None if self.state.has_copy_in_reach(node, slot) => SeatChange::Doubted,
+                None if !self.state.is_out(node) => SeatChange::Taken(seat.drive, self.epoch),
+                None if seat.standing == Standing::Vacant => continue,
+                // A copy that was given up must not return with its writes, under clients that have gone on without.
+                None => SeatChange::Vacated(self.epoch),
+            };
+            self.change_seat_of(node, slot, change);
         }
-        // A rebuilt copy has what any verifier had. But two trusted copies answer reads without one, so they go on
-        // waiting for what the third has left.
-        self.state.update_verifiers(slot, |_, by, role| {
-            if role != Role::None && Some(by) == third { Role::Verifier } else { Role::None }
-        });
-        // A copy that was given up must not return with its writes, under clients that have gone on without.
-        let replicas = self.state.slots.nodes(slot).expect("the plan lists slots in use");
-        if let Some(node) = replicas.into_iter().find(|&node| self.state.is_out(node)) {
-            self.assign_empty(slot, node, node);
-        }
-        self.state.loss_accepted.insert(slot);
         self.state
             .accepted_losses
             .insert(slot, AcceptedLoss { at: self.epoch, data_given_up_at: Some(self.epoch) });
         self.causes.count("slot", "accepted as lost");
-    }
-
-    /// The slot's only untrusted replica, if none is out.
-    fn untrusted_third(&self, slot: SlotId) -> Option<NodeId> {
-        let replicas = self.state.slots.nodes(slot)?;
-        let mut missed = replicas.into_iter().filter(|&node| !self.state.has_trusted_copy(node, slot));
-        missed.next().filter(|&node| !self.state.is_out(node) && missed.next().is_none())
-    }
-
-    /// Gives the outgoing replica's place to a node that begins with no data, which may be the same node.
-    fn assign_empty(&mut self, slot: SlotId, outgoing: NodeId, incoming: NodeId) {
-        self.replace(slot, outgoing, incoming);
-        self.distrust_copy(incoming, slot);
     }
 
     /// No client may carry on as if its data were still there.

@@ -3,7 +3,7 @@
 use paddock_types::{DiskId, GatewayId, Generation, Position};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Disk, Exclusion, GatewayMember, GatewayProcess, Refusal, Session};
+use crate::{Disk, GatewayMember, GatewayProcess, Refusal, Session};
 
 impl Change<'_> {
     pub(super) fn attach(&mut self, id: DiskId, to: GatewayProcess, replaces: Generation) -> Outcome {
@@ -56,36 +56,7 @@ impl Change<'_> {
     }
 
     pub(super) fn mark_clean(&mut self, id: DiskId, generation: Generation) -> Outcome {
-        self.update_if_attached(id, generation, |disk| disk.unclean = false)?;
-        self.disk_mut(id).history.compared_at = self.epoch;
-        if self.disk(id)?.history.exclusion.is_some() {
-            self.disk_mut(id).history.exclusion = None;
-            self.review_layers(id);
-        }
-        Ok(())
-    }
-
-    /// A node that has been back meanwhile may have passed an orphan write to a replica that was checked before.
-    ///
-    /// An earlier exclusion is replaced. Each of its nodes is either excluded again, or has been checked.
-    ///
-    /// A coalesce into the top layer begins anew, since it may have taken an orphan write for a block's second copy.
-    pub(super) fn exclude(&mut self, id: DiskId, exclusion: Exclusion) -> Outcome {
-        let Exclusion { ref nodes, since, generation, .. } = exclusion;
-        self.check_attached(id, generation)?;
-        let disk = self.disk(id)?;
-        let earlier = disk.history.exclusion.as_ref().map(|it| (it.generation, it.since));
-        require(disk.unclean && earlier < Some((generation, since)) && since <= self.state.epoch())?;
-        require(nodes.iter().all(|&node| self.state.has_stayed_absent(node, since)))?;
-        require(disk.history.coalesced_at <= since)?;
-        let (is_coalescing, now) = (disk.history.coalesced_into(disk.top).is_some(), self.generation());
-        let history = &mut self.disk_mut(id).history;
-        history.exclusion = Some(exclusion);
-        if let Some(coalesce) = history.transfer.as_mut().filter(|_| is_coalescing) {
-            coalesce.since = now;
-        }
-        self.review_layers(id);
-        Ok(())
+        self.update_if_attached(id, generation, |disk| disk.unclean = false)
     }
 
     /// Stops relying on the attached gateway to name the writes that a replica has missed. See `lost_hints.rs`.

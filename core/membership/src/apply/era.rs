@@ -21,10 +21,13 @@ impl Change<'_> {
         self.state.eras.push(EraStart { term, position, epoch: self.epoch, follows });
         // The stores may have data of disks and layers that this log has never heard of.
         self.state.last_id = self.state.last_id.max(era.first_number());
-        let moves = Vec::from_iter(
-            self.state.moves().filter_map(|(slot, _)| Some((slot, self.state.slot(slot)?.outgoing()?))),
-        );
-        self.state.moves_when_forced.extend(moves);
+        // Any drive may have served under the entries that were given up, and any move may have ended among them.
+        for node in Vec::from_iter(self.state.members().map(|(node, _)| node)) {
+            self.state.slots.doubt_drive(node.drive(), self.epoch, true);
+        }
+        for (slot, _) in Vec::from_iter(self.state.moves()) {
+            self.call_off(slot);
+        }
         // Any disk may have been written in a later generation than its own, and by a writer that never quiesced.
         for id in Vec::from_iter(self.state.disks().map(|disk| disk.id)) {
             self.fence_attachment(id);

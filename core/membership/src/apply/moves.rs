@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use paddock_types::{Epoch, NodeId, SlotId};
 
 use super::{Change, Outcome, apply_each, require};
-use crate::tables::Role;
 use crate::{Move, MoveKind, PlannedMove, Rebalance, Refusal, Seat, SeatChange};
 
 /// The most moves that may be open into one node, whatever a balancer proposes. The balancer stays far below
@@ -38,7 +37,7 @@ impl Change<'_> {
     ) -> Outcome {
         let before = self.state.slot(slot).ok_or(Refusal::Stale)?;
         require(!self.state.settings.recovery.paused && *incoming < MAX_MOVES_INTO_NODE)?;
-        require(self.state.is_free_to_move(slot))?;
+        require(self.state.is_free_to_move(step))?;
         require(self.state.is_wanted(step) && self.state.may_open(before.homes(), step))?;
         let seat = before.seat_of(outgoing_replica).expect("a step that is wanted names a seat");
         self.state.slots.set_move(slot, Some(Move::fill(self.epoch, seat, incoming_replica.drive())));
@@ -53,12 +52,16 @@ impl Change<'_> {
         rejoin_epoch: Epoch,
         moves: &[(SlotId, Epoch)],
     ) -> Outcome {
-        self.current(node, rejoin_epoch)?;
+        self.reporter(node, rejoin_epoch)?;
         apply_each(moves, |&(slot, epoch)| {
             let moving = self.named_move(slot, epoch)?;
-            require(moving.incoming() == Some(node) && !moving.is_reported())?;
-            let kind = MoveKind::Fill { incoming: node.drive(), is_reported: true };
-            self.state.slots.set_move(slot, Some(Move { kind, ..moving }));
+            let reported = self.state.slot(slot).and_then(|it| it.move_after_report_of(node));
+            let reported = reported.filter(|&it| it != moving).ok_or(Refusal::Stale)?;
+            self.state.slots.set_move(slot, Some(reported));
+            // Only the steps towards a target wait for the balancer's batch.
+            if reported.is_reported() && self.state.planned_move(slot).is_none() {
+                self.hand_over(slot, epoch)?;
+            }
             Ok(())
         })
     }
@@ -70,46 +73,33 @@ impl Change<'_> {
             self.call_off(slot);
             return Ok(());
         }
-        let change = match moving.kind {
-            MoveKind::Fill { incoming, .. } => SeatChange::Filled(incoming, epoch),
-            MoveKind::Levelling { .. } => SeatChange::Vacated(self.epoch),
+        let (change, cause) = match moving.kind {
+            MoveKind::Fill { incoming, .. } => (SeatChange::Filled(incoming, epoch), "handed over"),
+            MoveKind::Levelling { .. } => (SeatChange::Vacated(self.epoch), "levelled"),
         };
         self.state.slots.set_move(slot, None);
         self.change_seat(slot, moving.seat, change);
-        self.causes.count("slot", "handed over");
+        self.causes.count("slot", cause);
         self.open_home_fill(slot);
         Ok(())
     }
 
-    /// Begins to return a vacant or lost seat to its home drive, if that is running and the slot has no other move.
-    /// Call this whenever either may have become true.
+    /// Begins to return a vacant or lost seat to its home drive, if that is running. It displaces a step towards the
+    /// target, which is paced, unless the drive is to have no slots. Call this whenever it may have become due.
     pub(super) fn open_home_fill(&mut self, id: SlotId) {
-        let Some(slot) = self.state.slot(id).filter(|slot| slot.moving.is_none()) else { return };
-        let is_back = |seat: &Seat| !seat.standing.is_held() && self.state.is_present(seat.drive.host());
-        if let Some(seat) = slot.seats.iter().position(is_back) {
+        let Some(slot) = self.state.slot(id) else { return };
+        let gives_way = |moving: Move| !moving.is_reported() && self.state.planned_move(id).is_some();
+        let is_back = |seat: Seat| {
+            let home = self.state.expect_member(seat.drive.host());
+            !seat.standing.is_held()
+                && home.state.is_present()
+                && slot.moving.is_none_or(|moving| gives_way(moving) && home.is_target())
+        };
+        // A vacant seat comes first, since its drive has most of the data.
+        let due = (0..slot.seats.len()).filter(|&seat| is_back(slot.seats[seat]));
+        if let Some(seat) = due.min_by_key(|&seat| slot.seats[seat].standing) {
             self.state.slots.set_move(id, Some(Move::fill(self.epoch, seat, slot.seats[seat].drive)));
             self.causes.count("fill", "opened");
-        }
-    }
-
-    /// Gives the outgoing replica's seat to the incoming one.
-    pub(super) fn replace(&mut self, slot: SlotId, outgoing: NodeId, incoming: NodeId) {
-        let seat = self.state.slot(slot).and_then(|it| it.seat_of(outgoing)).expect("the node has a seat");
-        self.change_seat(slot, seat, SeatChange::Filled(incoming.drive(), self.epoch));
-    }
-
-    pub(super) fn change_seat(&mut self, slot: SlotId, seat: usize, change: SeatChange) {
-        let outgoing = self.state.slots.nodes(slot).expect("only slots in use change hands")[seat];
-        self.state.distrusted.remove(&(outgoing, slot));
-        self.state.forget_verifiers(outgoing, slot);
-        if let SeatChange::Vacated(_) = change {
-            self.state.update_verifiers(slot, |_, by, role| if by == outgoing { Role::None } else { role });
-        }
-        // With the place, the incoming replica takes over as a verifier. It was backfilled from two verified
-        // copies, so it has every write that the outgoing replica acknowledged.
-        self.state.slots.change(slot, seat, change);
-        if self.state.zone_conflicts.contains(&slot) && !self.state.has_zone_conflict(slot) {
-            self.state.zone_conflicts.remove(&slot);
         }
     }
 
@@ -126,13 +116,16 @@ impl Change<'_> {
     /// Follows every departure and rejoin of a node. An incoming replica that restarts may have lost what it
     /// had backfilled, so a move never outlasts the run of the store that it was opened for.
     pub(super) fn call_off_moves_into(&mut self, node: NodeId) {
-        let into_node = self.state.moves().filter(|(_, moving)| moving.incoming() == Some(node));
+        let into_node = self.state.moves().filter(|&(slot, moving)| match moving.incoming() {
+            Some(incoming) => incoming == node,
+            None => self.upsets_levelling(node, slot, moving),
+        });
         for (slot, _) in into_node.collect::<Vec<_>>() {
             self.call_off(slot);
         }
     }
 
-    fn named_move(&self, slot: SlotId, epoch: Epoch) -> Result<Move, Refusal> {
+    pub(super) fn named_move(&self, slot: SlotId, epoch: Epoch) -> Result<Move, Refusal> {
         self.state.slots.moving(slot).filter(|moving| moving.epoch == epoch).ok_or(Refusal::Stale)
     }
 }

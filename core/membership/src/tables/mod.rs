@@ -2,12 +2,13 @@
 
 mod claims;
 mod disks;
+mod doubts;
 mod layers;
 mod members;
 mod outcomes;
 mod rows;
 mod slots;
-mod verifiers;
+mod unheld;
 
 pub(crate) use claims::Claims;
 pub(crate) use disks::Disks;
@@ -15,7 +16,6 @@ pub(crate) use layers::Layers;
 pub(crate) use members::Members;
 pub(crate) use outcomes::{Outcomes, Product, Record};
 pub(crate) use slots::Slots;
-pub(crate) use verifiers::{Role, Verifiers};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// One row's share of a digest. Shares are summed, so a change costs the same however many rows there are.

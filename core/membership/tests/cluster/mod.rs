@@ -109,7 +109,7 @@ impl Cluster {
         self.proposals += 1;
         // A store records no epoch while its node is away.
         let absent = self.state.member(id(name)).filter(|member| !member.state.is_present());
-        let complete_before = absent.map_or(self.state.epoch(), |member| member.continuity.left_at);
+        let complete_before = absent.map_or(self.state.epoch(), |member| member.left_at);
         Arrival {
             name: name.into(),
             zone: zone.into(),
@@ -171,18 +171,38 @@ impl Cluster {
         self.order(Event::CaughtUp { node: id(name), rejoin_epoch: self.member(name).rejoin_epoch }).unwrap();
     }
 
-    /// The node reports that it has resynced every slot in which it was untrusted or unverified.
-    pub fn rebuild(&mut self, name: &str) -> Outcome {
-        let (node, rejoin_epoch) = (id(name), self.member(name).rejoin_epoch);
-        let slots = self.state.slots_of(node).filter(|&slot| !self.state.is_verified_source(node, slot));
-        self.order(Event::Rebuilt { node, rejoin_epoch, as_of: self.state.epoch(), slots: slots.collect() })
+    /// The node's report that it has verified all its seats.
+    pub fn verification(&self, name: &str) -> Event {
+        let Member { rejoin_epoch, watermark, .. } = *self.member(name);
+        let watermark = Watermark { boot: rejoin_epoch, ..watermark };
+        Event::Verified {
+            node: id(name),
+            rejoin_epoch,
+            as_of: self.state.epoch(),
+            except: Vec::new(),
+            watermark,
+        }
     }
 
-    /// A `Backfilled` event from each incoming replica, for all its moves.
+    pub fn verify(&mut self, name: &str) -> Outcome {
+        self.order(self.verification(name))
+    }
+
+    /// A `Backfilled` event from each node that a fill or a levelling waits for.
     pub fn backfill_events(&self) -> Vec<Event> {
         let mut unfilled: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.is_reported()) {
-            unfilled.entry(moving.incoming().expect("a fill")).or_default().push((slot, moving.epoch));
+            let slot_now = self.state.slot(slot).unwrap();
+            let is_awaited = |&node: &NodeId| match moving.kind {
+                MoveKind::Fill { incoming, .. } => incoming.host() == node,
+                MoveKind::Levelling { reported } => {
+                    slot_now.seat_of(node).is_some_and(|it| it != moving.seat && !reported[it])
+                }
+            };
+            let has_sources = slot_now.replica_set().can_fill_from(|node| self.state.is_present(node));
+            for node in slot_now.all_replicas().filter(is_awaited).filter(|_| has_sources) {
+                unfilled.entry(node).or_default().push((slot, moving.epoch));
+            }
         }
         let notice = |(node, moves)| Event::Backfilled {
             node,

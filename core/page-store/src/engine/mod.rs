@@ -280,11 +280,7 @@ impl BlockStore for Store {
     }
 
     fn lost(&self) -> Losses {
-        self.upkeep.lost_leaves.listed(&self.state)
-    }
-
-    fn has_lost_stamps(&self, slot: SlotId) -> bool {
-        self.state.status().losses.contains(slot)
+        self.state.status().losses.clone()
     }
 
     fn unreadable(&self, slot: SlotId) -> impl Iterator<Item = (ObjectId, BlockRange)> {

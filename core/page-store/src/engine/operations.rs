@@ -129,13 +129,12 @@ impl Operations<'_> {
             Op::Merge { object, into } => self.merge(object, into),
             Op::Prune { object, range, into } => self.prune(object, range, into),
             Op::Barrier => Ok(self.state.awaited()),
-            Op::GiveUpUnreadable { object } => self.give_up_unreadable(object),
-            Op::Read { .. } | Op::ReadBeneath { .. } | Op::Refute { .. } => {
+            Op::Read { .. } | Op::ReadBeneath { .. } => {
                 unreachable!("reads change nothing")
             }
             _ if !self.state.has_room() => Err(Stop::Later),
-            Op::BeginAssignment { slot, assignment } => Ok(self.empty(slot, Some(assignment))),
-            Op::DropSlot { slot, .. } => Ok(self.empty(slot, None)),
+            Op::BeginAssignment { slot, assignment } => Ok(self.assign(slot, Some(assignment))),
+            Op::DropSlot { slot, .. } => Ok(self.assign(slot, None)),
             Op::DropLayer { slot, layer } => {
                 Ok(self.commit_relying(BlockRange::OBJECT, vec![drop_of(whole_layer(slot, layer))]))
             }
@@ -261,18 +260,6 @@ impl Operations<'_> {
         Ok(self.commit_relying(pruned, edit.finish()))
     }
 
-    fn give_up_unreadable(&mut self, id: ObjectId) -> Step {
-        let (range, old) = (BlockRange::OBJECT, self.state.map.live_entries(id, BlockRange::OBJECT));
-        match old.obstacle {
-            None => return Ok(self.state.awaited()),
-            Some(Obstacle::Loading) => return Err(Stop::Later),
-            Some(Obstacle::Unreadable) => self.await_room()?,
-        }
-        let mut edit = self.state.edit();
-        edit.set((id, self.state.map.index.object(id)), range, &old.entries, &Vec::from_iter(old.iter()));
-        Ok(self.state.commit(Cause::Operation, range, edit.finish()))
-    }
-
     /// Records what a read has found of some blocks' bytes, unless those blocks have changed since.
     fn judge(&mut self, read: &mut Finished) -> Attempt {
         // The first verdict stays until the end, since it names the job's slot.
@@ -298,8 +285,9 @@ impl Operations<'_> {
         Attempt::Over
     }
 
-    fn empty(&mut self, slot: SlotId, assignment: Option<Epoch>) -> u64 {
-        let changes = vec![drop_of(whole_slot(slot)), Change::Assignment(slot, assignment)];
+    fn assign(&mut self, slot: SlotId, assignment: Option<Epoch>) -> u64 {
+        let mut changes = vec![Change::Assignment(slot, assignment)];
+        changes.extend(assignment.is_none().then(|| drop_of(whole_slot(slot))));
         if self.state.map.index.assignments().contains_key(&slot) {
             self.commit_relying(BlockRange::OBJECT, changes)
         } else {
@@ -350,10 +338,6 @@ fn request(op: &Op) -> Option<Request<'_>> {
         }
         Op::ReadBeneath { slot, ref layers, index, range } => {
             (slot, &layers[..], index, range, Wanted::Beneath)
-        }
-        // Tags leave nothing to refute, so it finds nothing to compare the blocks with.
-        Op::Refute { slot, index, ref blocks, .. } => {
-            (slot, &[][..], index, blocks.range(), Wanted::Versions)
         }
         _ => return None,
     };

@@ -10,7 +10,7 @@ use paddock_types::{Epoch, SlotId, Watermark};
 
 const MAX_SLOTS_PER_REPORT: usize = 16_384;
 
-/// Each slot comes with the epoch of its assignment, or of its move.
+/// Each slot comes with the epoch of its move.
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
     unconfirmed: BTreeMap<SlotId, Epoch>,
@@ -23,16 +23,9 @@ pub(super) struct Ledger {
 /// A report that has been proposed, without the slots that need it no longer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct OpenReport {
-    pub as_of: Epoch,
     /// The store's, from after these resyncs.
     pub watermark: Watermark,
-    pub resyncs: Vec<(SlotId, Epoch)>,
-}
-
-impl OpenReport {
-    pub(super) fn slots(&self) -> Vec<SlotId> {
-        self.resyncs.iter().map(|&(slot, _)| slot).collect()
-    }
+    pub moves: Vec<(SlotId, Epoch)>,
 }
 
 impl Ledger {
@@ -43,10 +36,6 @@ impl Ledger {
 
     pub(super) fn get(&self, slot: SlotId) -> Option<Epoch> {
         self.unconfirmed.get(&slot).copied()
-    }
-
-    pub(super) fn unreported(&self) -> impl Iterator<Item = SlotId> {
-        self.unreported.keys().copied()
     }
 
     pub(super) fn has_unreported(&self) -> bool {
@@ -62,19 +51,16 @@ impl Ledger {
         self.unconfirmed.retain(|&slot, &mut epoch| awaited(slot, epoch));
         self.unreported.retain(|slot, _| self.unconfirmed.contains_key(slot));
         self.open.retain_mut(|report| {
-            report.resyncs.retain(|(slot, epoch)| self.unconfirmed.get(slot) == Some(epoch));
-            !report.resyncs.is_empty()
+            report.moves.retain(|(slot, epoch)| self.unconfirmed.get(slot) == Some(epoch));
+            !report.moves.is_empty()
         });
     }
 
-    /// The reports to propose: with `repeats` the open ones, and with a `new` epoch and watermark those that this opens
-    /// for the unreported slots.
-    pub(super) fn due(&mut self, repeats: bool, new: Option<(Epoch, Watermark)>) -> &[OpenReport] {
+    /// The reports to propose: with `repeats` the open ones, and those that this opens for the unreported slots.
+    pub(super) fn due(&mut self, repeats: bool, watermark: Watermark) -> &[OpenReport] {
         let first_due = if repeats { 0 } else { self.open.len() };
-        if let Some((as_of, watermark)) = new {
-            for resyncs in Vec::from_iter(mem::take(&mut self.unreported)).chunks(MAX_SLOTS_PER_REPORT) {
-                self.open.push(OpenReport { as_of, watermark, resyncs: resyncs.to_vec() });
-            }
+        for moves in Vec::from_iter(mem::take(&mut self.unreported)).chunks(MAX_SLOTS_PER_REPORT) {
+            self.open.push(OpenReport { watermark, moves: moves.to_vec() });
         }
         &self.open[first_due..]
     }
@@ -86,13 +72,13 @@ mod tests {
 
     #[test]
     fn a_report_is_repeated_unchanged_whatever_happens_after_it() {
-        let at = |number| Some((Epoch(number), Watermark { commits: number, ..Watermark::default() }));
+        let at = |commits| Watermark { commits, ..Watermark::default() };
         let mut ledger = Ledger::default();
         ledger.add(SlotId(1), Epoch(1));
         let first = ledger.due(false, at(5))[0].clone();
         ledger.add(SlotId(2), Epoch(1));
         let second = ledger.due(false, at(6))[0].clone();
-        assert_eq!(second.slots(), [SlotId(2)]);
+        assert_eq!(second.moves, [(SlotId(2), Epoch(1))]);
         assert_eq!(ledger.due(true, at(7)), [first, second.clone()]);
 
         ledger.retain(|slot, _| slot != SlotId(1));
@@ -103,10 +89,9 @@ mod tests {
     fn a_report_does_not_vouch_for_a_later_resync_of_its_slot() {
         let mut ledger = Ledger::default();
         ledger.add(SlotId(1), Epoch(1));
-        ledger.due(false, Some((Epoch(1), Watermark::default())));
+        ledger.due(false, Watermark::default());
         ledger.add(SlotId(1), Epoch(2));
         ledger.retain(|_, epoch| epoch == Epoch(2));
-        assert_eq!(ledger.due(true, None), []);
-        assert!(ledger.has_unreported());
+        assert!(!ledger.has_open_report() && ledger.has_unreported());
     }
 }

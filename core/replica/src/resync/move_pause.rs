@@ -1,10 +1,10 @@
 //! Keeps moves away from a node on which a slot did not fit.
 //!
 //! The balancer knows only the mean size of a slot, so it may open a move that is too large. The store then refuses
-//! the backfill, and the node names the slot in its heartbeats. The balancer calls that move off, which frees what
+//! the fill, and the node names the slot in its heartbeats. The balancer calls that move off, which frees what
 //! it had fetched, and opens no other into this node for as long as a slot is named.
 //!
-//! Backfills that run side by side are refused together, although some of them might fit. So only one is named at a
+//! Fills that run side by side are refused together, although some of them might fit. So only one is named at a
 //! time, and the next only if it is refused again after that one's space has been freed.
 //!
 //! The pause ends once the store has more room than the move had. It also ends by itself, because the slot may have
@@ -16,13 +16,14 @@ use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, ReserveAccess, SlotId, Time};
 
 use crate::context::Context;
+use crate::reclaim;
 
 /// The longest pause, as a multiple of the first.
 const MAX_PAUSE_FACTOR: u32 = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct MovePause {
-    /// The store's room for backfills when the latest move was opened.
+    /// The store's room for fills when the latest move was opened.
     room_at_opening: u64,
     latest: Option<Pause>,
 }
@@ -45,7 +46,7 @@ impl MovePause {
         self.room_at_opening = room(cx);
     }
 
-    /// The store has no room for the backfill of the move that was opened in this epoch.
+    /// The store has no room for the fill of the move that was opened in this epoch.
     pub(super) fn refuse(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, move_epoch: Epoch) {
         if self.latest.is_some_and(|pause| pause.is_move_open(cx) || pause.awaits_reclaim(cx)) {
             return;
@@ -72,16 +73,17 @@ impl MovePause {
 }
 
 impl Pause {
-    /// Whether the refused backfill has neither been called off nor ended after all.
+    /// Whether the refused fill has neither been called off nor ended after all.
     fn is_move_open(self, cx: &Context<impl BlockStore>) -> bool {
         let moving = cx.view.slot(self.slot).and_then(|slot| slot.moving);
         moving.is_some_and(|moving| moving.epoch == self.move_epoch && !moving.is_reported())
     }
 
-    /// Whether the move has been called off, and the store still has what it had fetched.
+    /// Whether the move has been called off, and what it had fetched is about to be deleted.
     fn awaits_reclaim(self, cx: &Context<impl BlockStore>) -> bool {
         let assignment = Some(self.move_epoch);
-        cx.store.assignment(self.slot) == assignment && cx.assignment(self.slot) != assignment
+        cx.store.assignment(self.slot) == assignment
+            && reclaim::is_held_by_others_since(cx, self.slot).is_some()
     }
 }
 

@@ -12,7 +12,7 @@ use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, NodeId, Time};
 use paddock_wire::Query;
 
-use super::reason::Priority;
+use super::goal::Priority;
 use crate::context::Context;
 
 /// Timers are no finer than this, so queries may be sent in bursts that are worth this much time.
@@ -49,7 +49,7 @@ impl Pacer {
     /// When the next query of this priority may be sent.
     pub(super) fn ready_at(&self, cx: &Context<impl BlockStore>, priority: Priority) -> Time {
         match priority {
-            Priority::Read => Time::ZERO,
+            Priority::Request | Priority::Stalled => Time::ZERO,
             Priority::Repair => self.repairs.free_at,
             Priority::Move if cx.view.settings().recovery.paused => Time::NEVER,
             Priority::Move if self.cap != cap(cx) => self.repairs.free_at,
@@ -66,7 +66,7 @@ impl Pacer {
     ) {
         let is_slow = self.queueing(by, took) > cx.tuning.slow_answer;
         match priority {
-            Priority::Read => {}
+            Priority::Request | Priority::Stalled => {}
             Priority::Repair => self.repairs.adjust(repair_range(cx), is_slow.then_some(REPAIR_DECREASE)),
             Priority::Move => self.moves.adjust(move_range(cx), is_slow.then_some(MOVE_DECREASE)),
         }
@@ -80,13 +80,13 @@ impl Pacer {
         }
     }
 
-    pub(super) fn charge(&mut self, cx: &Context<impl BlockStore>, priority: Priority, query: Query) {
+    pub(super) fn charge(&mut self, cx: &Context<impl BlockStore>, priority: Priority, query: &Query) {
         if self.cap != cap(cx) {
             (self.cap, self.moves.free_at) = (cap(cx), Time::ZERO);
         }
         let cap = self.cap.unwrap_or(u64::MAX);
         let (bytes_per_second, rate) = match priority {
-            Priority::Read => return,
+            Priority::Request | Priority::Stalled => return,
             Priority::Repair => (self.repairs.within(repair_range(cx)), &mut self.repairs),
             Priority::Move => (self.moves.within(move_range(cx)).min(cap), &mut self.moves),
         };
@@ -135,9 +135,10 @@ fn busy_or_idle(cx: &Context<impl BlockStore>, busy: RangeInclusive<u64>) -> Ran
 }
 
 /// The work that a query makes for both sides, as if it were so many bytes of data.
-fn cost(query: Query) -> usize {
+fn cost(query: &Query) -> usize {
     match query {
-        Query::Blocks { range, with_data: true, .. } => range.bytes(),
+        Query::Blocks { range, with_data: true, .. } | Query::Beneath { range, .. } => range.bytes(),
+        Query::Offer { blocks, .. } => blocks.data.len(),
         Query::Runs { .. } => 2 * BLOCK_BYTES,
         Query::Summary { .. } | Query::Blocks { .. } => BLOCK_BYTES / 4,
     }

@@ -51,7 +51,7 @@ impl Window {
             self.overtaken.observe(cx.now, cx.view.epoch(), took);
         }
         self.further_pages = if took < cx.tuning.resend_interval && !is_wasted {
-            (self.further_pages + 1).min(cx.tuning.max_sessions * cx.tuning.max_steps_per_session)
+            (self.further_pages + 1).min(cx.tuning.max_tasks * cx.tuning.max_steps_per_task)
         } else {
             self.further_pages.saturating_sub(1)
         };

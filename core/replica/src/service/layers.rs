@@ -1,25 +1,37 @@
-//! Which of this node's layers a read or a listing looks at.
+//! Which of this node's layers a request's target means.
 
 use paddock_membership::{Disk, View};
-use paddock_types::{LayerId, NodeId, SlotId};
+use paddock_types::{LayerId, Position};
 use paddock_wire::Target;
 use smallvec::SmallVec;
 
-/// `top` and, if the target includes them, the layers below it. Those that this node is left out of are missing
-/// (reconciliation rule).
-pub(super) fn shown(
-    view: &View,
-    me: NodeId,
-    target: Target,
-    (disk, top): (&Disk, LayerId),
-    slot: SlotId,
-) -> SmallVec<[LayerId; 2]> {
+use crate::fencing::{Blocked, check_generation};
+
+/// The target's disk and its highest layer.
+///
+/// Sealing a layer makes no new epoch. Until this node has installed the seal, the disk's gateway can still change the
+/// layer here, so it cannot be read as a sealed one yet (reconciliation rule).
+pub(super) fn resolve(view: &View, target: Target, sender: Position) -> Result<(&Disk, LayerId), Blocked> {
+    let is_behind = sender > view.position();
+    match target {
+        Target::Disk(token) => check_generation(view, token).map(|disk| (disk, disk.top)),
+        // The layer may have been reopened since, and sealed again.
+        Target::OwnCopy(_) if is_behind => Err(Blocked::Behind),
+        Target::Sealed(layer)
+        | Target::Layer(layer)
+        | Target::Base { layer, .. }
+        | Target::OwnCopy(layer) => {
+            let disk = view.disk_of_layer(layer).filter(|disk| disk.top != layer);
+            disk.map(|disk| (disk, layer)).ok_or(if is_behind { Blocked::Behind } else { Blocked::Stale })
+        }
+    }
+}
+
+/// `top` and, if the target includes them, the layers below it.
+pub(super) fn shown(view: &View, target: Target, top: LayerId) -> SmallVec<[LayerId; 2]> {
     let most = match target {
-        Target::OwnCopy(_) => return SmallVec::from_slice(&[top]),
-        Target::Layer(_) => 1,
+        Target::Layer(_) | Target::OwnCopy(_) => 1,
         Target::Disk(_) | Target::Sealed(_) | Target::Base { .. } => usize::MAX,
     };
-    let counts =
-        |&layer: &LayerId| disk.history.left_out.is_empty() || view.left_out(layer, slot) != Some(me);
-    view.chain(top).take(most).filter(counts).collect()
+    view.chain(top).take(most).collect()
 }

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use paddock_membership::View;
+use paddock_membership::{Seat, Standing, View};
 use paddock_store_api::BlockStore;
 use paddock_types::{LayerId, NodeId, Peer, SlotId, Time};
 use paddock_wire::{Request, RequestBody, Target};
@@ -77,7 +77,7 @@ struct Views<'a> {
 impl<'a> Views<'a> {
     fn agree_on(&self, peer: Peer, request: &RequestBody) -> bool {
         match *request {
-            RequestBody::Read { target, index, .. } => {
+            RequestBody::Read { target, index, .. } | RequestBody::ReadBeneath { target, index, .. } => {
                 let layer = self.layer_of(target);
                 let lineage = layer.and_then(|layer| self.now.layer(layer)).map(|layer| layer.lineage);
                 let disk = lineage.and_then(|lineage| self.now.disk_of(lineage));
@@ -85,19 +85,19 @@ impl<'a> Views<'a> {
                     self.agree_on_layer(peer, layer) && self.agree_on_copy(disk.slot_of(index))
                 })
             }
-            RequestBody::ObjectDigests { token, slot, .. } => {
-                self.agree_on_listing(peer, Target::Disk(token), slot)
+            RequestBody::ObjectDigests { target, slot, .. } | RequestBody::List { target, slot, .. } => {
+                self.agree_on_listing(peer, target, slot)
             }
-            RequestBody::List { target, slot, .. } => self.agree_on_listing(peer, target, slot),
-            RequestBody::Resync(query) => {
+            RequestBody::Resync(ref query) => {
                 let Peer::Node(node) = peer else { return true };
                 let slot = query.slot();
                 let need = |view: &View| {
-                    let assignment = view.slot(slot).and_then(|slot| slot.assignment(node));
+                    let place =
+                        view.slot(slot).map(|it| (it.assignment(node), it.moving.map(|moving| moving.epoch)));
                     (
                         view.member(node).map(|member| member.rejoin_epoch),
-                        assignment,
-                        view.loss_accepted_at(slot),
+                        place,
+                        view.unverified_since(node, slot),
                     )
                 };
                 self.same(need) && self.agree_on_copy(slot)
@@ -117,15 +117,11 @@ impl<'a> Views<'a> {
         self.layer_of(target).is_none_or(|layer| self.agree_on_layer(peer, layer)) && self.agree_on_copy(slot)
     }
 
-    /// A sealed layer's chain, or how many replicas are left out of it, changes when a node has written to it. A top
+    /// A sealed layer's chain changes when a node has written to it. A top
     /// layer's writer knows of its own writes within a generation. Anyone else is owed a write to a top layer only
     /// after some change of the disk.
     fn agree_on_layer(&self, peer: Peer, layer: LayerId) -> bool {
-        let left_out = |view: &'a View, id| {
-            Some(view.disk_of(view.layer(id)?.lineage)?.history.left_out.get(&id)?.replicas.len())
-        };
-        let chain =
-            |view: &'a View| view.chain(layer).map(move |id| (id, view.layer(id), left_out(view, id)));
+        let chain = |view: &'a View| view.chain(layer).map(move |id| (id, view.layer(id)));
         let disk_with_it_on_top = |view: &'a View| {
             view.layer(layer).and_then(|it| view.disk_of(it.lineage)).filter(|disk| disk.top == layer)
         };
@@ -138,12 +134,10 @@ impl<'a> Views<'a> {
             }
     }
 
-    /// A backfill, a rebuild and a verification each end in an entry that makes this node's copy count.
+    /// A fill, a levelling and a verification each end in an entry that makes this node's copy count for more.
     fn agree_on_copy(&self, slot: SlotId) -> bool {
-        self.same(|view| {
-            let is_old_replica = view.slot(slot).is_some_and(|slot| slot.is_holder(self.me));
-            (is_old_replica, view.trusts(self.me, slot), view.is_verified(self.me, slot))
-        })
+        let is_vacant = |seat: Seat| seat.standing == Standing::Vacant;
+        self.same(|view| view.slot(slot).map(|slot| (slot.standing_of(self.me), slot.seats.map(is_vacant))))
     }
 
     fn same<T: PartialEq>(&self, part: impl Fn(&View) -> T) -> bool {

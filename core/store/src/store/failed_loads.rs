@@ -10,11 +10,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_store_api::{Done, OpError, Outcome};
-use paddock_types::{BlockRange, ObjectId, Time};
+use paddock_store_api::{OpError, Outcome};
+use paddock_types::{ObjectId, Time};
 
 use super::{Attempt, Store};
-use crate::layout::{PAGE, SUPERBLOCKS, TABLE_PAGES};
+use crate::layout::{PAGE, SUPERBLOCKS};
 use crate::table_cache::PageState;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -116,45 +116,10 @@ impl Store {
     }
 
     /// Has the next round try the object's unreadable pages.
-    pub(super) fn retry_unreadable(&mut self, object: ObjectId) {
+    fn retry_unreadable(&mut self, object: ObjectId) {
         for (page, unreadable) in self.contents.unreadable.iter().filter(|(_, page)| page.object == object) {
             let load = Load { object, part: unreadable.part, page, failures: MAX_FAILURES - 1 };
             self.failed_loads.try_later(load);
         }
-    }
-
-    /// Carries out [`Op::GiveUpUnreadable`](paddock_store_api::Op::GiveUpUnreadable), once the last tries that it
-    /// has asked for have failed.
-    pub(super) fn give_up_unreadable(&mut self, token: u64, object: ObjectId) -> Attempt {
-        let (record, _) = self.fetch(object, BlockRange::OBJECT);
-        let table =
-            record.into_iter().flat_map(|record| (0..TABLE_PAGES).filter_map(move |it| record.page(it)));
-        let (mut has_unreadable, mut has_corrupt) = (false, false);
-        for page in table {
-            match self.contents.touch_page(page) {
-                _ if self.failed_loads.contains(page) || self.ios.is_loading(page) => return Attempt::Later,
-                PageState::NotLoaded => return Attempt::Later,
-                PageState::Cached => {}
-                PageState::Corrupt => has_corrupt = true,
-                // The caller has not looked for other copies of this one.
-                PageState::Unreadable
-                    if self.contents.unreadable.get(page).is_some_and(|it| !it.is_reported) =>
-                {
-                    return self.fail_unreadable(object, Some(token));
-                }
-                PageState::Unreadable => has_unreadable = true,
-            }
-        }
-        if let Some(record) = record.filter(|_| has_unreadable) {
-            if !self.can_log_more() {
-                return Attempt::Later;
-            }
-            if has_corrupt {
-                self.list_loss(object.slot);
-            }
-            tracing::warn!(?object, "gave up a page of stamps that the drive cannot read");
-            self.drop_bad_pages(object, record);
-        }
-        self.answer_when_durable(token, Done::Ok)
     }
 }

@@ -12,7 +12,6 @@ mod queue;
 mod read;
 mod read_data;
 mod read_queue;
-mod refute;
 mod reservations;
 mod write;
 

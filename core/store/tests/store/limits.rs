@@ -8,7 +8,7 @@ use paddock_store_api::{BlockStore, FileSystemSpace, Op, OpError};
 use paddock_store_conformance::bench::{FIRST, MIB, version, write};
 use paddock_store_conformance::model::{build, build_at, object};
 use paddock_types::Content::Data;
-use paddock_types::{BlockRange, LayerId, ReserveAccess, SlotId, Time};
+use paddock_types::{BlockRange, LayerId, ObjectId, ReserveAccess, SlotId, Time};
 
 use crate::{Bench, settings};
 
@@ -113,9 +113,14 @@ fn a_store_that_is_low_on_space_still_refills_what_it_has_deleted_after_a_restar
 fn the_loans_of_many_coalesces_together_leave_space_for_a_read_s_repair() {
     let mut bench = Bench::new(settings(8 * MIB));
     let (source, into) = (|disk: u64| object(0, 2 * disk + 1, 0), |disk: u64| object(0, 2 * disk, 0));
-    let blocks = |block, with_data| build(BlockRange::new(block, block + 1), with_data, |_| version(1, Data));
-    let one =
-        |object, block, reserve_access| Op::Write { object, blocks: blocks(block, true), reserve_access };
+    let blocks = |object: ObjectId, block, with_data| {
+        build_at(object.index, BlockRange::new(block, block + 1), with_data, |_| version(1, Data))
+    };
+    let one = |object, block, reserve_access| Op::Write {
+        object,
+        blocks: blocks(object, block, true),
+        reserve_access,
+    };
     let half = ReserveAccess::HalfReserve;
     for disk in 0..100 {
         bench.apply(one(source(disk), 0, half));
@@ -128,7 +133,7 @@ fn the_loans_of_many_coalesces_together_leave_space_for_a_read_s_repair() {
     for disk in 0..100 {
         let reserve = Op::Reserve {
             object: into(disk),
-            versions: blocks(0, false),
+            versions: blocks(into(disk), 0, false),
             reserve_access: half,
             pruned: Some(source(disk).layer),
             is_copy: true,

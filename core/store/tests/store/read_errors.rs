@@ -4,10 +4,10 @@ use std::io;
 
 use paddock_store::Store;
 use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, OpError, OpenError, Outcome};
-use paddock_store_conformance::bench::{Dying, MIB, version, write};
+use paddock_store_conformance::bench::{Dying, MIB, replace, version, write};
 use paddock_store_conformance::model::{self, build, object};
 use paddock_types::Content::{Damaged, Data};
-use paddock_types::{BlockRange, Epoch, LayerId, Losses, SlotId};
+use paddock_types::{BlockRange, Epoch, LayerId, Losses, SlotId, Version};
 
 use crate::{Bench, commit, first_table_offset, settings};
 
@@ -208,7 +208,7 @@ fn with_an_unreadable_table_page() -> Bench {
 fn one_bad_sector_in_a_table_does_not_keep_a_store_from_starting() {
     let mut bench = with_an_unreadable_table_page();
     bench.reopen();
-    assert_eq!(bench.store.lost(), Losses::None.with(SlotId(0)));
+    assert_eq!((bench.store.lost(), bench.store.unreadable(SlotId(0)).count()), (Losses::None, 1));
 }
 
 #[test]
@@ -254,8 +254,7 @@ fn the_replayed_writes_of_an_unreadable_table_page_outlast_starts_and_compaction
 fn a_page_that_replaces_an_unreadable_one_has_none_of_its_replayed_writes() {
     let mut bench = with_an_unreadable_table_page();
     bench.reopen();
-    bench.apply(Op::Boot { epoch: Epoch(2) });
-    bench.apply(Op::GiveUpUnreadable { object: object(0, 0, 0) });
+    bench.apply(replace(object(0, 0, 0), 0..BlockRange::OBJECT.end, Version::UNWRITTEN));
     bench.device.restore_reads();
     bench.apply(write(object(0, 0, 0), 0..WRITTEN.end, version(1, Data)));
     for _ in 0..2 {

@@ -33,11 +33,6 @@ fn assert_only_the_first_page_is_lost(bench: &mut Bench) {
     bench.lose_power();
     assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
     bench.apply(Op::Boot { epoch: Epoch(2) });
-    assert_only_the_first_page_is_blank(bench);
-}
-
-#[track_caller]
-fn assert_only_the_first_page_is_blank(bench: &mut Bench) {
     let left = |block| if block < PAGE_BLOCKS { Version::UNWRITTEN } else { version(1, Data) };
     assert!(bench.read(object(0, 0, 0), TWO_PAGES) == Ok(build(TWO_PAGES, true, left)), "more was lost");
 
@@ -85,13 +80,11 @@ fn a_table_page_that_cannot_be_read_for_some_seconds_costs_nothing() {
     );
 }
 
-/// A running store that has found its first table page unreadable, and has rejoined since.
+/// A running store that has found its first table page unreadable.
 fn with_an_unreadable_page() -> (Bench, u64) {
     let (mut bench, offset, _) = with_a_rewritten_page();
     bench.device.fail_reads_of(offset);
     assert_eq!(bench.read(object(0, 0, 0), FIRST), Err(OpError::Unreadable));
-    assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
-    bench.apply(Op::Boot { epoch: Epoch(2) });
     assert_eq!(bench.store.lost(), Losses::None);
     (bench, offset)
 }
@@ -107,10 +100,8 @@ fn a_table_page_that_stays_unreadable_costs_only_its_own_blocks() {
     let (mut bench, _) = with_an_unreadable_page();
     let first_page = (object(0, 0, 0), BlockRange::new(0, PAGE_BLOCKS));
     assert_eq!(Vec::from_iter(bench.store.unreadable(SlotId(0))), [first_page]);
-    bench.apply(Op::GiveUpUnreadable { object: object(0, 0, 0) });
-    bench.lose_power();
-    assert_eq!(bench.store.lost(), Losses::None);
-    assert_only_the_first_page_is_blank(&mut bench);
+    let rest = BlockRange::new(PAGE_BLOCKS, TWO_PAGES.end);
+    assert!(bench.read(object(0, 0, 0), rest) == Ok(build(rest, true, |_| version(1, Data))));
 }
 
 #[test]
@@ -141,19 +132,12 @@ fn a_table_page_that_was_unreadable_for_long_comes_back_without_a_restart() {
 }
 
 #[test]
-fn a_table_page_is_tried_once_more_before_it_is_given_up() {
+fn a_replacement_that_does_not_fit_leaves_an_unreadable_table_page_alone() {
     let (mut bench, _) = with_an_unreadable_page();
-    bench.device.restore_reads();
-    bench.apply(Op::GiveUpUnreadable { object: object(0, 0, 0) });
-    assert_nothing_is_lost(&mut bench);
-}
-
-#[test]
-fn a_table_page_of_which_the_cluster_has_not_been_told_is_not_given_up() {
-    let (mut bench, offset) = with_an_unreadable_page();
-    bench.device.fail_reads_of(offset + 4096);
-    assert_eq!(bench.attempt(Op::GiveUpUnreadable { object: object(0, 0, 0) }), Err(OpError::Unreadable));
-    assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
+    let mut others = (1..).map(|index| write(object(1, 0, index), 0..256, version(1, Data)));
+    assert!(others.any(|op| bench.attempt(op) == Err(OpError::Full)));
+    let replacement = replace(object(0, 0, 0), 0..BlockRange::OBJECT.end, version(3, Data));
+    assert_eq!(bench.attempt(replacement), Err(OpError::Full));
     bench.device.restore_reads();
     bench.reopen();
     assert_nothing_is_lost(&mut bench);

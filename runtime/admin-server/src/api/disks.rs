@@ -7,7 +7,9 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures_util::future::try_join_all;
 use paddock_admin_types::MAX_DISKS_PER_BATCH;
-use paddock_admin_types::{Disk, DiskSize, Kind, Limits, Location, NewDisk, Problem, Snapshot, Unfinished};
+use paddock_admin_types::{
+    Disk, DiskSize, Kind, Limits, Location, NewDisk, Problem, Recovered, Snapshot, Unfinished,
+};
 use paddock_membership::{self as membership, Access, Claim, Command, Hold, View};
 use paddock_types::ObjectIndex;
 use serde::Deserialize;
@@ -152,8 +154,8 @@ pub(super) async fn locate(
     Ok(Json(Location {
         epoch: view.epoch().0,
         slot: id.0,
-        replicas: slot.holders().map(|node| view.name_of(node)).collect(),
-        incoming_replica: slot.incoming().map(|node| view.name_of(node)),
+        replicas: slot.homes().map(|node| view.name_of(node)).into(),
+        incoming_replica: view.planned_move(id).map(|step| view.name_of(step.incoming_replica)),
     }))
 }
 
@@ -218,6 +220,12 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         clone_of,
         flattening: history.flattening,
         coalescing: history.is_coalescing(),
+        recovering: history.pending_recovery().is_some(),
+        recovered: history.recovery.and_then(|it| it.outcome).map(|it| Recovered {
+            restored_blocks: it.restored,
+            zeroed_blocks: it.zeroed,
+            lost_blocks: it.left,
+        }),
         unclean: disk.unclean,
         unfinished: disk.unfinished.map(|unfinished| Unfinished {
             command: unfinished.command().to_owned(),

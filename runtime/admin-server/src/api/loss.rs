@@ -1,7 +1,5 @@
 //! Showing what has been lost, and accepting that.
 
-use std::collections::BTreeSet;
-
 use axum::Json;
 use axum::extract::{Query, State};
 use paddock_admin_types::{Kind, Loss, LossAcceptance, Problem};
@@ -66,11 +64,9 @@ fn describe(view: &View, plan: &LossPlan) -> Loss {
         let disk = view.disk(disk)?;
         Some(format!("{}@{}", disk.name, disk.history.snapshot(snapshot)?.name))
     });
-    let unconfirmed = plan.unconfirmed.iter().map(|(_, slot)| slot);
-    let slots = BTreeSet::from_iter(plan.lost_slots.iter().chain(unconfirmed).map(|slot| slot.0));
     Loss {
         nodes,
-        slots: slots.into_iter().collect(),
+        slots: plan.lost_slots.iter().map(|slot| slot.0).collect(),
         disks: plan.disks.iter().filter_map(|&disk| Some(view.disk(disk)?.name.clone())).collect(),
         snapshots: snapshots.collect(),
         unverified_slots: plan.unverified_slots.iter().map(|slot| slot.0).collect(),

@@ -126,6 +126,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(snapshots::roll_back))
         .routes(routes!(snapshots::clone))
         .routes(routes!(snapshots::flatten))
+        .routes(routes!(snapshots::recover))
         .routes(routes!(snapshots::migrate))
         .routes(routes!(snapshots::finish_migration))
         .routes(routes!(copies::begin_import, copies::abandon_import))

@@ -63,7 +63,7 @@ pub(super) async fn change(
     cluster.command(key, make).await.map(drop)
 }
 
-/// A node that is running hands its good copies over before it goes. For damage that is found later, the slot waits.
+/// A node that is running hands its good copies over before it goes. If damage is found later, it is let back in.
 fn check_removal(view: &View, node: NodeId) -> Result<(), Problem> {
     if !view.is_present(node) && view.backs_damaged_copies(node) {
         let message = format!("cannot remove {}", view.name_of(node));

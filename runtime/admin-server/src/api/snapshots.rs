@@ -147,3 +147,18 @@ pub(super) async fn finish_migration(
         cluster.command(key, |view| Ok(Command::FinishMigration { disk: find_disk(view, &disk)?.id }));
     changed_disk(&committed.await?)
 }
+
+/// Overwrite the disk's lost blocks with the older data that the replicas have kept, in the background, until
+/// `recovering` is false
+#[utoipa::path(
+    post, path = "/disks/{name}/recovery", operation_id = "recover_disk",
+    params(("name" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = Disk))
+)]
+pub(super) async fn recover(
+    State(cluster): State<Cluster>,
+    Path(disk): Path<String>,
+    key: IdempotencyKey,
+) -> JsonResult<Disk> {
+    let committed = cluster.command(key, |view| Ok(Command::Recover { disk: find_disk(view, &disk)?.id }));
+    changed_disk(&committed.await?)
+}

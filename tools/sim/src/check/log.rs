@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Command, Disk, Event, Intent, MemberState, State, View};
+use paddock_membership::{Command, Disk, Event, Intent, MemberState, Move, Standing, State, View};
 use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
 
 use super::Violation;
@@ -148,7 +148,9 @@ impl LogCheck {
         } else {
             self.at_rest.clear();
         }
-        match self.head.moves().find(|(slot, _)| self.at_rest.contains(slot)) {
+        let changes_home =
+            |slot| self.head.slot(slot).is_some_and(|it| it.incoming().is_some() && !it.is_home_fill());
+        match self.head.moves().find(|&(slot, _)| self.at_rest.contains(&slot) && changes_home(slot)) {
             Some((slot, _)) => Err(Violation::NeedlessMove { slot }),
             None => Ok(()),
         }
@@ -202,7 +204,7 @@ fn changes_a_member(event: &Event) -> bool {
 
 fn is_on_target(state: &State, id: SlotId) -> bool {
     let both = state.slot(id).zip(state.placement().target(id));
-    both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.is_holder(node)))
+    both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.seat_of(node).is_some()))
 }
 
 /// Whether the node has gone `Out` because its grace ran out, as opposed to being removed. This looks at the events
@@ -233,14 +235,14 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
     totals.add_work(Work::VoterChanges, usize::from(earlier.voters().ne(later.voters())));
     let clean = earlier.disks().filter(|was| was.unclean && later.disk(was.id).is_some_and(|is| !is.unclean));
     totals.add_work(Work::ConsistencyChecks, clean.count());
-    let is_newly_excluded = |disk: &&Disk| {
-        let before = earlier.disk(disk.id).and_then(|it| it.history.exclusion.as_ref());
-        disk.history.exclusion.as_ref().is_some_and(|it| Some(it) != before)
-    };
-    totals.add_work(Work::Exclusions, later.disks().filter(is_newly_excluded).count());
     if earlier.epoch() == later.epoch() {
         return;
     }
+    let is_levelled = |&(id, moving): &(_, Move)| {
+        moving.incoming().is_none()
+            && later.slot(id).is_some_and(|slot| slot.seats[moving.seat].standing == Standing::Vacant)
+    };
+    totals.add_work(Work::Levellings, earlier.moves().filter(is_levelled).count());
     totals.add_work(Work::Epochs, (earlier.epoch().0..later.epoch().0).count());
     for (node, was) in earlier.members() {
         let Some(is) = later.member(node) else { continue };
@@ -248,10 +250,10 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
         totals
             .add_work(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
         totals.add_work(Work::Expiries, usize::from(has_expired(earlier, later, node)));
-        let rebuilt = |&slot: &SlotId| {
-            later.is_source(node, slot) && later.slot(slot).is_some_and(|slot| slot.is_holder(node))
-        };
-        totals.add_work(Work::SlotsRebuilt, earlier.distrusted_slots(node).filter(rebuilt).count());
+        let rebuilt = earlier
+            .unheld_slots(node)
+            .filter(|&slot| earlier.has_lost_data_on(node) && later.is_holder(node, slot));
+        totals.add_work(Work::SlotsRebuilt, rebuilt.count());
     }
     totals.add_work(
         Work::MovesOpened,

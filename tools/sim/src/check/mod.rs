@@ -11,6 +11,7 @@ mod limits;
 mod log;
 mod ownership;
 mod progress;
+mod seats;
 mod stale_requests;
 
 use std::time::Duration;
@@ -52,15 +53,15 @@ pub enum Violation {
     GraceCutShort { host: String, away: Duration },
     #[error("promise 5: slot {slot} began to move, although no node had joined, changed or gone Out")]
     NeedlessMove { slot: SlotId },
-    #[error("promise 7: {host} came back with an old drive, and was trusted")]
-    OldDriveTrusted { host: String },
+    #[error("promise 7: {host} came back with an old drive, and kept a seat")]
+    OldDriveKeptSeat { host: String },
     /// A wrong answer that the limits of promise 7 allow. The run ends, and is counted apart instead of failed.
-    #[error("{0}; both drives that had that write lost it unnoticed, which is a stated limit")]
+    #[error("{0}; two drives of the slot went back unnoticed, which is a stated limit")]
     LostTwice(Box<Violation>),
-    #[error("rejoin rule: {host} waits for {verifier} in slot {slot}, and no fault explains that")]
-    NeedlessWait { host: String, verifier: String, slot: SlotId },
-    #[error("rejoin rule: {host} came back with all that it had, and was not trusted")]
-    IntactDriveDistrusted { host: String },
+    #[error("rejoin rule: the seats of {host} are unverified, and no fault explains that")]
+    NeedlessDoubt { host: String },
+    #[error("rejoin rule: {host} had all its data, and lost a seat")]
+    IntactDriveLostSeat { host: String },
     #[error("operation {tag} got an answer of the wrong kind or length, or two answers")]
     WrongAnswer { tag: u64 },
     #[error("operation {tag} failed, and no fault explains it: {error}")]
@@ -86,8 +87,8 @@ pub enum Violation {
         tag: u64,
         found: Option<u64>,
         possible: Vec<u64>,
-        /// The writes that gave the place one of these values. There are none if nobody wrote what was found.
-        disputed: Vec<u64>,
+        /// Whether some write gave the place the value that was found.
+        was_written: bool,
     },
     #[error("disk {disk} belongs to a gateway that the operator has not allowed it")]
     ForbiddenOwner { disk: DiskId },

@@ -5,14 +5,10 @@
 //! successor's data. No host may be barred for any other reason.
 
 use std::collections::BTreeMap;
-use std::iter;
 use std::time::Duration;
 
-use paddock_membership::{
-    Access, AssignedReplica, BlockId, Claim, Command, Disk, Event, Hold, LeftOut, MemberState, State, View,
-    Writers,
-};
-use paddock_types::{DiskId, Epoch, GatewayId, LayerId, Position, SlotId, Time};
+use paddock_membership::{Access, Claim, Command, Disk, Event, Hold, State, View};
+use paddock_types::{DiskId, GatewayId, Position, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OwnershipError {
@@ -35,8 +31,6 @@ pub(super) type Finding = (String, GatewayId, OwnershipError);
 pub(super) struct OwnershipCheck {
     /// When each hold that has run was first seen, in true time, by the position at which it began.
     holds: BTreeMap<Position, Time>,
-    /// When the operator last gave up each slot's data.
-    given_up_at: BTreeMap<SlotId, Epoch>,
 }
 
 /// Two consecutive states, and the events between them. Some of those events may have been refused.
@@ -44,7 +38,6 @@ struct Step<'a> {
     earlier: &'a State,
     later: &'a State,
     events: Vec<&'a Event>,
-    given_up_at: &'a BTreeMap<SlotId, Epoch>,
 }
 
 impl OwnershipCheck {
@@ -68,7 +61,7 @@ impl OwnershipCheck {
         }
         let events =
             entries.iter().flat_map(|entry| &entry.proposals).map(|proposal| &proposal.event).collect();
-        let step = Step { earlier, later, events, given_up_at: &self.given_up_at };
+        let step = Step { earlier, later, events };
         for disk in earlier.disks() {
             for claim in disk.ownership.claims() {
                 let held = step.held_for(disk.id, claim, |since| now - self.holds[&since]);
@@ -80,12 +73,6 @@ impl OwnershipCheck {
             }
         }
         step.check_bars()?;
-        let is_accepted = |state: &State, slot| state.slot(slot).is_some_and(|it| it.loss_accepted);
-        for slot in later.losses_accepted_since(earlier) {
-            if is_accepted(later, slot) && !is_accepted(earlier, slot) {
-                self.given_up_at.insert(slot, earlier.epoch().next());
-            }
-        }
         Ok(())
     }
 }
@@ -137,16 +124,8 @@ impl Step<'_> {
                 Event::Command(Command::AcceptLoss { .. }, _) => {
                     let mut slots = self.later.losses_accepted_since(self.earlier);
                     // No client is cut off where nothing is known to be lost.
-                    slots.retain(|&slot| {
-                        self.earlier.has_lost_data(slot)
-                            || self.later.slot(slot).is_some_and(|slot| slot.loss_accepted)
-                    });
-                    let shows = |of: &Disk| {
-                        let mut layers = iter::successors(Some(disk.top), |&it| self.earlier.base(it));
-                        layers.any(|it| self.earlier.layer(it).is_some_and(|it| it.lineage == of.lineage))
-                    };
+                    slots.retain(|&slot| self.later.data_given_up_at(slot) > Some(self.earlier.epoch()));
                     self.earlier.disks_using(&slots).iter().any(|it| it.id == disk.id)
-                        || self.earlier.disks().any(|of| shows(of) && self.may_have_unconfirmed_copy(of))
                 }
                 Event::HoldsElapsed(ref holds) => holds.iter().any(|reading| {
                     claim.hold == Hold::Running(reading.since)
@@ -158,20 +137,6 @@ impl Step<'_> {
                 }
                 _ => false,
             })
-    }
-
-    /// Whether a replica that is left out of one of the disk's layers may have the only data of a block, with no
-    /// checksum left to confirm it. This goes by the logged facts, and does not ask the state for its verdict.
-    fn may_have_unconfirmed_copy(&self, disk: &Disk) -> bool {
-        disk.history.left_out.iter().any(|(&layer, left_out)| {
-            left_out.replicas.keys().any(|&slot| {
-                let is_given_up =
-                    left_out.is_believed || self.given_up_at.get(&slot) >= Some(&left_out.since);
-                let may_be_forged = self.earlier.layer(layer).is_some_and(|it| it.writers != Writers::None)
-                    || (left_out.writers != Writers::None && !is_given_up);
-                may_be_forged && may_have_last_copy(self.earlier, layer, left_out, slot)
-            })
-        })
     }
 
     fn has_write_waiting(&self, disk: &Disk) -> bool {
@@ -237,33 +202,4 @@ impl Step<'_> {
     fn any(&self, which: impl Fn(&Event) -> bool) -> bool {
         self.events.iter().any(|event| which(event))
     }
-}
-
-/// Whether the slot's left-out replica runs and is trusted, while each other has begun anew since the reconciliation,
-/// and some block of the layer may be damaged on all of those.
-fn may_have_last_copy(state: &State, layer: LayerId, left_out: &LeftOut, id: SlotId) -> bool {
-    let AssignedReplica { node, assignment } = left_out.replicas[&id];
-    let Some(slot) = state.slot(id).filter(|it| it.assignment(node) == Some(assignment)) else {
-        return false;
-    };
-    let others = slot.holders().filter_map(|it| Some((it, state.member(it)?)));
-    let others =
-        Vec::from_iter(others.filter(|&(it, member)| it != node && member.state != MemberState::Out));
-    let are_new = others.iter().all(|&(it, member)| {
-        slot.assignment(it) >= Some(left_out.since) || member.continuity.lost_at >= left_out.since
-    });
-    // A full list may hide any block.
-    let lists = others.iter().map(|&(it, _)| state.damage_on(it));
-    let whole_lists = Vec::from_iter(lists.filter(|list| list.len() < BlockId::MAX_LISTED));
-    let is_last_copy = |block: &BlockId| {
-        block.object.slot == id
-            && state.chain(layer).any(|it| it == block.object.layer)
-            && whole_lists.iter().all(|list| list.contains(block))
-            && !state.damage_on(node).contains(block)
-    };
-    state.is_present(node)
-        && state.trusts(node, id)
-        && !others.is_empty()
-        && are_new
-        && whole_lists.first().is_none_or(|list| list.iter().any(is_last_copy))
 }

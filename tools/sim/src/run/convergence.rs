@@ -31,12 +31,12 @@ fn members(world: &World) -> Option<String> {
                 ));
             }
         }
-        if let Some(slot) = head.distrusted_slots(node).next() {
-            return Some(format!("{name} is not trusted with slot {slot}"));
+        if head.has_incomplete_copies(node) {
+            let (unheld, unverified) = (head.unheld_slots(node).next(), head.unverified_slots(node).next());
+            return Some(format!(
+                "{name} has no seat in slot {unheld:?}, and is unverified in slot {unverified:?}"
+            ));
         }
-    }
-    if let Some((node, slot, _)) = head.unverified_copies().next() {
-        return Some(format!("{} is not verified in slot {slot}", head.name_of(node)));
     }
     if let Some(host) = world.running().find(|&host| world.reports_rollback(host)) {
         return Some(format!("the gateway of {} still reports a rollback", world.host(host).name));

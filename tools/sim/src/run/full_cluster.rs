@@ -47,7 +47,7 @@ fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let (head, id) = (world.head(), locate(disk, block).0.slot);
     let slot = head.slot(id).expect("a disk's slots are in use");
     let version = |node: NodeId| {
-        let answers = head.is_present(node) && (head.trusts(node, id) || !slot.is_holder(node));
+        let answers = head.is_present(node);
         let mut copy = world.inspect(world.host_of(node)).ok().filter(|_| answers)?;
         Some(copy.read_block(disk, block)?.spans[0].version)
     };

@@ -58,7 +58,7 @@ impl Run {
             _ => return Ok(()),
         };
         self.settle(Self::unsteady)?;
-        if self.world.has_losses() || self.world.has_lost_blocks() {
+        if self.world.has_open_harm() || self.world.has_lost_blocks() {
             return Ok(());
         }
         let (disk, size) = (self.workload.disks[0].id.expect("every disk is open"), BLOCK_BYTES as u64);

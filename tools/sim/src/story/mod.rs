@@ -27,7 +27,7 @@ use clap::ValueEnum;
 use paddock_consensus::QuorumStatus;
 use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_health::Health;
-use paddock_membership::{Command, Disk, Member, ReceivedReport, Reports, Slot, State};
+use paddock_membership::{Command, Disk, Member, ReceivedReport, Reports, Slot, Standing, State};
 use paddock_replica::{Counters, ScrubProgress};
 use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
@@ -230,6 +230,13 @@ impl Cluster {
         store.slots().map(|(slot, _)| store.objects(whole_slot(slot)).count()).sum()
     }
 
+    /// Whether a running node has found that its drive cannot read some stamps of the block's slot.
+    pub fn has_unreadable_stamps(&self, node: HostId, block: Block) -> bool {
+        let process = self.world.host(node).process.as_ref();
+        let store = process.and_then(|process| process.replica()).expect("the node runs").store();
+        store.unreadable(self.slot_id(block)).next().is_some()
+    }
+
     /// The events and heartbeats that the host has ever sent, in bytes.
     pub fn control_bytes(&self, host: HostId) -> usize {
         self.world.host(host).control_bytes
@@ -256,7 +263,12 @@ impl Cluster {
         self.state().slot(self.slot_id(block)).expect("a disk's slots are in use")
     }
 
-    /// The block's three replicas. During a move these include the outgoing replica, and not the incoming one.
+    /// What the node's seat in the block's slot counts for.
+    pub fn standing(&self, node: HostId, block: Block) -> Option<Standing> {
+        self.slot(block).standing_of(self.id(node))
+    }
+
+    /// The hosts of the block's three seats, held or not. During a move these include the outgoing replica, and not the incoming one.
     pub fn replicas(&self, block: Block) -> [HostId; 3] {
         self.slot(block).homes().map(|node| self.world.host_of(node))
     }
@@ -291,10 +303,10 @@ impl Cluster {
     pub fn accept_loss_of(&mut self, nodes: &[HostId]) {
         self.wait_until(|cluster| cluster.leader().is_some());
         let nodes = Vec::from_iter(nodes.iter().map(|&node| self.id(node)));
-        let (plan, epoch) = (self.state().plan_loss(&nodes).expect("they are nodes"), self.state().epoch());
+        let (plan, before) = (self.state().plan_loss(&nodes).expect("they are nodes"), self.state().clone());
         let slot = *plan.lost_slots.iter().chain(&plan.unverified_slots).next().expect("a slot is lost");
         self.command(plan.command());
-        self.wait_until(|cluster| cluster.state().loss_accepted_at(slot) > Some(epoch));
+        self.wait_until(|cluster| cluster.state().losses_accepted_since(&before).contains(&slot));
     }
 
     pub fn quorum_status(&mut self, through: HostId) -> QuorumStatus {

@@ -1,4 +1,4 @@
-//! Exclusions and replicas that are left out, in a random mix with all that can happen before they end (unclean-disk and
+//! Drives that are levelled away, in a random mix with all that can happen before they end (unclean-disk and
 //! reconciliation rules). Seeded runs seldom keep either in force for long, so here their ends are held up.
 
 use paddock_membership::{Command, Intent, MemberState};
@@ -24,7 +24,7 @@ struct Mix {
 
 /// The simulator checks every answer, and audits the copies of every write.
 #[test]
-fn no_answer_is_wrong_whatever_happens_while_a_replica_is_excluded_or_left_out() {
+fn no_answer_is_wrong_whatever_happens_while_a_replica_is_levelled_away() {
     for seed in 0..16 {
         let mut mix = Mix::new(seed);
         for step in 0..40 {
@@ -35,7 +35,7 @@ fn no_answer_is_wrong_whatever_happens_while_a_replica_is_excluded_or_left_out()
 }
 
 #[test]
-fn no_answer_is_wrong_if_a_quorum_is_forced_while_a_replica_is_excluded_or_left_out() {
+fn no_answer_is_wrong_if_a_quorum_is_forced_while_a_replica_is_levelled_away() {
     for seed in 0..8 {
         let mut mix = Mix::new(seed);
         for step in 0..30 {

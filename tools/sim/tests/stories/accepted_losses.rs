@@ -3,12 +3,11 @@
 
 use paddock_gateway::IoError;
 use paddock_health::Code;
-use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Event, MemberState};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
+use paddock_membership::{Command, Event, Intent, MemberState, Standing};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
-use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 fn replace_drives(cluster: &mut Cluster, nodes: &[HostId]) {
     for &node in nodes {
@@ -28,8 +27,9 @@ fn awaits_the_operator(cluster: &mut Cluster, block: Block) {
     assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
 }
 
+/// No design that acknowledges at two copies survives this. The guest must not go on as if it had.
 #[test]
-fn a_write_outlasts_the_loss_of_both_drives_that_acknowledged_it() {
+fn a_write_is_lost_with_both_drives_that_acknowledged_it() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [behind, wiped @ ..] = cluster.replicas(block);
     cluster.stop(behind, Ending::Goodbye);
@@ -38,9 +38,37 @@ fn a_write_outlasts_the_loss_of_both_drives_that_acknowledged_it() {
     cluster.start(behind);
     cluster.accept_loss();
 
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
     let guest = cluster.take_over(cluster.gateway(2), block);
-    let word = cluster.read(guest, block);
-    expect_failure("the write is lost", || assert_eq!(word, "tuesday", "the write is lost"));
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+/// If the empty drives went on alone, it would return, find them verified, and be made equal to them.
+#[test]
+fn a_drive_that_was_levelled_away_keeps_the_only_copy_whether_it_returns_before_the_acceptance_or_after() {
+    for is_back_first in [false, true] {
+        let (mut cluster, _, block) = monday(seven_nodes());
+        let [levelled, wiped @ ..] = cluster.replicas(block);
+        cluster.stop(levelled, Ending::Goodbye);
+        cluster.wait_until(|cluster| cluster.standing(levelled, block) == Some(Standing::Vacant));
+        replace_drives(&mut cluster, &wiped);
+        if is_back_first {
+            cluster.start(levelled);
+        }
+        cluster.run_for(minutes(1));
+        cluster.accept_loss();
+        let guest = cluster.take_over(cluster.gateway(2), block);
+        let read = cluster.begin_read(guest, block);
+        if !is_back_first {
+            assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+            cluster.start(levelled);
+        }
+
+        assert_eq!(cluster.finish(read), Ok("monday"));
+        cluster.settle();
+        assert_eq!(cluster.replicas(block).map(|node| cluster.copy_on(node, block)), [Some("monday"); 3]);
+    }
 }
 
 #[test]
@@ -57,7 +85,6 @@ fn a_last_copy_that_goes_out_after_an_accepted_loss_needs_a_new_acceptance() {
     assert!(cluster.health(wiped[0]).exceptions.iter().any(|it| it.code == Code::DataLost));
 
     cluster.start(last);
-    cluster.accept_loss();
     cluster.settle();
     assert!(cluster.replicas(block).iter().all(|&node| cluster.copy_on(node, block) == Some("monday")));
 }
@@ -80,52 +107,43 @@ fn a_write_that_is_lost_after_an_accepted_loss_needs_a_new_acceptance() {
     assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
 }
 
-/// The drive of `late` has not recorded its node's last rejoin, and so passes for one that was put back. It and `intact`
-/// acknowledge a write under an accepted loss, while the report that `wiped` is rebuilt is held up.
-fn write_beside_a_late_report() -> (Cluster, Block, [HostId; 3], Interception) {
-    let (mut cluster, _, block) = monday(seven_nodes().zones(3).grace(minutes(1)));
-    let [late, wiped, intact] = cluster.replicas(block);
-    let rejoin_epoch = cluster.member(late).rejoin_epoch;
-    cluster.stop(late, Ending::Goodbye);
-    cluster.launch(late);
-    cluster.wait_until(|cluster| cluster.member(late).rejoin_epoch > rejoin_epoch);
-    // With the whole zone out, no other node can take the replica's place.
-    let mut zone = cluster.nodes();
-    zone.retain(|&node| cluster.member(node).zone == cluster.member(late).zone);
-    cluster.stop_all(&zone, Ending::PowerLoss);
-    cluster.wait_until(|cluster| zone.iter().all(|&node| cluster.member(node).state == MemberState::Out));
-    replace_drives(&mut cluster, &[wiped]);
-    cluster.run_for(cluster.lease());
-    let report = cluster.intercept(Traffic::Notices, &[wiped], &cluster.everyone());
-    cluster.accept_loss();
-    cluster.wait_until(|cluster| cluster.has_intercepted(report));
-
-    cluster.intercept_all(Traffic::Resyncs);
-    cluster.start(late);
-    let guest = cluster.open(cluster.gateway(2), block);
-    cluster.intercept(Traffic::Io, &[guest.gateway], &[wiped]);
-    cluster.write(guest, block, "tuesday");
-    (cluster, block, [late, wiped, intact], report)
-}
-
+/// The drive of `late` has not recorded its node's last rejoin. It returns while the report that `wiped` is verified is
+/// held up.
 #[test]
-fn a_write_that_follows_an_accepted_loss_is_not_deleted_when_another_rebuild_ends() {
-    let (mut cluster, block, [late, wiped, intact], report) = write_beside_a_late_report();
-    cluster.release(report);
-    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), cluster.slot_id(block)));
-    cluster.run_for(minutes(1));
-    assert_eq!([late, intact].map(|node| cluster.copy_on(node, block)), [Some("tuesday"); 2]);
-}
+fn a_write_that_follows_an_accepted_loss_is_not_deleted_when_a_drive_that_was_given_up_returns() {
+    for loses_intact in [false, true] {
+        let (mut cluster, _, block) = monday(seven_nodes().zones(3).grace(minutes(1)));
+        let [late, wiped, intact] = cluster.replicas(block);
+        let (rejoin_epoch, levelling) =
+            (cluster.member(late).rejoin_epoch, cluster.intercept_all(Traffic::Resyncs));
+        cluster.stop(late, Ending::Goodbye);
+        cluster.launch(late);
+        cluster.wait_until(|cluster| cluster.member(late).rejoin_epoch > rejoin_epoch);
+        // With the whole zone out, no other node can take the replica's place.
+        let mut zone = cluster.nodes();
+        zone.retain(|&node| cluster.member(node).zone == cluster.member(late).zone);
+        cluster.stop_all(&zone, Ending::PowerLoss);
+        cluster.wait_until(|cluster| zone.iter().all(|&node| cluster.member(node).state == MemberState::Out));
+        replace_drives(&mut cluster, &[wiped]);
+        cluster.lose(levelling);
+        cluster.run_for(cluster.lease());
+        let report = cluster.intercept(Traffic::ResyncReports, &[wiped], &cluster.everyone());
+        cluster.accept_loss();
+        cluster.wait_until(|cluster| cluster.has_intercepted(report));
 
-#[test]
-fn a_write_that_follows_an_accepted_loss_is_not_deleted_after_the_acceptance_has_lapsed() {
-    let (mut cluster, block, [late, wiped, intact], report) = write_beside_a_late_report();
-    cluster.stop(intact, Ending::PowerLoss);
-    cluster.wait_until(|cluster| cluster.member(intact).state == MemberState::Out);
-    cluster.release(report);
-    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), cluster.slot_id(block)));
-    cluster.run_for(minutes(1));
-    assert_eq!(cluster.copy_on(late, block), Some("tuesday"));
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        cluster.start(late);
+        let guest = cluster.open(cluster.gateway(2), block);
+        cluster.write(guest, block, "tuesday");
+        if loses_intact {
+            cluster.stop(intact, Ending::PowerLoss);
+            cluster.wait_until(|cluster| cluster.member(intact).state == MemberState::Out);
+        }
+        cluster.release(report);
+        cluster.lose(resyncs);
+        cluster.run_for(minutes(1));
+        assert_eq!([late, wiped].map(|node| cluster.copy_on(node, block)), [Some("tuesday"); 2]);
+    }
 }
 
 #[test]
@@ -188,9 +206,10 @@ fn an_accepted_loss_in_an_image_cuts_off_the_guests_of_its_clones() {
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
 }
 
-/// Both drives that acknowledged "tuesday" go back, but only that of `unnoticed` goes back far enough to lose it.
+/// Both drives that acknowledged "tuesday" go back, but only that of `unnoticed` goes back far enough to lose it. What
+/// `noticed` has left may be an orphan write, so it must not reach a guest that runs on.
 #[test]
-fn a_verifier_that_has_lost_data_is_still_asked_for_what_it_has_left() {
+fn an_operator_who_vouches_for_two_drives_gives_up_what_the_third_has_left() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [unnoticed, noticed, behind] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
@@ -205,7 +224,6 @@ fn a_verifier_that_has_lost_data_is_still_asked_for_what_it_has_left() {
     cluster.lose(repairs);
     cluster.restore(unnoticed, without_tuesday);
     cluster.restore(noticed, with_tuesday);
-    let slow = cluster.intercept(Traffic::Resyncs, &[unnoticed, behind], &[noticed]);
     for host in cluster.everyone() {
         cluster.launch(host);
     }
@@ -217,15 +235,16 @@ fn a_verifier_that_has_lost_data_is_still_asked_for_what_it_has_left() {
 
     let guest = cluster.open(cluster.gateway(1), block);
     let read = cluster.begin_read(guest, block);
-    cluster.accept_loss_of(&[noticed]);
     assert!(cluster.stalls(read));
-    cluster.release(slow);
-    assert_eq!(cluster.finish(read), Ok("tuesday"));
+    assert_eq!(cluster.copy_on(noticed, block), Some("tuesday"));
+    cluster.accept_loss_of(&[noticed]);
+    assert_eq!(cluster.finish(read), Ok("monday"));
     cluster.settle();
+    assert_eq!(cluster.read_from(&[noticed, behind], guest, block), "monday");
 }
 
 #[test]
-fn a_rebuild_that_has_only_its_stamps_goes_on_when_a_dead_verifier_is_given_up() {
+fn a_dead_drive_is_replaced_beside_one_whose_fill_does_not_fit() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     for number in 1..=100 {
         cluster.write(guest, block.plus(number), "tuesday");
@@ -234,23 +253,14 @@ fn a_rebuild_that_has_only_its_stamps_goes_on_when_a_dead_verifier_is_given_up()
     let ([small, dead, intact], slot) = (cluster.replicas(block), cluster.slot_id(block));
     cluster.wipe(small);
     cluster.set_capacity(small, 256 << 10);
-    // The rebuild now holds up a verification, and so makes do with the stamps.
     cluster.run_for(cluster.lease());
-    let verification = cluster.intercept(Traffic::Notices, &[intact], &cluster.everyone());
     cluster.stop(intact, Ending::PowerLoss);
     cluster.start(intact);
-    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(small), slot));
-    cluster.release(verification);
     cluster.wait_until(|cluster| cluster.state().is_verified(cluster.id(intact), slot));
     cluster.destroy(dead);
     cluster.wait_until(|cluster| !cluster.member(dead).state.is_present());
-    cluster.accept_loss_of(&[dead]);
+    set_intent(&mut cluster, dead, Intent::Remove);
 
-    // A restart would begin the resync anew, so the guest makes the space.
-    for number in 1..=90 {
-        let discard = cluster.begin_zero(guest, block.plus(number));
-        cluster.finish(discard).unwrap();
-    }
     cluster.wait_until(|cluster| !cluster.replicas(block).contains(&dead));
     assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
 }
@@ -283,9 +293,7 @@ fn end_a_coalesce_after_a_loss(is_accepted: bool) {
     if is_accepted {
         cluster.accept_loss();
     }
-    let (left_out, watermarks) = Default::default();
-    cluster
-        .propose_as_node(survivor, Event::Transferred { disk: block.disk, transfer, left_out, watermarks });
+    cluster.propose_as_node(survivor, Event::Transferred { disk: block.disk, transfer });
     cluster.run_for(MOMENT);
     if !is_accepted {
         cluster.accept_loss();
@@ -311,42 +319,43 @@ fn give_up_in_vain(cluster: &mut Cluster, block: Block, nodes: [HostId; 2]) {
     cluster.wait_until(|cluster| nodes.iter().all(|&node| cluster.member(node).state == MemberState::Out));
     cluster.command(cluster.state().plan_loss(&[]).unwrap().command());
     cluster.run_for(cluster.lease());
-    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+    assert!(cluster.state().is_stalled(cluster.slot_id(block)));
+    assert_eq!(cluster.state().data_given_up_at(cluster.slot_id(block)), None);
 }
 
 #[test]
-fn an_excluded_orphan_write_stays_ruled_out_in_a_slot_that_an_acceptance_cannot_restart() {
-    let (mut cluster, old, block, [excluded, second, _]) = monday_with_a_lone_replica();
-    orphan_tuesday(&mut cluster, old, block, &[excluded]);
-    cluster.stop(excluded, Ending::Goodbye);
+fn an_orphan_write_stays_ruled_out_in_a_slot_that_an_acceptance_cannot_restart() {
+    let (mut cluster, old, block, [levelled, second, _]) = monday_with_a_lone_replica();
+    orphan_tuesday(&mut cluster, old, block, &[levelled]);
+    cluster.stop(levelled, Ending::Goodbye);
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
-    cluster.wait_until(|cluster| cluster.disk(block).history.exclusion.is_some());
+    cluster.wait_until(|cluster| cluster.standing(levelled, block) == Some(Standing::Vacant));
     cluster.close(guest);
     cluster.stop(second, Ending::Goodbye);
-    give_up_in_vain(&mut cluster, block, [excluded, second]);
+    give_up_in_vain(&mut cluster, block, [levelled, second]);
 
-    cluster.start(excluded);
+    cluster.start(levelled);
     cluster.start(second);
     let guest = cluster.open(guest.gateway, block);
     assert_eq!(cluster.read(guest, block), "monday");
 }
 
 #[test]
-fn a_left_out_replica_does_not_change_a_snapshot_in_a_slot_that_an_acceptance_cannot_restart() {
+fn a_levelled_replica_does_not_change_a_snapshot_in_a_slot_that_an_acceptance_cannot_restart() {
     let (mut cluster, hostile, block, [first, second, hider]) = monday_with_a_lone_replica();
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     assert!(cluster.forge(hostile.gateway, hider, cluster.forgery(block, "forged")).is_done());
     cluster.stop(hider, Ending::Goodbye);
     cluster.lose(resyncs);
     let layer = take_snapshot(&mut cluster, block, "daily");
-    cluster.wait_until(|cluster| cluster.state().left_out(layer, cluster.slot_id(block)).is_some());
-    let inspection = hold_transfers(&mut cluster);
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    let fill = cluster.intercept_all(Traffic::Resyncs);
     cluster.start(hider);
     cluster.stop_all(&[first, second], Ending::Goodbye);
     give_up_in_vain(&mut cluster, block, [first, second]);
 
-    cluster.lose(inspection);
+    cluster.lose(fill);
     cluster.start(first);
     cluster.start(second);
     finish_transfers(&mut cluster);
@@ -354,7 +363,8 @@ fn a_left_out_replica_does_not_change_a_snapshot_in_a_slot_that_an_acceptance_ca
 }
 
 #[test]
-fn a_drive_that_has_lost_a_write_still_waits_for_its_verifier_in_a_slot_that_an_acceptance_cannot_restart() {
+fn a_drive_that_has_lost_a_write_still_waits_for_the_other_copy_in_a_slot_that_an_acceptance_cannot_restart()
+{
     let (mut cluster, guest, block, [old, behind, verifier]) = monday_with_a_lone_replica();
     cluster.run_for(cluster.lease() * 2);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);

@@ -22,7 +22,7 @@ fn after_a_blackout(nodes: usize) -> (Cluster, Interception) {
 }
 
 fn unverified(cluster: &Cluster) -> usize {
-    cluster.state().unverified_copies().count()
+    cluster.state().members().map(|(node, _)| cluster.state().unverified_slots(node).count()).sum()
 }
 
 fn learner(cluster: &Cluster) -> HostId {
@@ -58,7 +58,7 @@ fn reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still() {
 
 /// The guest's writes keep raising the watermark of the incoming replica.
 #[test]
-fn reports_of_backfills_do_not_pile_up_while_the_log_stands_still() {
+fn reports_of_fills_do_not_pile_up_while_the_log_stands_still() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(20));
     let ([drained, ..], resyncs) = (cluster.replicas(block), cluster.intercept_all(Traffic::Resyncs));
     set_intent(&mut cluster, drained, Intent::Drain);
@@ -91,7 +91,9 @@ fn a_node_that_lags_behind_the_log_has_its_report_ordered_only_once() {
     let notices = cluster.intercept(Traffic::Notices, &[node], &[]);
     cluster.lose(resyncs);
     let id = cluster.id(node);
-    cluster.wait_until(|cluster| cluster.state().unverified_copies().all(|(of, ..)| of == id));
+    cluster.wait_until(|cluster| {
+        cluster.state().members().all(|(of, _)| of == id || cluster.state().doubted_at(of).is_none())
+    });
     cluster.run_for(10 * SECOND);
     let (entries, before) =
         (cluster.intercept(Traffic::Events, &cluster.nodes(), &[node]), unverified(&cluster));
@@ -103,7 +105,7 @@ fn a_node_that_lags_behind_the_log_has_its_report_ordered_only_once() {
 
     let leader = cluster.control(cluster.leader().unwrap()).unwrap();
     let later = leader.view().unwrap().entries_after(since);
-    let is_report = |proposal: &&Proposal| matches!(proposal.event, Event::Rebuilt { .. });
+    let is_report = |proposal: &&Proposal| matches!(proposal.event, Event::Verified { .. });
     assert!(!later.is_empty());
     assert_eq!(later.iter().flat_map(|entry| &entry.proposals).filter(is_report).count(), 0);
     cluster.lose(entries);
@@ -111,27 +113,18 @@ fn a_node_that_lags_behind_the_log_has_its_report_ordered_only_once() {
 }
 
 #[test]
-fn verification_leaves_long_gaps_between_epochs_in_a_large_cluster() {
+fn verification_takes_no_more_than_an_epoch_for_each_node() {
     let (mut cluster, resyncs) = after_a_blackout(30);
-    let node = learner(&cluster);
-    cluster.intercept_all(Traffic::Notices);
+    let before = cluster.state().epoch();
     cluster.lose(resyncs);
-    cluster.run_for(5 * SECOND);
-    let (id, rejoin_epoch, as_of) =
-        (cluster.id(node), cluster.member(node).rejoin_epoch, cluster.state().epoch());
+    cluster.wait_until(|cluster| unverified(cluster) == 0);
 
-    // One node's reports come in three seconds as those of many would.
-    for slot in Vec::from_iter(cluster.state().slots_of(id).take(60)) {
-        cluster.propose_as_node(node, Event::Rebuilt { node: id, rejoin_epoch, as_of, slots: vec![slot] });
-        cluster.run_for(SECOND / 20);
-    }
-
-    let epochs = cluster.state().epoch().0 - as_of.0;
-    assert!((10..=21).contains(&epochs), "{epochs} epochs");
+    let epochs = cluster.state().epoch().0 - before.0;
+    assert!(epochs <= 21, "{epochs} epochs");
 }
 
 #[test]
-fn slots_that_wait_for_a_verifier_are_not_tried_more_often_for_being_many() {
+fn slots_that_wait_for_a_verification_are_not_tried_more_often_for_being_many() {
     let (mut cluster, resyncs) = after_a_blackout(3);
     let [node, _, verifier] = cluster.nodes()[..] else { unreachable!() };
     cluster.stop(verifier, Ending::Goodbye);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use paddock_sim::story::{Block, Cluster, HostId, Sim};
 use paddock_types::{BlockRange, Blocks, Digest, DigestKey, ObjectId, ObjectIndex, Stamp, Version};
-use paddock_wire::{Query, Refusal, ReplyBody, RequestBody, Summary};
+use paddock_wire::{Group, Query, Refusal, ReplyBody, RequestBody, Summary, Target};
 
 /// The attack tries this many stamps for each block.
 const TRIES: u64 = 3;
@@ -100,8 +100,11 @@ impl Attack {
     /// The object's digest as the gateway sees it, or `None` if the node takes the object for empty.
     fn digest_at(&mut self, node: HostId) -> Option<u64> {
         let (token, ObjectId { slot, index, .. }) = (self.cluster.forgery(self.block, "").fence, self.object);
-        match self.cluster.ask_as(self.gateway, node, RequestBody::ObjectDigests { token, slot, from: index })
-        {
+        match self.cluster.ask_as(
+            self.gateway,
+            node,
+            RequestBody::ObjectDigests { target: Target::Disk(token), slot, from: index },
+        ) {
             ReplyBody::Objects(page) => page
                 .objects
                 .first()
@@ -116,7 +119,7 @@ impl Attack {
         for &(block, sequence) in stamps {
             self.write(victim, block, sequence);
         }
-        let query = Query::Summary { first: self.object, last: self.object, digest: Digest::EMPTY };
+        let query = Query::Summary { slot: self.object.slot, group: Group::ALL, digest: Digest::EMPTY };
         let answer = self.cluster.ask_as(victim, victim, RequestBody::Resync(query));
         assert!(
             matches!(&answer, ReplyBody::Summary(Summary::Objects(parts)) if parts[0].digest.low_bits() != 0),
@@ -141,7 +144,7 @@ fn a_gateway_is_shown_no_digest_that_it_could_add_up() {
     let mut attack = Attack::new();
     let ([node, ..], object) = (attack.cluster.replicas(attack.block), attack.object);
     attack.write(node, 0, 1);
-    let summary = Query::Summary { first: object, last: object, digest: Digest::EMPTY };
+    let summary = Query::Summary { slot: object.slot, group: Group::ALL, digest: Digest::EMPTY };
     for query in [summary, Query::Runs { object }] {
         let answer = attack.cluster.ask_as(attack.gateway, node, RequestBody::Resync(query));
         assert_eq!(answer, ReplyBody::Refused(Refusal::Invalid));

@@ -1,6 +1,7 @@
 //! A forced quorum that gives entries up, beside stores that were written under those (voter-recovery rule).
 
-use paddock_membership::{Command, Intent};
+use paddock_gateway::IoError;
+use paddock_membership::{Command, Intent, Standing};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, HostId, Sim, Traffic};
 
 use crate::{minutes, monday};
@@ -62,7 +63,7 @@ fn a_disk_made_after_a_forced_quorum_does_not_take_the_place_of_one_that_was_giv
 }
 
 #[test]
-fn a_store_that_is_ahead_of_a_forced_log_is_not_trusted_until_it_is_rebuilt() {
+fn a_store_that_is_ahead_of_a_forced_log_loses_its_seats() {
     let (mut cluster, _, block) = monday(Sim::new());
     let ahead = cluster.replicas(block)[1];
     cluster.intercept_all(Traffic::Resyncs);
@@ -71,11 +72,11 @@ fn a_store_that_is_ahead_of_a_forced_log_is_not_trusted_until_it_is_rebuilt() {
         cluster.start(node);
     });
 
-    assert!(!cluster.state().trusts(cluster.id(ahead), cluster.slot_id(block)));
+    assert!(!cluster.state().is_holder(cluster.id(ahead), cluster.slot_id(block)));
 }
 
 #[test]
-fn a_store_that_deleted_a_disk_under_entries_that_were_given_up_is_not_trusted() {
+fn a_store_that_deleted_a_disk_under_entries_that_were_given_up_loses_its_seats() {
     let (mut cluster, guest, block) = monday(Sim::new());
     cluster.close(guest);
     let (ahead, slot) = (cluster.replicas(block)[1], cluster.slot_id(block));
@@ -87,11 +88,11 @@ fn a_store_that_deleted_a_disk_under_entries_that_were_given_up_is_not_trusted()
         cluster.run_for(cluster.lease());
     });
 
-    assert!(!cluster.state().trusts(cluster.id(ahead), slot));
+    assert!(!cluster.state().is_holder(cluster.id(ahead), slot));
 }
 
 #[test]
-fn a_store_that_handed_a_slot_over_under_entries_that_were_given_up_is_not_trusted() {
+fn a_store_that_handed_a_slot_over_under_entries_that_were_given_up_loses_its_seats() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(6));
     cluster.close(guest);
     let replicas = cluster.replicas(block);
@@ -110,7 +111,7 @@ fn a_store_that_handed_a_slot_over_under_entries_that_were_given_up_is_not_trust
         cluster.intercept_all(Traffic::Resyncs);
     });
 
-    assert!(!cluster.state().trusts(cluster.id(drained), slot));
+    assert!(!cluster.state().is_holder(cluster.id(drained), slot));
 }
 
 /// Its store would otherwise take stamps of an era that it has not recorded.
@@ -149,8 +150,7 @@ fn after_a_forced_quorum_an_unproven_drive_waits_even_for_a_replica_that_left_lo
     cluster.wait_until(|cluster| running.iter().all(|&node| cluster.takes_requests(node)));
 
     cluster.start(unproven);
-    let mut verifiers = cluster.state().verifiers(cluster.id(unproven), cluster.slot_id(block));
-    assert!(verifiers.any(|verifier| verifier == cluster.id(absent)));
+    assert_eq!(cluster.standing(unproven, block), Some(Standing::Unverified));
 }
 
 #[test]
@@ -179,7 +179,7 @@ fn a_write_outranks_those_that_were_given_up_although_they_followed_a_forced_quo
 
 /// The forced log has reached that epoch's number by the time that the stores rejoin.
 #[test]
-fn a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted() {
+fn a_store_that_only_recorded_an_epoch_that_was_given_up_loses_its_seats() {
     let (mut cluster, _, block) = monday(Sim::new());
     let [stale, first, second] = cluster.replicas(block);
     cluster.intercept_all(Traffic::Resyncs);
@@ -188,8 +188,8 @@ fn a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted() {
         cluster.run_for(cluster.lease());
     });
 
-    let is_trusted = |node| cluster.state().trusts(cluster.id(node), cluster.slot_id(block));
-    assert!(!is_trusted(first) && !is_trusted(second), "a store passes for current");
+    let holds_seat = |node| cluster.state().is_holder(cluster.id(node), cluster.slot_id(block));
+    assert!(!holds_seat(first) && !holds_seat(second), "a store passes for current");
 }
 
 /// A replica is stopped cleanly, rejoins and shares a write, and gets the drive of that stop back. The operator forces
@@ -217,7 +217,7 @@ fn awaits_partner_after(put_back: fn(&mut Cluster, HostId, Backup)) -> bool {
     let guest = cluster.take_over(cluster.gateway(2), block);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
-    let is_noticed = !cluster.state().trusts(cluster.id(old), cluster.slot_id(block));
+    let is_noticed = !cluster.state().is_holder(cluster.id(old), cluster.slot_id(block));
 
     cluster.release(resyncs);
     cluster.accept_loss();
@@ -267,7 +267,7 @@ fn a_note_of_a_rejoin_that_was_given_up_counts_against_its_node_only_once() {
     cluster.wait_until(|cluster| !cluster.member(node).state.is_present());
     cluster.lose(cut);
     cluster.wait_until(|cluster| cluster.member(node).rejoin_epoch > earlier);
-    assert!(cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
+    assert!(cluster.state().is_holder(cluster.id(node), cluster.slot_id(block)));
 }
 
 /// Another host may have served under the node's name, in entries that were given up.
@@ -282,8 +282,8 @@ fn after_a_forced_quorum_not_even_a_process_that_ran_throughout_proves_its_drive
 
     cluster.force_quorum(running);
     cluster.wait_until(|cluster| cluster.member(running).rejoin_epoch > before);
-    let mut verifiers = cluster.state().verifiers(cluster.id(running), cluster.slot_id(block));
-    assert!(verifiers.any(|verifier| verifier == cluster.id(dead)));
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.standing(running, block), Some(Standing::Unverified));
 }
 
 /// These two drives and logs are just as they would be if one of them had been put back, and the third had a later write.
@@ -305,5 +305,8 @@ fn after_a_forced_quorum_drives_that_were_stopped_cleanly_wait_for_the_third_or_
     cluster.wait_until(|cluster| !cluster.state().is_present(cluster.id(dead)));
     let plan = cluster.state().plan_loss(&[cluster.id(dead)]).unwrap();
     cluster.command(plan.command());
-    assert_eq!(cluster.finish(read), Ok("monday"));
+    // The forced quorum may have given up an earlier acceptance.
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "monday");
 }

@@ -4,7 +4,6 @@ use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
-use paddock_types::Version;
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
@@ -161,7 +160,8 @@ fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_re
     }
     let old = cluster.open(cluster.gateway(1), block);
     fill(&mut cluster, old, block);
-    let [absent, ..] = cluster.replicas(block);
+    let [absent, present @ ..] = cluster.replicas(block);
+    cluster.intercept(Traffic::ResyncReports, &present, &cluster.everyone());
     cluster.stop(absent, Ending::Goodbye);
     cluster.stop(old.gateway, Ending::PowerLoss);
     cluster.intercept_all(Traffic::ConsistencyChecks);
@@ -483,18 +483,14 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_sp
     assert_eq!(cluster.copy_on(wiped[0], block.plus(99)), Some("tuesday"));
 }
 
-/// After an accepted loss only the first replica has the block's data, and the two small ones have its stamp.
-fn with_the_data_on_one_replica() -> (Cluster, Block, [HostId; 3]) {
-    leave_the_data_on_one_replica(seven_nodes())
-}
-
+/// After an accepted loss only the first replica has the block, which does not fit the two small ones.
 fn leave_the_data_on_one_replica(sim: Sim) -> (Cluster, Block, [HostId; 3]) {
     let (mut cluster, guest, block) = monday(sim);
     for number in 1..=100 {
         cluster.write(guest, block.plus(number), "tuesday");
     }
     cluster.settle();
-    let ([last, small @ ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
+    let replicas @ [_, small @ ..] = cluster.replicas(block);
     for node in small {
         cluster.wipe(node);
     }
@@ -502,71 +498,67 @@ fn leave_the_data_on_one_replica(sim: Sim) -> (Cluster, Block, [HostId; 3]) {
         cluster.set_capacity(node, SMALL_BYTES);
     }
     cluster.accept_loss();
-    cluster.wait_until(|cluster| small.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
-    let lacks_data = |&block: &Block| small.iter().all(|&node| cluster.copy_on(node, block).is_none());
-    let erased = (1..=100).map(|number| block.plus(number)).find(lacks_data).unwrap();
-    (cluster, erased, [last, small[0], small[1]])
-}
-
-fn wipe_and_rebuild(cluster: &mut Cluster, node: HostId, block: Block) {
-    cluster.wipe(node);
-    cluster.start(node);
-    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
+    cluster.run_for(minutes(1));
+    let lacks_it = |&block: &Block| small.iter().all(|&node| cluster.copy_on(node, block) == Some(""));
+    let only = (1..=100).map(|number| block.plus(number)).rfind(lacks_it).unwrap();
+    (cluster, only, replicas)
 }
 
 #[test]
-fn a_block_reads_as_an_error_if_its_last_data_is_overwritten_and_then_erased() {
-    let (mut cluster, block, [last, small @ ..]) = with_the_data_on_one_replica();
-    cluster.intercept(Traffic::ResyncData, &cluster.nodes(), &small);
-    for node in small {
-        cluster.set_capacity(node, 1 << 30);
-    }
-    let guest = cluster.open(cluster.gateway(2), block);
-    cluster.wait_until(|cluster| cluster.is_clean(block));
-    cluster.intercept_all(Traffic::ConsistencyChecks);
-    cluster.intercept(Traffic::Writes, &[guest.gateway], &small);
-    cluster.begin_write(guest, block, "wednesday");
-    cluster.wait_for_copy(last, block, "wednesday");
-    cluster.stop(guest.gateway, Ending::Kill);
-    wipe_and_rebuild(&mut cluster, last, block);
+fn a_block_that_fitted_only_a_drive_that_is_then_wiped_is_not_read_before_the_operator_accepts_its_loss() {
+    type Scene = fn(&mut Cluster, Block, [HostId; 3]);
+    let overwrite: Scene = |cluster, block, [last, small @ ..]| {
+        let resyncs = cluster.intercept(Traffic::ResyncData, &[last], &small);
+        small.into_iter().for_each(|node| cluster.set_capacity(node, 1 << 30));
+        let guest = cluster.open(cluster.gateway(2), block);
+        cluster.intercept(Traffic::Writes, &[guest.gateway], &small);
+        cluster.begin_write(guest, block, "wednesday");
+        cluster.wait_for_copy(last, block, "wednesday");
+        cluster.stop(guest.gateway, Ending::Kill);
+        cluster.wipe(last);
+        cluster.lose(resyncs);
+    };
+    let lose_power: Scene = |cluster, _, [last, small @ ..]| {
+        cluster.wipe(last);
+        cluster.stop_all(&small, Ending::PowerLoss);
+        small.into_iter().for_each(|node| cluster.launch(node));
+    };
+    for scene in
+        [|cluster: &mut Cluster, _, [last, ..]: [HostId; 3]| cluster.wipe(last), overwrite, lose_power]
+    {
+        let (mut cluster, block, replicas @ [last, small @ ..]) =
+            leave_the_data_on_one_replica(seven_nodes());
+        scene(&mut cluster, block, replicas);
+        cluster.start(last);
+        let guest = cluster.take_over(cluster.gateway(1), block);
+        let read = cluster.begin_read(guest, block);
+        assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+        assert_eq!(cluster.state().plan_loss(&[]).unwrap().lost_slots, [cluster.slot_id(block)]);
 
-    let guest = cluster.take_over(cluster.gateway(1), block);
-    let read = cluster.begin_read(guest, block);
-    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+        small.into_iter().for_each(|node| cluster.set_capacity(node, 1 << 30));
+        cluster.accept_loss();
+        let guest = cluster.take_over(cluster.gateway(1), block);
+        cluster.write(guest, block, "thursday");
+        assert_eq!(cluster.read(guest, block), "thursday");
+    }
 }
 
-#[test]
-fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_overwritten() {
-    let (mut cluster, erased, [last, small @ ..]) = with_the_data_on_one_replica();
-    wipe_and_rebuild(&mut cluster, last, erased);
-    let guest = cluster.open(cluster.gateway(2), erased);
-    let read = cluster.begin_read(guest, erased);
-    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
-
-    for node in small {
-        cluster.set_capacity(node, 1 << 30);
-    }
-    cluster.write(guest, erased, "wednesday");
-    assert_eq!(cluster.read(guest, erased), "wednesday");
-}
-
-/// Two small replicas are rebuilt after an accepted loss, and meanwhile acknowledge the write, if any. A later write
-/// reaches only the third, whose drive is replaced once the rebuilds have ended with stamps alone.
-fn read_after_rebuilds_that_do_not_fit(acknowledged: Option<&'static str>) -> Result<&'static str, IoError> {
+/// Two small replicas resync after an accepted loss, and meanwhile acknowledge the write, if any. A later write
+/// reaches only the third, whose drive is replaced while the others still wait for space.
+fn read_after_resyncs_that_do_not_fit(acknowledged: Option<&'static str>) -> Result<&'static str, IoError> {
     let (mut cluster, guest, first) = monday(seven_nodes());
     for number in 1..=100 {
         cluster.write(guest, first.plus(number), "monday");
     }
     cluster.settle();
-    let ([large, small @ ..], slot, block) =
-        (cluster.replicas(first), cluster.slot_id(first), first.plus(101));
+    let ([large, small @ ..], block) = (cluster.replicas(first), first.plus(101));
     for node in small {
         cluster.wipe(node);
     }
     for node in small {
         cluster.set_capacity(node, SMALL_BYTES);
     }
-    let rebuilds = cluster.intercept(Traffic::Resyncs, &small, &cluster.nodes());
+    let resyncs = cluster.intercept(Traffic::Resyncs, &small, &cluster.nodes());
     cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.accept_loss();
     cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
@@ -579,227 +571,38 @@ fn read_after_rebuilds_that_do_not_fit(acknowledged: Option<&'static str>) -> Re
     cluster.begin_write(guest, block, "tuesday");
     cluster.wait_for_copy(large, block, "tuesday");
     cluster.stop(guest.gateway, Ending::Kill);
-    cluster.release(rebuilds);
-    cluster.wait_until(|cluster| small.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
-    assert_eq!(small.map(|node| cluster.copy_on(node, first.plus(99))), [None; 2]);
+    cluster.release(resyncs);
+    cluster.run_for(minutes(1));
+    assert!(
+        (1..=100).any(|number| small.map(|node| cluster.copy_on(node, first.plus(number))) == [Some(""); 2])
+    );
 
-    wipe_and_rebuild(&mut cluster, large, block);
+    cluster.wipe(large);
+    cluster.start(large);
+    cluster.accept_loss();
     let guest = cluster.take_over(cluster.gateway(1), block);
     let read = cluster.begin_read(guest, block);
     cluster.finish(read)
 }
 
 #[test]
-fn a_write_outlasts_rebuilds_that_do_not_fit_and_the_loss_of_one_drive() {
-    let read = read_after_rebuilds_that_do_not_fit(Some("wednesday"));
+fn a_write_outlasts_resyncs_that_do_not_fit_and_the_loss_of_one_drive() {
+    let read = read_after_resyncs_that_do_not_fit(Some("wednesday"));
     assert!(matches!(read, Ok("wednesday" | "tuesday")), "{read:?}");
 }
 
 #[test]
-fn an_unwritten_block_stays_readable_after_rebuilds_that_do_not_fit_and_the_loss_of_one_drive() {
-    let read = read_after_rebuilds_that_do_not_fit(None);
-    expect_failure("Err(Damaged)", || assert!(matches!(read, Ok("" | "tuesday")), "{read:?}"));
+fn an_unwritten_block_stays_readable_after_resyncs_that_do_not_fit_and_the_loss_of_one_drive() {
+    let read = read_after_resyncs_that_do_not_fit(None);
+    assert!(matches!(read, Ok("" | "tuesday")), "{read:?}");
 }
 
-/// Two replicas are rebuilt after an accepted loss. "wednesday" is acknowledged before the loss or during the rebuilds.
-/// A later write reaches only the third replica, and rots there.
-fn read_after_rebuilds_beside_a_corrupt_orphan(
-    is_written_before_loss: bool,
-) -> Result<&'static str, IoError> {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    if is_written_before_loss {
-        cluster.write(guest, block, "wednesday");
-    }
-    cluster.settle();
-    let ([third, wiped @ ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
-    for node in wiped {
-        cluster.wipe(node);
-    }
-    let rebuilds = cluster.intercept(Traffic::Resyncs, &wiped, &cluster.nodes());
-    for node in wiped {
-        cluster.start(node);
-    }
-    cluster.intercept_all(Traffic::ConsistencyChecks);
-    cluster.accept_loss();
-    cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
-    let guest = cluster.open(cluster.gateway(2), block);
-    if !is_written_before_loss {
-        cluster.write(guest, block, "wednesday");
-    }
-    cluster.run_for(MOMENT);
-    cluster.intercept(Traffic::Writes, &[guest.gateway], &wiped);
-    // Corruption in the very last commit may pass for a torn write.
-    for block in [block, block.plus(3)] {
-        cluster.begin_write(guest, block, "tuesday");
-        cluster.wait_for_copy(third, block, "tuesday");
-    }
-    cluster.stop(guest.gateway, Ending::Kill);
-    cluster.stop(third, Ending::Goodbye);
-    cluster.corrupt_block_unnoticed(third, block);
-    cluster.start(third);
-    cluster.release(rebuilds);
-    cluster.wait_until(|cluster| wiped.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
-
-    let guest = cluster.take_over(cluster.gateway(1), block);
-    let read = cluster.begin_read(guest, block);
-    cluster.finish(read)
-}
-
-#[test]
-fn a_write_that_rebuilding_replicas_acknowledged_outlasts_a_corrupt_orphan() {
-    assert_eq!(read_after_rebuilds_beside_a_corrupt_orphan(false), Ok("wednesday"));
-}
-
-#[test]
-fn a_corrupt_orphan_that_replaced_the_last_copy_of_a_write_reads_as_an_error_after_rebuilds() {
-    assert_eq!(read_after_rebuilds_beside_a_corrupt_orphan(true), Err(IoError::Damaged));
-}
-
-/// One replica is rebuilt, and meanwhile stores "wednesday". Then "tuesday" rots on another. Either it is an orphan,
-/// or the first has acknowledged it too, and has lost it again.
-fn read_after_a_rebuild_beside_a_corrupt_write(
-    is_new_generation: bool,
-    is_acknowledged: bool,
-) -> Result<&'static str, IoError> {
-    let (mut cluster, mut guest, block) = monday(seven_nodes());
-    cluster.settle();
-    let ([rotten, wiped, third], slot) = (cluster.replicas(block), cluster.slot_id(block));
-    cluster.wipe(wiped);
-    let rebuild = cluster.intercept(Traffic::Resyncs, &[wiped], &cluster.nodes());
-    cluster.start(wiped);
-    cluster.intercept_all(Traffic::ConsistencyChecks);
-    cluster.run_for(cluster.lease());
-    if is_new_generation {
-        guest = cluster.take_over(cluster.gateway(2), block);
-    }
-    cluster.write(guest, block, "wednesday");
-    cluster.wait_for_copy(wiped, block, "wednesday");
-    cluster.run_for(MOMENT);
-    let backup = is_acknowledged.then(|| cluster.back_up(wiped));
-    cluster.intercept(Traffic::Writes, &[guest.gateway], &[third]);
-    if is_acknowledged {
-        cluster.write(guest, block, "tuesday");
-    } else {
-        cluster.intercept(Traffic::Writes, &[guest.gateway], &[wiped]);
-        cluster.begin_write(guest, block, "tuesday");
-        cluster.wait_for_copy(rotten, block, "tuesday");
-    }
-    // Corruption in the very last commit may pass for a torn write.
-    cluster.begin_write(guest, block.plus(3), "tuesday");
-    cluster.wait_for_copy(rotten, block.plus(3), "tuesday");
-    cluster.stop(guest.gateway, Ending::Kill);
-    cluster.stop(rotten, Ending::Goodbye);
-    cluster.corrupt_block_unnoticed(rotten, block);
-    cluster.start(rotten);
-    if let Some(backup) = backup {
-        cluster.stop(wiped, Ending::PowerLoss);
-        cluster.restore(wiped, backup);
-        cluster.start(wiped);
-    }
-    cluster.release(rebuild);
-    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), slot));
-
-    let guest = cluster.take_over(cluster.gateway(if is_new_generation { 1 } else { 2 }), block);
-    let read = cluster.begin_read(guest, block);
-    cluster.finish(read)
-}
-
-#[test]
-fn a_rebuild_keeps_a_write_of_a_new_generation_beside_a_corrupt_orphan() {
-    assert_eq!(read_after_a_rebuild_beside_a_corrupt_write(true, false), Ok("wednesday"));
-}
-
-#[test]
-fn a_rebuild_keeps_a_write_of_an_older_generation_beside_a_corrupt_orphan() {
-    assert_eq!(read_after_a_rebuild_beside_a_corrupt_write(false, false), Ok("wednesday"));
-}
-
-/// "tuesday" rots on one replica while a second gets a new drive, and the third has missed it. It was acknowledged only
-/// if the old drive had it. During the rebuild the guest writes the next block. Returns the replicas' versions too.
-fn read_after_a_rebuild_beside_a_corrupt_earlier_write(
-    is_acknowledged: bool,
-) -> ([Version; 3], Result<&'static str, IoError>) {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    let (replicas @ [rotten, wiped, third], slot) = (cluster.replicas(block), cluster.slot_id(block));
-    let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    cluster.intercept_all(Traffic::ConsistencyChecks);
-    cluster.intercept(Traffic::Writes, &[guest.gateway], &[third]);
-    let missed = cluster.intercept(Traffic::Writes, &[guest.gateway], &[wiped]);
-    let write = cluster.begin_write(guest, block, "tuesday");
-    cluster.wait_for_copy(rotten, block, "tuesday");
-    if is_acknowledged {
-        cluster.release(missed);
-        cluster.finish(write).unwrap();
-    }
-    cluster.wipe(wiped);
-    cluster.start(wiped);
-    cluster.run_for(cluster.lease());
-    // Corruption in the very last commit may pass for a torn write, so this one is needed in any case.
-    cluster.begin_write(guest, block.plus(1), "wednesday");
-    cluster.wait_for_copy(rotten, block.plus(1), "wednesday");
-    cluster.run_for(MOMENT);
-    cluster.stop(guest.gateway, Ending::Kill);
-    cluster.stop(rotten, Ending::Goodbye);
-    cluster.corrupt_block_unnoticed(rotten, block);
-    cluster.start(rotten);
-    cluster.release(resyncs);
-    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(wiped), slot));
-
-    let guest = cluster.take_over(cluster.gateway(2), block);
-    let read = cluster.begin_read(guest, block);
-    let answer = cluster.finish(read);
-    (replicas.map(|node| cluster.version_at(node, block)), answer)
-}
-
-#[test]
-fn a_write_during_a_rebuild_does_not_let_another_block_go_back_from_a_corrupt_write() {
-    assert_eq!(read_after_a_rebuild_beside_a_corrupt_earlier_write(true).1, Err(IoError::Damaged));
-}
-
-#[test]
-fn a_rebuild_keeps_a_write_from_before_it_beside_a_corrupt_orphan() {
-    let (versions, read) = read_after_a_rebuild_beside_a_corrupt_earlier_write(false);
-    assert_eq!(versions, read_after_a_rebuild_beside_a_corrupt_earlier_write(true).0, "the two runs differ");
-    expect_failure("Err(Damaged)", || assert_eq!(read, Ok("monday")));
-}
-
-#[test]
-fn a_corrupt_write_that_a_rebuilding_replica_acknowledged_and_lost_reads_as_an_error() {
-    for is_new_generation in [false, true] {
-        assert_eq!(
-            read_after_a_rebuild_beside_a_corrupt_write(is_new_generation, true),
-            Err(IoError::Damaged)
-        );
-    }
-}
-
-#[test]
-fn accepting_a_loss_warns_of_a_block_of_which_only_stamps_are_left() {
-    let (mut cluster, erased, replicas @ [last, ..]) = with_the_data_on_one_replica();
-    let slot = cluster.slot_id(erased);
-    cluster.wipe(last);
-    cluster.stop_all(&replicas[1..], Ending::PowerLoss);
-    replicas.into_iter().for_each(|node| cluster.launch(node));
-    cluster.wait_until(|cluster| cluster.state().is_lost(slot));
-    cluster.run_for(minutes(1));
-    let plan = cluster.state().plan_loss(&[]).unwrap();
-    let is_warned = plan.damaged_slots.contains(&slot) || plan.lost_slots.contains(&slot);
-
-    cluster.accept_loss();
-    let guest = cluster.open(cluster.gateway(2), erased);
-    let read = cluster.begin_read(guest, erased);
-    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
-    assert!(is_warned, "the command gives no warning");
-}
-
-/// The operator gives up a verifier that is `Out` with the last data of a block. The rest of its zone is `Out` too,
-/// unless the verifier `is_replaced`. Returns what the block reads as once the verifier is back.
-fn read_after_a_given_up_verifier_returns(
-    is_replaced: bool,
-    is_drive_old: bool,
-) -> Result<&'static str, IoError> {
-    let (mut cluster, first, [last, small @ ..]) =
+/// The operator gives up a holder that is `Out` with the last data of a block. The rest of its zone is `Out` too, unless
+/// the holder `is_replaced`. Returns what the block reads as before it is back, and afterwards.
+fn read_after_a_given_up_holder_returns(is_replaced: bool, is_drive_old: bool) -> [&'static str; 2] {
+    let (mut cluster, only, [last, small @ ..]) =
         leave_the_data_on_one_replica(seven_nodes().zones(3).grace(minutes(1)));
+    let first = Block { number: 0, ..only };
     let (backup, guest) = (cluster.back_up(last), cluster.open(cluster.gateway(2), first));
     let discard = cluster.begin_zero(guest, first);
     cluster.finish(discard).unwrap();
@@ -815,39 +618,36 @@ fn read_after_a_given_up_verifier_returns(
     cluster.stop_all(&zone, Ending::Goodbye);
     zone.push(last);
     cluster.wait_until(|cluster| zone.iter().all(|&node| cluster.member(node).state == MemberState::Out));
-    let lacks_data = |&block: &Block| small.iter().all(|&node| cluster.copy_on(node, block).is_none());
-    let block = (1..=60).map(|number| first.plus(number)).rfind(lacks_data).unwrap();
+    let lacks_data = |&block: &Block| small.iter().all(|&node| cluster.copy_on(node, block) == Some(""));
+    let block = (1..=99).map(|number| first.plus(number)).rfind(lacks_data).unwrap();
     cluster.accept_loss();
-    let read = cluster.begin_read(guest, block);
-    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+    let guest = cluster.take_over(cluster.gateway(1), block);
+    let before = cluster.read(guest, block);
 
     cluster.run_for(minutes(1));
-    assert_eq!(cluster.replicas(block).contains(&last), !is_replaced);
     cluster.start(last);
     for node in small {
         cluster.set_capacity(node, 1 << 30);
     }
     cluster.run_for(minutes(1));
-    let read = cluster.begin_read(guest, block);
-    cluster.finish(read)
+    [before, cluster.read(guest, block)]
 }
 
 #[test]
-fn a_verifier_that_was_given_up_brings_the_last_data_of_a_block_back_unless_it_was_replaced() {
-    for is_drive_old in [false, true] {
-        assert_eq!(read_after_a_given_up_verifier_returns(false, is_drive_old), Ok("tuesday"));
+fn a_holder_that_was_given_up_changes_no_block_when_it_returns() {
+    for (is_replaced, is_drive_old) in [(false, false), (false, true), (true, false)] {
+        assert_eq!(read_after_a_given_up_holder_returns(is_replaced, is_drive_old), [""; 2]);
     }
-    assert_eq!(read_after_a_given_up_verifier_returns(true, false), Err(IoError::Damaged));
 }
 
 #[test]
-fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_only_data() {
+fn after_an_accepted_loss_a_read_waits_for_the_old_drive_that_has_the_only_data() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
     for number in 1..=100 {
         cluster.write(guest, block.plus(number), "tuesday");
     }
     cluster.settle();
-    let ([last, wiped @ ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
+    let [last, wiped @ ..] = cluster.replicas(block);
     let backup = cluster.back_up(last);
     cluster.write(guest, block, "wednesday");
     cluster.run_for(cluster.lease() * 2);
@@ -859,9 +659,9 @@ fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_on
         cluster.set_capacity(node, SMALL_BYTES);
     }
     cluster.start(last);
-    let slow = cluster.intercept(Traffic::Notices, &[last], &cluster.everyone());
+    let slow = cluster.intercept(Traffic::Io, &[cluster.gateway(2)], &[last]);
     cluster.accept_loss();
-    cluster.wait_until(|cluster| wiped.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
+    cluster.run_for(minutes(1));
 
     let guest = cluster.open(cluster.gateway(2), block);
     let read = cluster.begin_read(guest, block.plus(100));
@@ -916,7 +716,7 @@ fn a_write_gets_no_error_while_one_replica_is_full_and_another_that_has_space_re
 }
 
 #[test]
-fn an_unclean_disk_is_read_in_a_full_cluster_although_one_rebuild_does_not_fit() {
+fn an_unclean_disk_is_read_in_a_full_cluster_although_one_fill_does_not_fit() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [wiped, others @ ..] = cluster.replicas(block);
     for number in 1..=100 {

@@ -71,13 +71,13 @@ fn first_snapshot(cluster: &mut Cluster, block: Block) -> ([&'static str; 3], bo
 }
 
 #[test]
-fn a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_is_not_trusted() {
+fn a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_loses_its_seats() {
     for (is_reopened, writers) in [(true, 3), (true, 1), (false, 1)] {
         let (mut cluster, block, stale, [entries, writes, _]) = remove_and_overwrite(is_reopened, writers);
         force_back_to(&mut cluster, stale, &[entries, writes]);
         assert!(cluster.disk(block).history.snapshot_named("first").is_some());
         for &node in &cluster.replicas(block)[..writers] {
-            assert!(!cluster.state().trusts(cluster.id(node), cluster.slot_id(block)));
+            assert!(!cluster.state().is_holder(cluster.id(node), cluster.slot_id(block)));
         }
     }
 }
@@ -108,9 +108,10 @@ fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_only_a_resync
     force_back_to(&mut cluster, stale, &[entries, writes]);
 
     assert!(is_reported_lost(&mut cluster, block), "the snapshot will change unannounced");
+    assert!(!cluster.state().is_holder(cluster.id(copier), cluster.slot_id(block)));
 }
 
-/// The operator gives the replica up while it is away, so nothing is known to be lost, and nothing may change later.
+/// The operator gives the replica up while it is away, and nothing may change later.
 #[test]
 fn a_snapshot_whose_removal_was_given_up_does_not_show_the_write_of_a_replica_that_returns_late() {
     let (mut cluster, block, stale, held) = remove_and_overwrite(false, 1);
@@ -132,15 +133,12 @@ fn a_snapshot_whose_removal_was_given_up_does_not_show_the_write_of_a_replica_th
     cluster.wait_until(|cluster| {
         running.iter().all(|&node| cluster.takes_requests(node)) && !cluster.state().is_present(id)
     });
-    let backfills =
-        cluster.intercept(Traffic::Resyncs, &cluster.nodes_but(&cluster.replicas(block)), &running);
     cluster.accept_loss_of(&[writer]);
     cluster.run_for(MOMENT);
 
-    cluster.start(writer);
-    cluster.wait_until(|cluster| cluster.state().trusts(id, cluster.slot_id(block)));
-    assert_eq!(first_snapshot(&mut cluster, block), (["monday"; 3], false));
-    cluster.release(backfills);
+    cluster.launch(writer);
+    cluster.run_for(minutes(1));
+    assert_eq!(first_snapshot(&mut cluster, block), (["monday"; 3], true));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use paddock_gateway::WaitReason;
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Event, Transfer, TransferSource};
+use paddock_membership::{Command, Event, MemberState, Transfer, TransferSource};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Interception, Sim, Thread, Traffic};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Content, GatewayId, Generation, LayerId, OBJECT_BYTES, ObjectIndex, Stamp,
@@ -47,10 +47,7 @@ fn a_gateway_cannot_write_into_the_layer_that_a_coalesce_writes() {
 fn a_gateway_cannot_end_a_coalesce_before_its_blocks_are_copied() {
     let Coalesce { mut cluster, guest, block, clone, transfer, copying } = Coalesce::begin();
 
-    cluster.propose_as(
-        guest.gateway,
-        Event::Transferred { disk: block.disk, transfer, left_out: Vec::new(), watermarks: Vec::new() },
-    );
+    cluster.propose_as(guest.gateway, Event::Transferred { disk: block.disk, transfer });
     cluster.run_for(MOMENT);
     cluster.lose(copying);
     finish_transfers(&mut cluster);
@@ -131,13 +128,53 @@ fn a_write_that_a_gateway_hides_on_one_replica_cannot_change_a_snapshot_later() 
 }
 
 #[test]
-fn a_damaged_stamp_that_a_gateway_hides_on_one_replica_is_on_all_of_them_once_the_snapshot_is_reconciled() {
-    let (mut cluster, guest, block) = monday(Sim::new());
+fn a_write_that_a_gateway_hides_in_an_object_of_its_own_cannot_change_a_snapshot_later() {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk("web-1");
+    let (guest, replicas) = (cluster.open(cluster.gateway(1), block), cluster.replicas(block));
+    cluster.intercept_all(Traffic::Resyncs);
+    assert!(cluster.forge(guest.gateway, replicas[0], cluster.forgery(block, "forged")).is_done());
+
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    finish_transfers(&mut cluster);
+
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block).1), ["forged"; 3]);
+}
+
+#[test]
+fn a_write_that_a_host_hides_in_an_unreconciled_snapshot_reads_one_way_on_the_disk_s_next_host() {
+    for hears_it_first in [true, false] {
+        let (mut cluster, hostile, first) = monday(Sim::new());
+        let (block, [hider, others @ ..]) = (first.plus(1), cluster.replicas(first));
+        cluster.intercept_all(Traffic::Resyncs);
+        assert!(cluster.forge(hostile.gateway, hider, cluster.forgery(block, "forged")).is_done());
+        cluster.allow_forgeries(block);
+        let transfers = hold_transfers(&mut cluster);
+        take_snapshot(&mut cluster, block, "daily");
+        cluster.close(hostile);
+        cluster.wait_until(|cluster| cluster.disk(block).attached_to().is_none());
+        let guest = cluster.open(cluster.gateway(2), block);
+        cluster.run_for(cluster.lease());
+
+        let word = if hears_it_first {
+            cluster.read(guest, block)
+        } else {
+            cluster.read_from(&others, guest, block)
+        };
+        assert_eq!(word, if hears_it_first { "forged" } else { "" });
+        assert_eq!(cluster.read_from(&others, guest, block), word);
+        cluster.release(transfers);
+        cluster.wait_until(|cluster| cluster.is_clean(block));
+        assert_eq!(cluster.read_from(&[hider, others[0]], guest, block), word);
+    }
+}
+
+#[test]
+fn a_damaged_version_that_one_replica_alone_has_is_on_all_of_them_once_the_snapshot_is_reconciled() {
+    let (mut cluster, _, block) = monday(Sim::new());
     // The audit of copies would rightly complain of a damaged block that a guest had written.
     let (block, replicas) = (block.plus(1), cluster.replicas(block));
-    let mut forgery = cluster.forgery(block, "");
-    forgery.version.content = Content::Damaged;
-    assert!(cluster.forge(guest.gateway, replicas[0], forgery).is_done());
+    cluster.plant_mark(replicas[0], block);
 
     let layer = take_snapshot(&mut cluster, block, "daily");
     finish_transfers(&mut cluster);
@@ -165,14 +202,14 @@ fn different_data_under_one_stamp_cannot_change_a_snapshot_later() {
 }
 
 #[test]
-fn a_gateway_cannot_use_a_stamp_that_a_reconciliation_could_not_supersede() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    let mut forgery = cluster.forgery(block, "forged");
-    forgery.version.stamp.sequence = u64::MAX;
-
-    let answer = cluster.forge(guest.gateway, cluster.replicas(block)[0], forgery);
-
-    assert_eq!(answer, ReplyBody::Refused(Refusal::Invalid));
+fn not_even_the_highest_stamp_can_change_a_snapshot_later() {
+    snapshot_of_forgeries_reads_the_same_for_ever(|cluster, guest, block| {
+        for (node, word) in cluster.replicas(block).into_iter().zip(["one", "two", "three"]) {
+            let mut forgery = cluster.forgery(block, word);
+            forgery.version.stamp.sequence = u64::MAX;
+            assert!(cluster.forge(guest.gateway, node, forgery).is_done());
+        }
+    });
 }
 
 #[test]
@@ -257,9 +294,12 @@ fn a_block_that_a_gateway_hides_on_a_replica_that_then_reboots_does_not_change_a
         cluster.wait_until(|cluster| cluster.wait_reason(first) == Some(WaitReason::Reconciliation));
         cluster.start(hider);
         cluster.release(transfers);
-        assert_eq!(cluster.finish(first), Ok("forged"));
+        let first = cluster.finish(first).unwrap();
         finish_transfers(&mut cluster);
-        assert_eq!(cluster.read(reader, clone), "forged");
+        cluster.wait_until(|cluster| cluster.member(hider).state == MemberState::Up);
+        for silent in cluster.nodes() {
+            assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), reader, clone), first);
+        }
     }
 }
 
@@ -337,24 +377,18 @@ fn a_disk_that_is_rolled_back_waits_neither_on_its_own_host_nor_for_later_snapsh
 }
 
 #[test]
-fn reconciliations_share_one_rate() {
-    let mut cluster =
-        Sim::new().tune(|tunings| tunings.gateway.reconcile_bytes_per_second = 256 << 10).start();
-    let blocks = ["web-1", "web-2"].map(|name| cluster.create_disk(name));
-    for block in blocks {
-        let guest = cluster.open(cluster.gateway(1), block);
-        let write = cluster.begin_long_write(guest, block, 256, "monday");
-        cluster.finish(write).unwrap();
-    }
-    let began = cluster.age();
+fn a_reconciliation_reads_nothing_after_an_honest_gateway() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let write = cluster.begin_long_write(guest, block, 256, "tuesday");
+    cluster.finish(write).unwrap();
+    cluster.settle();
+    let reads = |cluster: &Cluster| cluster.replicas(block).map(|node| cluster.counters(node).reads);
+    let before = reads(&cluster);
 
-    for block in blocks {
-        take_snapshot(&mut cluster, block, "daily");
-    }
-    finish_transfers(&mut cluster);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
 
-    let seconds = (cluster.age() - began).as_secs();
-    assert!((8..12).contains(&seconds), "two mebibytes took {seconds} s");
+    assert_eq!(reads(&cluster), before);
 }
 
 #[test]
@@ -566,28 +600,19 @@ fn another_host_reads_a_new_snapshot_although_two_of_its_replicas_cannot_reach_e
 }
 
 #[test]
-fn a_stand_in_neither_repairs_nor_passes_a_snapshot_whose_replicas_differ() {
-    let (mut cluster, block, link) = forgery_behind_a_broken_link();
-    let (layer, replicas) = (take_snapshot(&mut cluster, block, "daily"), cluster.replicas(block));
-    let _resyncs = cluster.intercept_all(Traffic::Resyncs);
-    let before = replicas.map(|node| cluster.layer_at(node, layer, block));
-
-    cluster.run_for(minutes(1));
-    assert!(!cluster.state().is_reconciled(layer));
-    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block)), before);
-
-    cluster.lose(link);
-    finish_transfers(&mut cluster);
-}
-
-#[test]
 fn a_snapshot_that_needs_a_repair_is_reconciled_although_two_of_its_replicas_cannot_reach_each_other() {
     let (mut cluster, block, _link) = forgery_behind_a_broken_link();
+    cluster.intercept_all(Traffic::Resyncs);
     let layer = take_snapshot(&mut cluster, block, "daily");
 
-    let ends = cluster.comes_within(minutes(1), |cluster| cluster.state().is_reconciled(layer));
+    assert!(
+        cluster.comes_within(minutes(1), |cluster| cluster.state().is_reconciled(layer)),
+        "it waits for the link"
+    );
 
-    expect_failure("it waits for the link", || assert!(ends, "it waits for the link"));
+    let mut versions = cluster.replicas(block).map(|node| cluster.layer_at(node, layer, block).0);
+    versions.sort();
+    assert_eq!(versions[1], versions[2], "the highest version is on no quorum");
 }
 
 #[test]
@@ -613,7 +638,7 @@ fn forgery_behind_a_broken_link() -> (Cluster, Block, Interception) {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let replicas @ [first, _, last] = cluster.replicas(block);
     cluster.allow_forgeries(block);
-    for (node, word) in replicas.into_iter().zip(["one", "two", "two"]) {
+    for (node, word) in replicas.into_iter().zip(["one", "two", "three"]) {
         let forgery = cluster.forgery(block, word);
         assert!(cluster.forge(guest.gateway, node, forgery).is_done());
     }

@@ -122,7 +122,7 @@ fn an_incoming_replica_whose_notices_are_slow_to_be_ordered_does_not_name_each_m
     let mut cluster = Sim::new()
         .nodes(4)
         .tune(|tunings| {
-            (tunings.replica.max_sessions, tunings.replica.report_delay) = (1, Duration::ZERO);
+            (tunings.replica.max_tasks, tunings.replica.report_delay) = (1, Duration::ZERO);
             tunings.consensus.epoch_gap = Duration::from_millis(400);
         })
         .start();

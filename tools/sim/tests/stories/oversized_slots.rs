@@ -74,7 +74,7 @@ fn a_slot_that_fits_is_moved_although_one_beside_it_never_does() {
 fn move_two_slots_side_by_side(sizes: [u64; 2]) {
     let block_by_block = Sim::new().nodes(4).tune(|tunings| {
         tunings.replica.page_blocks = 1;
-        tunings.replica.max_steps_per_session = 1;
+        tunings.replica.max_steps_per_task = 1;
     });
     let mut cluster = block_by_block.start();
     let (drained, small) = (cluster.nodes()[2], cluster.nodes()[3]);

@@ -2,7 +2,7 @@
 
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Traffic};
-use paddock_types::{BlockRange, Blocks, OBJECT_BLOCKS, ObjectIndex, Version};
+use paddock_types::{BlockRange, OBJECT_BLOCKS, ObjectIndex};
 use paddock_wire::{FencingToken, RequestBody};
 
 use crate::layers::{finish_transfers, hold_transfers, remove_snapshot, take_snapshot};
@@ -139,7 +139,7 @@ fn a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken() {
         cluster.launch(node);
     }
     cluster.run_for(cluster.lease() * 3);
-    assert!(cluster.state().trusts(cluster.id(old), cluster.slot_id(block)));
+    assert!(cluster.state().is_holder(cluster.id(old), cluster.slot_id(block)));
 
     let coalesce = hold_transfers(&mut cluster);
     remove_snapshot(&mut cluster, block, "first");
@@ -189,7 +189,7 @@ fn a_step_that_an_epoch_interrupts_between_its_copy_and_its_pruning_prunes_nothi
 }
 
 #[test]
-fn a_gateway_can_neither_prune_nor_test_guesses_against_checksums() {
+fn a_gateway_can_neither_prune_nor_survey_a_sealed_layer() {
     let (mut cluster, guest, block) = with_a_snapshot_to_remove(false);
     hold_transfers(&mut cluster);
     remove_snapshot(&mut cluster, block, "first");
@@ -197,11 +197,14 @@ fn a_gateway_can_neither_prune_nor_test_guesses_against_checksums() {
     let ([node, ..], transfer) = (cluster.replicas(block), cluster.disk(block).history.transfer.unwrap());
     let token = FencingToken { disk: block.disk, generation: transfer.generation() };
     let (index, range, slot) = (ObjectIndex(0), BlockRange::new(0, 1), cluster.slot_id(block));
-    let blocks = Blocks::uniform(range, Version::UNWRITTEN, Default::default());
 
     for request in [
         RequestBody::Prune { token, index, range, into: transfer.into },
-        RequestBody::Refute { layer: transfer.into, slot, index, blocks },
+        RequestBody::ObjectDigests {
+            target: paddock_wire::Target::OwnCopy(transfer.into),
+            slot,
+            from: index,
+        },
     ] {
         assert!(cluster.ask_as(guest.gateway, node, request.clone()).is_refusal());
         assert!(!cluster.ask_as(node, node, request).is_refusal());

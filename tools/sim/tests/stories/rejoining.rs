@@ -9,8 +9,8 @@ use paddock_wire::Refusal;
 
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, seven_nodes};
 
-fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
-    cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
+fn holds_seat(cluster: &Cluster, node: HostId, block: Block) -> bool {
+    cluster.state().is_holder(cluster.id(node), cluster.slot_id(block))
 }
 
 #[test]
@@ -69,11 +69,11 @@ fn a_drive_rollback_is_noticed_even_if_the_node_is_back_before_anyone_misses_it(
     cluster.intercept_all(Traffic::Resyncs);
     cluster.restore(victim, backup);
     cluster.start(victim);
-    assert!(!is_trusted(&cluster, victim, block));
+    assert!(!holds_seat(&cluster, victim, block));
 }
 
 #[test]
-fn a_wiped_node_is_not_trusted_for_having_restarted_again() {
+fn a_wiped_node_regains_no_seat_for_having_restarted_again() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [wiped, other, behind] = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
@@ -102,7 +102,7 @@ fn a_node_that_went_out_is_still_checked_when_it_rejoins() {
 
     cluster.intercept_all(Traffic::Resyncs);
     cluster.start(wiped);
-    assert!(!is_trusted(&cluster, wiped, block));
+    assert!(!holds_seat(&cluster, wiped, block));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn an_incoming_replica_is_no_source_for_a_wiped_replica() {
     cluster.start(wiped);
     cluster.run_for(cluster.lease());
     cluster.audit();
-    assert!(!is_trusted(&cluster, wiped, block));
+    assert!(!holds_seat(&cluster, wiped, block));
 }
 
 #[test]
@@ -219,13 +219,12 @@ fn drives_that_are_put_back_keep_their_data_where_no_two_others_can_replace_it()
         cluster.start(node);
     }
     cluster.lose(resyncs);
-    cluster.accept_loss();
     cluster.settle();
     assert_eq!(cluster.copy_on(behind, block), Some("tuesday"));
 }
 
 #[test]
-fn a_new_node_whose_formatting_was_interrupted_is_trusted_when_it_restarts_before_its_first_commit() {
+fn a_new_node_whose_formatting_was_interrupted_keeps_its_seats_when_it_restarts_before_its_first_commit() {
     let mut cluster = Sim::new().nodes(3).start();
     let new = cluster.add_node();
     cluster.interrupt_formatting(new);
@@ -237,6 +236,6 @@ fn a_new_node_whose_formatting_was_interrupted_is_trusted_when_it_restarts_befor
 
     cluster.launch(new);
     cluster.wait_until(|cluster| cluster.member(new).state == MemberState::CatchingUp);
-    assert_eq!(cluster.state().distrusted_slots(cluster.id(new)).next(), None);
+    assert!(!cluster.state().has_lost_data_on(cluster.id(new)));
     cluster.settle();
 }

@@ -57,6 +57,9 @@ fn a_resync_stores_no_stamp_of_a_generation_that_the_replica_does_not_know() {
 fn a_damaged_block_is_never_returned_and_is_repaired() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [corrupted, sound, _] = cluster.replicas(block);
+    // Corruption in the very last commit may pass for a torn write.
+    cluster.write(guest, block.plus(1), "neighbour");
+    cluster.settle();
     let resyncs = cluster.intercept_all(Traffic::ResyncData);
     cluster.corrupt_block(corrupted, block);
     assert_eq!(cluster.copy_on(corrupted, block), None);
@@ -201,7 +204,7 @@ fn an_anti_entropy_pass_reaches_the_last_slot_although_its_peers_are_late_again_
     let mut cluster = Sim::new()
         .tune(|tunings| {
             let replica = &mut tunings.replica;
-            (replica.max_sessions, replica.late_after, replica.retry_delay) = (1, tick, tick / 5);
+            (replica.max_tasks, replica.late_after, replica.retry_delay) = (1, tick, tick / 5);
             (replica.anti_entropy_step, replica.anti_entropy_rest) = (tick, tick);
         })
         .start();
@@ -225,7 +228,7 @@ fn an_anti_entropy_pass_reaches_the_last_slot_although_its_peers_are_late_again_
 #[test]
 fn an_anti_entropy_pass_that_never_rests_does_not_hold_up_a_rebuild() {
     let (mut cluster, _, block) = monday(Sim::new().tune(|tunings| {
-        tunings.replica.max_sessions = 1;
+        tunings.replica.max_tasks = 1;
         tunings.replica.anti_entropy_step = Duration::from_millis(2);
         tunings.replica.anti_entropy_rest = tunings.replica.anti_entropy_step;
     }));
@@ -234,9 +237,9 @@ fn an_anti_entropy_pass_that_never_rests_does_not_hold_up_a_rebuild() {
     cluster.wipe(wiped);
     cluster.start(wiped);
     let node = cluster.id(wiped);
-    assert!(cluster.state().distrusted_slots(node).next().is_some());
+    assert!(cluster.state().unheld_slots(node).next().is_some());
 
-    let is_rebuilt = |cluster: &Cluster| cluster.state().distrusted_slots(node).next().is_none();
+    let is_rebuilt = |cluster: &Cluster| cluster.state().unheld_slots(node).next().is_none();
     assert!(cluster.comes_within(cluster.lease() * 5, is_rebuilt));
 }
 
@@ -302,7 +305,7 @@ fn a_page_on_a_slow_link_is_not_asked_for_again_because_a_summary_has_overtaken_
     const BYTES_PER_SECOND: u64 = 128 << 10;
     let sim = Sim::new().nodes(3).drive_delay(Duration::from_millis(20)).tune(|it| {
         (it.replica.anti_entropy_step, it.replica.anti_entropy_rest) = (Duration::from_millis(500), MOMENT);
-        (it.replica.max_steps_per_session, it.replica.late_after) = (1, Duration::from_millis(100));
+        (it.replica.max_steps_per_task, it.replica.late_after) = (1, Duration::from_millis(100));
         it.replica.resend_interval = Duration::from_secs(1);
     });
     let mut cluster = sim.auditing_one_write_in(1000).start();
@@ -371,7 +374,7 @@ fn a_resync_gets_on_beside_a_rebalance_although_one_page_takes_longer_than_two_l
 fn a_catch_up_whose_every_page_is_overtaken_ends_although_small_queries_are_answered_promptly() {
     let sim = Sim::new().nodes(3).tune(|it| {
         (it.replica.anti_entropy_step, it.replica.anti_entropy_rest) = (MOMENT, MOMENT);
-        (it.replica.max_steps_per_session, it.replica.late_after) = (2, Duration::from_millis(200));
+        (it.replica.max_steps_per_task, it.replica.late_after) = (2, Duration::from_millis(200));
         it.consensus.epoch_gap = Duration::from_millis(200);
     });
     let mut cluster = sim.auditing_one_write_in(1000).start();

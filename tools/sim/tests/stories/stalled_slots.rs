@@ -59,7 +59,7 @@ fn after_a_blackout_during_a_reboot(sim: Sim) -> Scene {
 }
 
 #[test]
-fn a_read_that_waits_for_a_verifier_says_so() {
+fn a_read_that_waits_for_a_verification_says_so() {
     let Scene { mut cluster, guest, stalled, verifier, .. } = after_a_blackout_during_a_reboot(seven_nodes());
     let read = cluster.begin_read(guest, stalled);
     assert!(cluster.stalls(read));
@@ -68,7 +68,7 @@ fn a_read_that_waits_for_a_verifier_says_so() {
 }
 
 #[test]
-fn reads_that_wait_for_a_verifier_do_not_fill_the_window_of_their_disk() {
+fn reads_that_wait_for_a_verification_do_not_fill_the_window_of_their_disk() {
     let Scene { mut cluster, guest, stalled, sound, verifier } =
         after_a_blackout_during_a_reboot(with_a_small_window());
     let reads = Vec::from_iter((0..100).map(|number| cluster.begin_read(guest, stalled.plus(number))));
@@ -100,7 +100,7 @@ fn with_windows_of_stalled_reads() -> (Scene, Vec<Pending>) {
 }
 
 #[test]
-fn reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_full() {
+fn reads_that_wait_for_a_verification_do_not_keep_the_windows_of_the_other_replicas_full() {
     let (Scene { mut cluster, guest, sound, .. }, reads) = with_windows_of_stalled_reads();
 
     let write = cluster.begin_write(guest, sound, "tuesday");
@@ -111,7 +111,7 @@ fn reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_
 
 /// The leader leaves no gaps between an operator's commands about nodes.
 #[test]
-fn frequent_epochs_do_not_put_the_reads_that_wait_for_a_verifier_first_again() {
+fn frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again() {
     let (Scene { mut cluster, guest, sound, verifier, .. }, reads) = with_windows_of_stalled_reads();
     let (node, leader, before) = (cluster.id(verifier), cluster.leader().unwrap(), cluster.state().epoch());
     cluster.command(Command::PauseRecovery(true));

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use paddock_known_issue::expect_failure;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 
-use crate::{minutes, monday, orphan_tuesday, set_intent};
+use crate::last_copies::drain_and_restore_reads;
+use crate::{is_verified, minutes, monday, orphan_tuesday, set_intent};
 
 /// Two blocks are written, and every replica has their stamps on its drive and not in memory.
 fn two_blocks_on_the_drives() -> (Cluster, Guest, Block, [HostId; 3]) {
@@ -22,16 +22,12 @@ fn two_blocks_on_the_drives() -> (Cluster, Guest, Block, [HostId; 3]) {
     (cluster, guest, block, replicas)
 }
 
-fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
-    cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
-}
-
 fn find_unreadable(cluster: &mut Cluster, nodes: &[HostId], block: Block) {
     for &node in nodes {
         cluster.fail_reads_of_stamp(node, block);
         cluster.scrub(node);
     }
-    cluster.wait_until(|cluster| nodes.iter().all(|&node| !is_trusted(cluster, node, block)));
+    cluster.wait_until(|cluster| nodes.iter().all(|&node| cluster.has_unreadable_stamps(node, block)));
 }
 
 /// Only the first replica has a good copy of the first block, and it cannot read its stamp.
@@ -51,7 +47,8 @@ fn with_an_unreadable_last_good_copy() -> (Cluster, Guest, Block, HostId) {
 fn stamps_that_one_drive_cannot_read_are_replaced_from_the_other_replicas() {
     let (mut cluster, _, block, [failing, ..]) = two_blocks_on_the_drives();
     find_unreadable(&mut cluster, &[failing], block);
-    cluster.wait_until(|cluster| is_trusted(cluster, failing, block));
+    cluster.wait_until(|cluster| !cluster.has_unreadable_stamps(failing, block));
+    cluster.wait_until(|cluster| is_verified(cluster, failing, block));
 
     // The drive has replaced the sector that was written again.
     cluster.restore_reads(failing);
@@ -63,17 +60,17 @@ fn stamps_that_one_drive_cannot_read_are_replaced_from_the_other_replicas() {
 fn the_last_good_copy_comes_back_although_its_stamp_could_not_be_read_for_a_minute() {
     let (mut cluster, guest, block, last) = with_an_unreadable_last_good_copy();
     cluster.restore_reads(last);
-    cluster.wait_until(|cluster| is_trusted(cluster, last, block));
+    cluster.wait_until(|cluster| is_verified(cluster, last, block));
     assert_eq!(cluster.read(guest, block), "monday");
 }
 
 #[test]
-fn a_rebuild_that_waits_for_an_unreadable_stamp_ends_once_the_lost_block_is_overwritten() {
+fn a_fill_that_waits_for_an_unreadable_stamp_ends_once_the_lost_block_is_overwritten() {
     let (mut cluster, guest, block, last) = with_an_unreadable_last_good_copy();
-    assert!(!is_trusted(&cluster, last, block));
+    assert!(!is_verified(&cluster, last, block));
     assert_eq!(cluster.read(guest, block.plus(1)), "neighbour");
     cluster.write(guest, block, "tuesday");
-    cluster.wait_until(|cluster| is_trusted(cluster, last, block));
+    cluster.wait_until(|cluster| is_verified(cluster, last, block));
 }
 
 #[test]
@@ -83,26 +80,24 @@ fn stamps_that_no_drive_could_read_for_a_minute_are_not_lost() {
     cluster.run_for(minutes(1));
 
     cluster.restore_reads(replicas[0]);
-    cluster.accept_loss();
-    cluster.wait_until(|cluster| replicas.iter().all(|&node| is_trusted(cluster, node, block)));
+    cluster.wait_until(|cluster| replicas.iter().all(|&node| !cluster.has_unreadable_stamps(node, block)));
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
 }
 
-/// The drive is kept, since only one other replica is trusted. That ends without an operator.
 #[test]
 fn a_drive_that_is_put_back_while_another_cannot_read_its_stamps_brings_no_orphan_write_with_it() {
     assert_eq!(read_after_putting_back_an_orphan_write(|_, _, _| {}), "monday");
 }
 
 #[test]
-fn a_drive_that_is_put_back_beside_an_untrusted_and_a_damaged_replica_brings_no_orphan_write_with_it() {
+fn a_drive_that_is_put_back_beside_a_failing_and_a_damaged_replica_brings_no_orphan_write_with_it() {
     let damage = |cluster: &mut Cluster, third, block: Block| {
         cluster.corrupt_block_unnoticed(third, block.plus(1));
         cluster.scrub(third);
         cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(third)).is_empty());
     };
-    expect_failure("promise 6", || assert_eq!(read_after_putting_back_an_orphan_write(damage), "monday"));
+    assert_eq!(read_after_putting_back_an_orphan_write(damage), "monday");
 }
 
 /// `meanwhile` is given the third replica, while the second cannot read its stamps.
@@ -145,7 +140,7 @@ fn a_drive_that_is_put_back_while_a_stale_replica_cannot_read_its_stamps_keeps_t
     [rotten, stale].into_iter().for_each(|node| cluster.launch(node));
     cluster.run_for(minutes(1));
     cluster.start(sound);
-    cluster.wait_until(|cluster| is_trusted(cluster, sound, block));
+    cluster.wait_until(|cluster| is_verified(cluster, sound, block));
     cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(rotten)).is_empty());
     cluster.stop(sound, Ending::Goodbye);
     assert_eq!(cluster.copy_on(stale, block), Some("monday"));
@@ -165,16 +160,12 @@ fn a_drive_that_is_put_back_while_a_stale_replica_cannot_read_its_stamps_keeps_t
 #[test]
 fn a_move_deletes_no_last_good_copy_whose_stamp_cannot_be_read() {
     let (mut cluster, guest, block, last) = with_an_unreadable_last_good_copy();
-    set_intent(&mut cluster, last, Intent::Drain);
-    cluster.run_for(minutes(1));
-
-    cluster.restore_reads(last);
-    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&last));
+    drain_and_restore_reads(&mut cluster, last, block);
     assert_eq!(cluster.read(guest, block), "monday");
 }
 
 #[test]
-fn a_move_that_waits_for_an_unreadable_stamp_ends_once_the_drive_is_replaced() {
+fn a_slot_moves_away_from_a_drive_that_cannot_read_a_last_good_copy_s_stamp_and_is_replaced() {
     let (mut cluster, _, block, last) = with_an_unreadable_last_good_copy();
     set_intent(&mut cluster, last, Intent::Drain);
     cluster.run_for(minutes(1));
@@ -199,45 +190,36 @@ fn a_last_good_copy_whose_stamp_cannot_be_read_outlasts_restarts_and_the_removal
 
     cluster.restore_reads(last);
     cluster.wait_until(|cluster| !cluster.disk(block).history.needs_background_job());
-    cluster.wait_until(|cluster| is_trusted(cluster, last, block));
+    cluster.wait_until(|cluster| is_verified(cluster, last, block));
     assert_eq!(cluster.read(guest, block), "monday");
     assert_eq!(cluster.read(guest, block.plus(1)), "tuesday");
 }
 
-/// Two replicas cannot read their stamps until `meanwhile` has happened. Returns whether a read is then answered.
-fn two_replicas_recover_after(meanwhile: fn(&mut Cluster, [HostId; 2], Block)) -> bool {
-    let (mut cluster, guest, block, [_, failing @ ..]) = two_blocks_on_the_drives();
-    find_unreadable(&mut cluster, &failing, block);
-    meanwhile(&mut cluster, failing, block);
-    for node in failing {
-        cluster.restore_reads(node);
-    }
-    let read = cluster.begin_read(guest, block);
-    let is_answered = cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read));
-
-    if !is_answered {
-        cluster.accept_loss();
-    }
-    let guest = cluster.take_over(cluster.gateway(2), block);
-    assert_eq!(cluster.read(guest, block), "monday");
-    is_answered
-}
-
 #[test]
 fn two_replicas_whose_stamps_can_be_read_again_need_no_operator() {
-    assert!(two_replicas_recover_after(|_, _, _| {}), "the slot waits for an operator");
-    assert!(two_replicas_recover_after(|cluster, _, _| cluster.run_for(minutes(1))));
-}
-
-#[test]
-fn two_replicas_whose_stamps_can_be_read_again_need_no_operator_although_both_were_restarted() {
-    let is_answered = two_replicas_recover_after(|cluster, failing, _| {
+    let restart = |cluster: &mut Cluster, failing: [HostId; 2]| {
         for node in failing {
             cluster.stop(node, Ending::Kill);
             cluster.start(node);
         }
-    });
-    expect_failure("waits for an operator", || assert!(is_answered, "the slot waits for an operator"));
+    };
+    for meanwhile in
+        [|_: &mut Cluster, _| {}, |cluster: &mut Cluster, _| cluster.run_for(minutes(1)), restart]
+    {
+        let (mut cluster, guest, block, [_, failing @ ..]) = two_blocks_on_the_drives();
+        find_unreadable(&mut cluster, &failing, block);
+        meanwhile(&mut cluster, failing);
+        failing.into_iter().for_each(|node| cluster.restore_reads(node));
+        assert_eq!(cluster.read(guest, block), "monday");
+    }
+}
+
+#[test]
+fn two_replicas_whose_stamps_stay_unreadable_are_filled_from_the_third() {
+    let (mut cluster, guest, block, [_, failing @ ..]) = two_blocks_on_the_drives();
+    find_unreadable(&mut cluster, &failing, block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.wait_until(|cluster| failing.iter().all(|&node| !cluster.has_unreadable_stamps(node, block)));
 }
 
 /// The first replica misses a write, and stays without it. The others have its stamp on their drives and not in memory.
@@ -271,22 +253,22 @@ fn two_replicas_whose_stamps_are_corrupt_do_not_pass_for_whole_after_a_catch_up(
         cluster.corrupt_stamps(node, block);
         cluster.scrub(node);
     }
-    let is_any_trusted = |cluster: &Cluster| holders.iter().any(|&node| is_trusted(cluster, node, block));
-    cluster.wait_until(|cluster| !is_any_trusted(cluster));
+    let holds_any_seat = |cluster: &Cluster| holders.iter().any(|&node| is_verified(cluster, node, block));
+    cluster.wait_until(|cluster| !holds_any_seat(cluster));
     cluster.lose(repairs);
-    assert!(!cluster.comes_within(minutes(1), is_any_trusted));
+    assert!(!cluster.comes_within(minutes(1), holds_any_seat));
 }
 
 #[test]
-fn a_replica_that_has_given_up_its_stamps_does_not_pass_for_whole_after_a_catch_up() {
-    let (mut cluster, _, block, [behind, failing, partner], repairs) = tuesday_on_two_drives();
+fn a_replica_with_unreadable_stamps_keeps_its_seat_while_another_lacks_one_of_their_writes() {
+    let (mut cluster, guest, block, [behind, failing, partner], repairs) = tuesday_on_two_drives();
     find_unreadable(&mut cluster, &[failing], block);
     cluster.intercept(Traffic::ResyncData, &[partner], &[behind]);
     cluster.release(repairs);
-    // The probe is over by now, and the page is given up two seconds later.
     cluster.run_for(Duration::from_millis(500));
     cluster.stop(partner, Ending::PowerLoss);
     cluster.run_for(Duration::from_secs(3));
     cluster.restore_reads(failing);
-    assert!(!cluster.comes_within(minutes(1), |cluster| is_trusted(cluster, failing, block)));
+    assert!(!cluster.comes_within(minutes(1), |cluster| !is_verified(cluster, failing, block)));
+    assert_eq!(cluster.read(guest, block), "tuesday");
 }

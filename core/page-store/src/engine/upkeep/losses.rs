@@ -28,18 +28,9 @@ pub(crate) struct LostLeaves {
 struct Unreadable {
     /// Those that it had when it was found. Some may have been replaced since.
     dependents: Vec<Key>,
-    /// A rejoin has told the cluster of it.
-    is_reported: bool,
 }
 
 impl LostLeaves {
-    /// See [`BlockStore::lost`](paddock_store_api::BlockStore::lost).
-    pub(crate) fn listed(&self, state: &State) -> Losses {
-        let unreported = self.unreadable.iter().filter(|(_, leaf)| !leaf.is_reported);
-        let slots = unreported.filter_map(|(&first, leaf)| leaf.groups(state, first).next()).map(Key::slot);
-        slots.fold(state.status().losses.clone(), |losses, slot| losses.with(slot))
-    }
-
     pub(crate) fn unreadable(
         &self,
         state: &State,
@@ -54,7 +45,6 @@ impl LostLeaves {
     /// A boot has been submitted, after a rejoin that reported what was listed.
     pub(crate) fn begin_boot(&mut self) {
         self.since_boots.push_back(Losses::None);
-        self.unreadable.values_mut().for_each(|leaf| leaf.is_reported = true);
     }
 
     /// The losses that the next boot leaves listed.
@@ -84,7 +74,7 @@ impl LostLeaves {
         let mut objects = BTreeMap::from_iter(ids.map(|id| (id, doubted(state, id, index.object(id)))));
         let mut changes = Vec::new();
         if fault == Fault::Unreadable {
-            self.unreadable.insert(first, Unreadable { dependents, is_reported: false });
+            self.unreadable.insert(first, Unreadable { dependents });
         } else {
             if objects.values().any(|object| object.is_live()) {
                 self.since_boots.iter_mut().for_each(|losses| *losses = losses.with(slot));

@@ -26,8 +26,8 @@ impl Process {
                 ControlEffect::Install(view) => Effect::Install(view),
                 ControlEffect::SaveSeedPeers(addresses) => Effect::SaveSeedPeers(addresses),
                 ControlEffect::Committed { .. } => continue,
-                ControlEffect::Rejoined { epoch, forfeited } => {
-                    Effect::Enqueue(Input::replica(ToReplica::Rejoined { epoch, forfeited }))
+                ControlEffect::Rejoined { epoch } => {
+                    Effect::Enqueue(Input::replica(ToReplica::Rejoined { epoch }))
                 }
                 ControlEffect::QuorumStatus(status) => Effect::QuorumStatus(status),
                 ControlEffect::ToLiveness(input) => Effect::Enqueue(Input::Liveness(input)),

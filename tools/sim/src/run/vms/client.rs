@@ -359,8 +359,6 @@ impl Vms {
         let view = world.host(host).process.as_ref().and_then(|process| process.gateway_view.as_ref());
         let slot = view.and_then(|view| view.disk_named(&disk.name)).map(|it| locate(it, block).0.slot);
         let attempt = disk.continuity.send(role.guest().unwrap_or(at), at, tag, block);
-        let now = world.now();
-        world.write_log.begin(now, tag);
         let offset = block * BLOCK_BYTES as u64;
         let io = if writes {
             disk.continuity.begin_write(attempt);
@@ -406,10 +404,6 @@ impl Vms {
         let Client { disk, role, .. } = self.clients[&id];
         let value = result.as_ref().map(|outcome| value_of(block, outcome));
         trace!(world, Guests, "vm {id} ends {tag}: {value:?}");
-        if result.is_ok() {
-            let now = world.now();
-            world.write_log.succeed(now, tag);
-        }
         let continuity = &mut self.disks[disk].continuity;
         let verdict = match (value, role) {
             (Err(&error), _) => {

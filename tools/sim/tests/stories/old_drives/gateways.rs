@@ -3,7 +3,7 @@
 use paddock_membership::MemberState;
 use paddock_sim::story::{Ending, Thread, Traffic};
 
-use super::{Scene, is_trusted, start_all_but};
+use super::{Scene, holds_seat, start_all_but};
 use crate::{monday, seven_nodes};
 
 #[test]
@@ -35,7 +35,7 @@ fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_re
     cluster.restore(old, backup);
     cluster.start(old);
     cluster.wait_until(|cluster| {
-        cluster.member(old).state == MemberState::Up && is_trusted(cluster, old, block)
+        cluster.member(old).state == MemberState::Up && holds_seat(cluster, old, block)
     });
     // The gateway must get the state as it is now, and not one epoch after another.
     for number in 0..20 {

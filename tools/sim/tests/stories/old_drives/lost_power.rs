@@ -1,11 +1,10 @@
 //! Waits and wrong answers that a rejoin after a loss of power must not cause, and the waits that are accepted.
 
-use paddock_gateway::IoError;
 use paddock_membership::{Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Pending, Thread, Traffic};
 
-use super::{Scene, is_trusted, start_all_but, start_small};
-use crate::{minutes, monday, orphan_tuesday, set_intent, seven_nodes};
+use super::{Scene, start_all_but, start_small};
+use crate::{MOMENT, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 #[track_caller]
 fn is_served(cluster: &mut Cluster, guest: Guest, block: Block, word: &'static str) {
@@ -40,7 +39,7 @@ fn no_loss_when_a_long_dead_node_returns_empty_before_one_that_lost_power() {
 
 /// The held data stands for a rebuild that takes hours.
 #[test]
-fn no_wait_when_a_node_loses_power_during_a_long_rebuild() {
+fn no_wait_when_a_node_loses_power_during_a_long_fill() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [unpowered, _, replaced] = cluster.replicas(block);
     cluster.wipe(replaced);
@@ -114,18 +113,22 @@ fn no_wait_when_the_source_has_a_full_file_system() {
     is_served(&mut cluster, guest, block, "monday");
 }
 
-/// The last copy is on a verifier that is still being rebuilt.
+/// Only the report of its fill is missing. The drive stores the write, but must not count for it.
 #[test]
-fn right_although_the_last_copy_is_on_a_replica_that_is_being_rebuilt() {
+fn right_although_a_write_first_reaches_only_an_old_drive_and_one_that_is_being_filled() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [old, _, replaced] = cluster.replicas(block);
+    let [old, third, replaced] = cluster.replicas(block);
     cluster.wipe(replaced);
     cluster.intercept(Traffic::Notices, &[replaced], &cluster.everyone());
     cluster.start(replaced);
     cluster.run_for(cluster.lease() * 4);
     let backup = cluster.back_up(old);
     cluster.pause(old, &[Thread::Liveness]);
-    cluster.write_to(&[old, replaced], guest, block, "tuesday");
+    let slow = cluster.intercept(Traffic::Writes, &[guest.gateway], &[third]);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    assert!(!cluster.comes_within(MOMENT, |cluster| cluster.has_ended(write)));
+    cluster.release(slow);
+    cluster.finish(write).unwrap();
     cluster.stop(old, Ending::PowerLoss);
     cluster.restore(old, backup);
     cluster.start(old);
@@ -151,20 +154,26 @@ fn no_wait_when_the_source_has_long_had_a_full_file_system() {
     is_served(&mut cluster, guest, block, "monday");
 }
 
-/// An accepted wait. A zone is without power for a while, and meanwhile one drive elsewhere dies and is replaced.
+/// A zone is without power for a while, and meanwhile one drive elsewhere dies and is replaced. The wait is an accepted
+/// one.
 #[test]
-fn waits_for_an_operator_when_a_drive_dies_while_another_replica_is_without_power() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    let [unpowered, replaced, _] = cluster.replicas(block);
-    cluster.run_for(cluster.lease() * 4);
-    cluster.stop(unpowered, Ending::PowerLoss);
-    cluster.run_for(cluster.lease() * 4);
-    cluster.wipe(replaced);
-    cluster.start(unpowered);
-    cluster.start(replaced);
-    let read = waiting_read(&mut cluster, guest, block);
-    cluster.accept_loss();
-    assert_eq!(cluster.finish(read), Ok("monday"));
+fn waits_for_an_operator_when_a_drive_dies_beside_a_replica_without_power_that_is_not_yet_levelled_away() {
+    for is_levelled in [false, true] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let [unpowered, replaced, _] = cluster.replicas(block);
+        cluster.run_for(cluster.lease() * 4);
+        let levelling = (!is_levelled).then(|| cluster.intercept_all(Traffic::Resyncs));
+        cluster.stop(unpowered, Ending::PowerLoss);
+        cluster.run_for(cluster.lease() * 4);
+        cluster.wipe(replaced);
+        cluster.start(unpowered);
+        cluster.start(replaced);
+        let Some(levelling) = levelling else { return is_served(&mut cluster, guest, block, "monday") };
+        cluster.lose(levelling);
+        let read = waiting_read(&mut cluster, guest, block);
+        cluster.accept_loss();
+        assert_eq!(cluster.finish(read), Ok("monday"));
+    }
 }
 
 /// An accepted wait.
@@ -181,9 +190,9 @@ fn waits_for_an_operator_after_a_blackout_that_empties_one_drive() {
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
-/// The operator gives up the dead node, which must not end the wait for a verifier that still exists.
+/// The operator gives up the dead node, which must not end the wait for the seat that is left.
 #[test]
-fn right_although_a_dead_verifier_is_given_up_beside_an_old_drive() {
+fn right_although_a_dead_replica_is_given_up_beside_an_old_drive() {
     let Scene { mut cluster, guest, block, old, partner, behind, backup } = Scene::with_a_lost_message();
     cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
     cluster.restore(old, backup);
@@ -222,7 +231,8 @@ fn no_wait_and_no_move_when_one_zone_after_another_goes_and_returns() {
                 if ending.is_some() { cluster.launch(host) } else { cluster.resume(host) }
             }
             cluster.wait_until(|cluster| {
-                let is_proven = cluster.state().unverified_copies().next().is_none();
+                let is_proven =
+                    cluster.state().members().all(|(node, _)| cluster.state().doubted_at(node).is_none());
                 assert!(is_proven || ending == Some(Ending::PowerLoss), "{ending:?}");
                 is_proven && wave.iter().all(|&it| cluster.member(it).state == MemberState::Up)
             });
@@ -231,7 +241,7 @@ fn no_wait_and_no_move_when_one_zone_after_another_goes_and_returns() {
     }
 }
 
-/// One drive is at fault. While it counts as a lost verifier, it is not emptied when it rejoins.
+/// One drive is at fault.
 #[test]
 fn right_although_a_blackout_brings_back_a_drive_with_an_orphan_write() {
     let (mut cluster, guest, block) = monday(seven_nodes());
@@ -259,9 +269,9 @@ fn right_although_a_blackout_brings_back_a_drive_with_an_orphan_write() {
     assert_eq!(cluster.read(guest, block), "monday");
 }
 
-/// Two losses that are both noticed. The replica that has only the stamps must keep the older data from being read.
+/// Two losses that are both noticed. The older data of the third drive must not be read.
 #[test]
-fn right_although_the_last_data_is_wiped_beside_a_replica_that_has_only_the_stamps() {
+fn right_although_the_last_data_is_wiped_beside_a_drive_whose_fill_does_not_fit() {
     let (mut cluster, guest, first) = monday(seven_nodes());
     let [last, small, behind] = cluster.replicas(first);
     cluster.stop(behind, Ending::Goodbye);
@@ -272,20 +282,18 @@ fn right_although_the_last_data_is_wiped_beside_a_replica_that_has_only_the_stam
     cluster.intercept(Traffic::ResyncData, &[last], &[behind]);
     cluster.start(behind);
     start_small(&mut cluster, small);
-    let _ = cluster.read_at(small, first, cluster.state().epoch());
-    cluster.wait_until(|cluster| is_trusted(cluster, small, first));
+    cluster.run_for(cluster.lease());
     cluster.wipe(last);
     cluster.start(last);
-    let lacking = (1..=100).map(|number| first.plus(number)).find(|&it| cluster.copy_on(small, it).is_none());
-    let read = cluster.begin_read(guest, lacking.unwrap());
-    if cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)) {
-        assert_eq!(cluster.finish(read), Err(IoError::Damaged));
-    }
+    let lacking =
+        (1..=100).map(|number| first.plus(number)).find(|&it| cluster.copy_on(small, it) != Some("tuesday"));
+    waiting_read(&mut cluster, guest, lacking.unwrap());
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(first)]);
 }
 
 /// Two drives go back, and the one that is noticed still has the write. It must not be emptied.
 #[test]
-fn right_although_the_verifier_comes_back_with_a_drive_from_an_earlier_start() {
+fn right_although_the_last_copy_comes_back_with_a_drive_from_an_earlier_start() {
     let Scene { mut cluster, block, old, partner, behind, backup, .. } = Scene::during_a_reboot();
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.stop_all(&[old, partner], Ending::PowerLoss);

@@ -2,7 +2,6 @@
 //! they are complete (promises 1 and 7).
 
 use paddock_gateway::IoError;
-use paddock_known_issue::expect_failure;
 use paddock_sim::story::{Cluster, Ending, Traffic};
 
 use super::Scene;
@@ -49,37 +48,8 @@ fn replicas_agree_that_a_block_is_lost_while_its_generation_lasts_and_nobody_rea
     assert_eq!(cluster.finish(read), Err(IoError::Damaged));
 }
 
-/// The drives look just as if the orphan write had been acknowledged, and `unverified` had lost it.
 #[test]
-fn a_corrupt_orphan_on_a_verifier_costs_no_block() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    cluster.settle();
-    let [unverified, verifier, third] = cluster.replicas(block);
-    let orphans = cluster.intercept(Traffic::Io, &[guest.gateway], &[unverified, third]);
-    // Corruption in the very last commit may pass for a torn write.
-    for block in [block, block.plus(3)] {
-        cluster.begin_write(guest, block, "tuesday");
-        cluster.wait_for_copy(verifier, block, "tuesday");
-    }
-    cluster.stop(guest.gateway, Ending::Kill);
-    cluster.lose(orphans);
-    cluster.stop(verifier, Ending::Goodbye);
-    cluster.corrupt_block_unnoticed(verifier, block);
-    cluster.stop(unverified, Ending::PowerLoss);
-    cluster.start(verifier);
-    cluster.start(unverified);
-    cluster.run_for(minutes(1));
-
-    let guest = cluster.take_over(cluster.gateway(2), block);
-    let read = cluster.begin_read(guest, block);
-    let answer = cluster.finish(read);
-
-    assert_ne!(answer, Ok("tuesday"));
-    expect_failure("Damaged", || assert_eq!(answer, Ok("monday")));
-}
-
-#[test]
-fn a_corrupt_orphan_on_a_replica_that_is_no_verifier_costs_no_block_although_an_unverified_drive_is_full() {
+fn a_block_beneath_a_corrupt_orphan_can_be_recovered_although_an_unverified_drive_was_full() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [full, verifier, bystander] = cluster.replicas(block);
     cluster.stop(bystander, Ending::Goodbye);
@@ -106,10 +76,12 @@ fn a_corrupt_orphan_on_a_replica_that_is_no_verifier_costs_no_block_although_an_
     cluster.start(bystander);
     cluster.release(verification);
 
-    // The read may wait for space, but must not fail.
+    // Nothing tells the orphan from a write that `full` has lost. The read may wait for space, and then fails.
     let guest = cluster.take_over(cluster.gateway(2), block);
     let read = cluster.begin_read(guest, block);
     cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read));
     cluster.set_capacity(full, 64 << 20);
-    assert_eq!(cluster.finish(read), Ok("monday"));
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+    crate::recovering::recover(&mut cluster, block);
+    assert_eq!(cluster.read(guest, block), "monday");
 }

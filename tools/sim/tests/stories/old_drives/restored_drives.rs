@@ -1,14 +1,13 @@
 //! Drives that are put back after they were replaced.
 
 use paddock_gateway::IoError;
-use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Intent, MemberState};
+use paddock_membership::{Command, Intent, MemberState, Standing};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::{minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 #[test]
-fn a_superseded_drive_is_emptied_even_while_another_replica_is_out() {
+fn a_replaced_drive_brings_no_orphan_write_back_even_while_another_replica_is_out() {
     let (mut cluster, dead, block) = monday(Sim::new().grace(minutes(1)));
     let [replica, absent, _] = cluster.replicas(block);
     orphan_tuesday(&mut cluster, dead, block, &[replica]);
@@ -32,7 +31,7 @@ fn a_superseded_drive_is_emptied_even_while_another_replica_is_out() {
 }
 
 #[test]
-fn a_superseded_drive_is_emptied_if_a_read_has_ruled_its_orphan_write_out_and_no_check_has_ended() {
+fn a_replaced_drive_brings_no_orphan_write_back_that_a_read_has_ruled_out_and_no_check_has_ended() {
     let (mut cluster, dead, block) = monday(seven_nodes());
     let [replica, other, _] = cluster.replicas(block);
     orphan_tuesday(&mut cluster, dead, block, &[replica]);
@@ -52,7 +51,7 @@ fn a_superseded_drive_is_emptied_if_a_read_has_ruled_its_orphan_write_out_and_no
 
 /// The first time it keeps its slot, and records an epoch that is later than the check.
 #[test]
-fn a_superseded_drive_is_emptied_when_it_comes_back_a_second_time() {
+fn a_replaced_drive_brings_no_orphan_write_back_when_it_comes_back_a_second_time() {
     let (mut cluster, dead, block) = monday(seven_nodes());
     let [replica, emptied, _] = cluster.replicas(block);
     orphan_tuesday(&mut cluster, dead, block, &[replica]);
@@ -106,7 +105,7 @@ fn rejoin_unrecorded(cluster: &mut Cluster, node: HostId, drive: Backup) {
 }
 
 /// Starts `late` while `other` is untrusted, so that it keeps the slot until the rebuild of `other` ends.
-fn start_during_a_rebuild(cluster: &mut Cluster, block: Block, late: HostId, other: HostId) {
+fn start_during_a_fill(cluster: &mut Cluster, block: Block, late: HostId, other: HostId) {
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     let drive = replace_drive(cluster, other);
     put_back(cluster, other, drive);
@@ -133,7 +132,7 @@ fn a_drive_that_follows_its_own_early_image_brings_no_orphan_write_with_it() {
 
     rejoin_unrecorded(&mut cluster, late, image);
     cluster.exchange_drive(late, drive);
-    start_during_a_rebuild(&mut cluster, block, late, other);
+    start_during_a_fill(&mut cluster, block, late, other);
     cluster.settle();
 
     assert_eq!(cluster.read_from(&[late, other], guest, block), "monday");
@@ -159,7 +158,6 @@ fn a_drive_that_is_put_back_before_an_acceptance_that_loses_no_data_brings_no_or
     cluster.start(other);
     cluster.wait_until(|cluster| cluster.member(late).state == MemberState::Out);
     cluster.accept_loss();
-    assert!(cluster.state().loss_accepted_at(cluster.slot_id(block)).is_some());
     assert_eq!(cluster.read(guest, block), "monday");
     // A drive that is put back counts only if its last rejoin came after the acceptance.
     cluster.stop(other, Ending::Goodbye);
@@ -167,7 +165,7 @@ fn a_drive_that_is_put_back_before_an_acceptance_that_loses_no_data_brings_no_or
     cluster.wait_until(|cluster| cluster.member(other).is_boot_logged());
     cluster.wait_until(|cluster| !cluster.state().has_incomplete_copies(cluster.id(other)));
 
-    start_during_a_rebuild(&mut cluster, block, late, other);
+    start_during_a_fill(&mut cluster, block, late, other);
     neighbours.into_iter().for_each(|node| cluster.launch(node));
     cluster.settle();
 
@@ -175,7 +173,7 @@ fn a_drive_that_is_put_back_before_an_acceptance_that_loses_no_data_brings_no_or
 }
 
 #[test]
-fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_copy() {
+fn a_drive_that_is_put_back_before_its_replacement_was_filled_keeps_the_last_copy() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [replica, dead, behind] = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
@@ -197,7 +195,7 @@ fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_co
 /// After a forced quorum either other replica may have lost a write that only this drive has, so it is kept. Nothing
 /// tells that write from an orphan.
 #[test]
-fn a_superseded_drive_that_is_kept_as_a_verifier_shows_its_orphan_write_to_no_running_guest() {
+fn a_replaced_drive_that_is_merged_after_a_forced_quorum_shows_its_orphan_write_to_no_running_guest() {
     let (mut cluster, dead, block) = monday(Sim::new());
     let [replica, others @ ..] = cluster.replicas(block);
     orphan_tuesday(&mut cluster, dead, block, &[replica]);
@@ -226,7 +224,6 @@ fn a_superseded_drive_that_is_kept_as_a_verifier_shows_its_orphan_write_to_no_ru
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
 }
 
-/// The old copy has no orphan write, but the cluster cannot tell it from the drive above.
 #[test]
 fn one_old_drive_beside_one_loss_of_power_cuts_no_guest_off() {
     let (mut cluster, guest, block) = monday(seven_nodes());
@@ -242,11 +239,11 @@ fn one_old_drive_beside_one_loss_of_power_cuts_no_guest_off() {
     cluster.restore(old, copy);
     [old, unverified].into_iter().for_each(|node| cluster.launch(node));
     cluster.run_for(minutes(1));
-    cluster.accept_loss();
+    if !cluster.state().lost_slots().is_empty() {
+        cluster.accept_loss();
+    }
 
-    let read = cluster.begin_read(guest, block);
-    let answer = cluster.finish(read);
-    expect_failure("Fenced", || assert_eq!(answer, Ok("monday")));
+    assert_eq!([block, block.plus(1)].map(|block| cluster.read(guest, block)), ["monday", "tuesday"]);
 }
 
 /// The nodes start once with empty data folders, as when their file systems were not mounted.
@@ -314,19 +311,22 @@ fn one_of_two_drives_that_were_replaced_together_brings_back_the_write_that_only
     cluster.settle();
 }
 
+/// A write that rested on the replacement would be lost with no error.
 #[test]
-fn a_drive_that_is_put_back_waits_for_the_one_that_shared_a_write_with_its_replacement() {
+fn a_drive_that_is_put_back_misses_no_write_of_its_replacement() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [_, first, second] = cluster.replicas(block);
+    let [third, first, second] = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     let first_drive = replace_drive(&mut cluster, first);
-    cluster.write_to(&[first, second], guest, block, "tuesday");
-    let second_drive = replace_drive(&mut cluster, second);
+    let slow = cluster.intercept(Traffic::Writes, &[guest.gateway], &[third]);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    assert!(cluster.stalls(write));
+    cluster.release(slow);
+    cluster.finish(write).unwrap();
+    replace_drive(&mut cluster, second);
     put_back(&mut cluster, first, first_drive);
     cluster.lose(resyncs);
-    assert_stays_lost(&mut cluster, block);
 
-    put_back(&mut cluster, second, second_drive);
     assert_eq!(cluster.read(guest, block), "tuesday");
     cluster.settle();
 }
@@ -404,9 +404,9 @@ fn two_replacement_drives_acknowledge_no_write_before_the_first_ones_are_put_bac
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
 
-/// Its note went with the power, so it could as well be an older copy.
+/// Their notes went with the power, so they could as well be older copies, and verify each other.
 #[test]
-fn drives_that_are_put_back_after_a_loss_of_power_wait_for_an_operator_and_lose_nothing() {
+fn drives_that_are_put_back_after_a_loss_of_power_need_no_operator_and_lose_nothing() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [_, replaced @ ..] = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
@@ -421,10 +421,6 @@ fn drives_that_are_put_back_after_a_loss_of_power_wait_for_an_operator_and_lose_
         put_back(&mut cluster, node, drive);
     }
     cluster.lose(resyncs);
-    assert_stays_lost(&mut cluster, block);
-
-    cluster.accept_loss();
-    let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
 
@@ -485,7 +481,7 @@ fn drives_that_are_put_back_keep_what_was_sealed_and_coalesced_while_the_first_w
     cluster.wait_until(|cluster| cluster.disk(block).history.sealed.is_empty());
     cluster.start(first);
     let catch_up = cluster.intercept(Traffic::Resyncs, &[third], &cluster.everyone());
-    cluster.write_to(&[first, second], guest, block.plus(2), "wednesday");
+    cluster.write(guest, block.plus(2), "wednesday");
 
     let second_drive = replace_drive(&mut cluster, second);
     put_back(&mut cluster, first, first_drive);
@@ -498,26 +494,26 @@ fn drives_that_are_put_back_keep_what_was_sealed_and_coalesced_while_the_first_w
 }
 
 #[test]
-fn a_drive_that_is_put_back_brings_back_no_orphan_write_that_an_exclusion_has_ruled_out() {
+fn a_drive_that_is_put_back_brings_back_no_orphan_write_that_a_levelling_has_ruled_out() {
     let (mut cluster, dead, block) = monday(seven_nodes());
-    let [third, excluded, second] = cluster.replicas(block);
-    let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    orphan_tuesday(&mut cluster, dead, block, &[excluded]);
-    cluster.stop(excluded, Ending::Goodbye);
+    let [third, levelled, second] = cluster.replicas(block);
+    orphan_tuesday(&mut cluster, dead, block, &[levelled]);
+    cluster.stop(levelled, Ending::Goodbye);
     let guest = cluster.take_over(cluster.gateway(2), block);
-    cluster.wait_until(|cluster| cluster.disk(block).history.exclusion.is_some());
+    cluster.wait_until(|cluster| cluster.standing(levelled, block) == Some(Standing::Vacant));
     assert_eq!(cluster.read(guest, block), "monday");
 
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     let second_drive = replace_drive(&mut cluster, second);
-    let first_drive = cluster.back_up(excluded);
-    cluster.wipe(excluded);
-    cluster.start(excluded);
-    put_back(&mut cluster, excluded, first_drive);
+    let first_drive = cluster.back_up(levelled);
+    cluster.wipe(levelled);
+    cluster.start(levelled);
+    put_back(&mut cluster, levelled, first_drive);
     put_back(&mut cluster, second, second_drive);
     cluster.lose(resyncs);
-    assert_eq!(cluster.read_from(&[excluded, third], guest, block), "monday");
+    assert_eq!(cluster.read_from(&[levelled, third], guest, block), "monday");
     cluster.settle();
-    assert_eq!(cluster.read_from(&[excluded, second], guest, block), "monday");
+    assert_eq!(cluster.read_from(&[levelled, second], guest, block), "monday");
 }
 
 /// After an accepted loss, two replacements may be alone with a write.
@@ -538,29 +534,30 @@ fn drives_that_are_put_back_after_an_accepted_loss_do_not_end_the_next_one() {
     assert_stays_lost(&mut cluster, block);
 }
 
-/// The first drive gave the slot up as it rejoined, so it has no orphan write left that emptying it would remove.
 #[test]
-fn a_drive_that_was_put_back_keeps_a_write_that_it_has_acknowledged_when_a_second_one_is_put_back() {
+fn a_drive_that_was_put_back_keeps_a_write_that_it_has_stored_when_a_second_one_is_put_back() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [first, second, third] = cluster.replicas(block);
     let drive = replace_drive(&mut cluster, first);
     cluster.settle();
     let everyone = cluster.everyone();
-    cluster.intercept(Traffic::Resyncs, &[first], &everyone);
+    let from_first = cluster.intercept(Traffic::Resyncs, &[first], &everyone);
     let from_third = cluster.intercept(Traffic::Resyncs, &[third], &everyone);
     put_back(&mut cluster, first, drive);
-    cluster.write_to(&[first, second], guest, block, "tuesday");
+    // The drive that was put back has no seat until it is filled, so it cannot acknowledge the write.
+    let slow = cluster.intercept(Traffic::Writes, &[guest.gateway], &[third]);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    assert!(cluster.stalls(write));
+    cluster.release(slow);
+    cluster.finish(write).unwrap();
     let drive = replace_drive(&mut cluster, second);
     put_back(&mut cluster, second, drive);
 
-    expect_failure("was acknowledged", || {
-        cluster.lose(from_third);
-        cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(second), cluster.slot_id(block)));
-        cluster.run_for(cluster.lease());
-        assert_eq!(
-            cluster.copy_on(first, block),
-            Some("tuesday"),
-            "a write that was acknowledged is deleted"
-        );
-    });
+    cluster.lose(from_third);
+    cluster.wait_until(|cluster| cluster.state().is_holder(cluster.id(second), cluster.slot_id(block)));
+    cluster.run_for(cluster.lease());
+    assert_eq!([second, third].map(|node| cluster.copy_on(node, block)), [Some("tuesday"); 2]);
+    cluster.lose(from_first);
+    cluster.settle();
+    assert_eq!(cluster.copy_on(first, block), Some("tuesday"));
 }

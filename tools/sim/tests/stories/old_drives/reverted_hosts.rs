@@ -5,7 +5,7 @@ use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Thread, Traffic};
 use paddock_wire::RequestBody;
 
-use super::is_trusted;
+use super::holds_seat;
 use super::proofs::awaits;
 use crate::{MOMENT, monday, seven_nodes};
 
@@ -48,7 +48,7 @@ fn a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_star
     // Nothing but the drive can tell of the revert now.
     cluster.stop(reverted, Ending::PowerLoss);
     cluster.start(reverted);
-    assert!(!is_trusted(&cluster, reverted, block));
+    assert!(!holds_seat(&cluster, reverted, block));
 }
 
 #[test]
@@ -218,7 +218,7 @@ fn end_a_reverted_node_before_it_finds_out(ending: Ending) {
     cluster.lose(answers);
     cluster.lose(entries);
     cluster.start(reverted);
-    assert!(!is_trusted(&cluster, reverted, block));
+    assert!(!holds_seat(&cluster, reverted, block));
     awaits(&mut cluster, block, |cluster| cluster.resume(partner));
 }
 
@@ -289,7 +289,7 @@ fn is_trusted_after_making_up_for_a_revert(end: impl FnOnce(&mut Cluster, HostId
     end(&mut cluster, reverted);
     cluster.lose(heartbeats);
     cluster.start(reverted);
-    is_trusted(&cluster, reverted, block)
+    holds_seat(&cluster, reverted, block)
 }
 
 #[test]
@@ -300,11 +300,11 @@ fn a_reverted_node_that_ends_before_it_finds_out_is_not_trusted_although_it_has_
 /// The closed drive outlasts the host's memory, so the trail must too.
 #[test]
 fn a_reverted_node_that_has_made_up_for_its_commits_is_not_trusted_after_a_clean_stop_and_a_reboot() {
-    let is_trusted = is_trusted_after_making_up_for_a_revert(|cluster, node| {
+    let holds_seat = is_trusted_after_making_up_for_a_revert(|cluster, node| {
         cluster.stop(node, Ending::Goodbye);
         cluster.stop(node, Ending::PowerLoss);
     });
-    assert!(!is_trusted, "the reverted drive is trusted");
+    assert!(!holds_seat, "the reverted drive is trusted");
 }
 
 /// The saved trail is still there at the start after next.
@@ -317,13 +317,13 @@ fn a_revert_counts_against_a_drive_only_once() {
     cluster.lose(heartbeats);
     cluster.resume(partner);
     cluster.start(reverted);
-    assert!(!is_trusted(&cluster, reverted, block));
+    assert!(!holds_seat(&cluster, reverted, block));
     cluster.run_for(cluster.lease());
-    let lost_at = cluster.member(reverted).continuity.lost_at;
+    let lost_at = cluster.member(reverted).lost_at;
 
     cluster.stop(reverted, Ending::PowerLoss);
     cluster.start(reverted);
-    assert_eq!(cluster.member(reverted).continuity.lost_at, lost_at);
+    assert_eq!(cluster.member(reverted).lost_at, lost_at);
 }
 
 #[derive(Clone, Copy)]
@@ -392,7 +392,7 @@ fn is_trusted_after_the_voters_restart(meanwhile: fn(&mut Cluster, HostId), rest
     cluster.stop(reverted, Ending::Kill);
     lost.into_iter().for_each(|traffic| cluster.lose(traffic));
     cluster.start(reverted);
-    is_trusted(&cluster, reverted, block)
+    holds_seat(&cluster, reverted, block)
 }
 
 #[test]
@@ -404,8 +404,8 @@ fn a_reverted_node_that_has_made_up_for_a_logged_watermark_and_ends_is_not_trust
 #[test]
 fn a_reverted_node_is_not_trusted_although_the_voters_restart_before_they_have_logged_what_they_heard() {
     for restart in [Restart::Kill, Restart::PowerLoss] {
-        let is_trusted = is_trusted_after_the_voters_restart(send_a_heartbeat, restart);
-        assert!(!is_trusted, "the reverted drive is trusted");
+        let holds_seat = is_trusted_after_the_voters_restart(send_a_heartbeat, restart);
+        assert!(!holds_seat, "the reverted drive is trusted");
     }
 }
 
@@ -424,7 +424,7 @@ fn a_voter_s_note_of_a_reverted_process_outlasts_its_successors_that_never_rejoi
     cluster.lose(entries);
     cluster.nodes_but(&[reverted]).into_iter().for_each(|node| cluster.launch(node));
     cluster.start(reverted);
-    assert!(!is_trusted(&cluster, reverted, block), "the reverted drive is trusted");
+    assert!(!holds_seat(&cluster, reverted, block), "the reverted drive is trusted");
 }
 
 /// The leader knows the heartbeat only from its note. It logs that when it reports the node gone.
@@ -442,7 +442,7 @@ fn what_a_voter_has_noted_before_a_restart_reaches_the_log() {
         cluster.launch(node);
     }
     cluster.start(reverted);
-    assert!(!is_trusted(&cluster, reverted, block), "the reverted drive is trusted");
+    assert!(!holds_seat(&cluster, reverted, block), "the reverted drive is trusted");
 }
 
 /// No memory and no drive is left with a trace of the heartbeat, so it might as well have been lost.
@@ -480,22 +480,20 @@ fn the_first_read_after_a_snapshot_does_not_wait_for_a_dead_leader_or_replica_to
     assert!(cluster.comes_within(MOMENT, |cluster| cluster.has_ended(read)));
 }
 
-/// An inspection may have written to the node, to outrank a block of the replica that it takes back.
+/// A reconciliation may have written to the node.
 #[test]
-fn the_first_read_after_an_inspection_waits_for_a_round_trip_to_the_voters() {
+fn the_first_read_after_a_reconciliation_waits_for_a_round_trip_to_the_voters() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [node, _, inspected] = cluster.replicas(block);
-    let has_left_out = |cluster: &Cluster| !cluster.disk(block).history.left_out.is_empty();
-    cluster.stop(inspected, Ending::Goodbye);
-    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
-    cluster.wait_until(has_left_out);
+    let [node, _, other] = cluster.replicas(block);
+    let transfers = crate::layers::hold_transfers(&mut cluster);
+    let layer = crate::layers::take_snapshot(&mut cluster, block, "daily");
     assert_eq!(cluster.read(guest, block), "monday");
-    cluster.launch(inspected);
-    cluster.wait_until(|cluster| !has_left_out(cluster));
+    cluster.release(transfers);
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
 
     let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
     cluster.run_for(MOMENT);
-    cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[node, inspected]));
+    cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[node, other]));
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
     cluster.release(heartbeats);

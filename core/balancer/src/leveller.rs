@@ -1,0 +1,117 @@
+//! Decides when to open levellings (levelling rule).
+//!
+//! The state says which slots may have one, so a slot that comes into use while a node is away gets one too. A slot
+//! whose levelling has failed waits ever longer for the next, or a full drive would cause epochs without end.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use paddock_membership::{Event, MAX_LEVELLINGS_OPENED, State};
+use paddock_types::{Epoch, Position, SlotId, Time};
+
+use crate::Tuning;
+
+/// The pause after a slot's first try is one tick. It doubles this many times.
+const MAX_DOUBLINGS: u32 = 9;
+/// How many ticks a levelling may keep a running drive from being filled. A broken link could do that for ever.
+const PATIENCE_TICKS: u32 = 10;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Leveller {
+    tuning: Tuning,
+    /// The slots that have been tried, for as long as they need a levelling or have one.
+    tries: BTreeMap<SlotId, Tries>,
+    reviewed: Position,
+    reviewed_at: Time,
+    /// The epoch in which the last review proposed levellings. Until they open, the next would have to list them all.
+    proposed_in: Option<Epoch>,
+    due: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Tries {
+    /// The last rejoin of any of the slot's drives. A later one may have removed the cause of the failures.
+    after_rejoin: Epoch,
+    count: u32,
+    next: Time,
+}
+
+impl Leveller {
+    pub(crate) fn new(tuning: Tuning) -> Self {
+        let (tries, reviewed, reviewed_at, proposed_in) = Default::default();
+        Self { tuning, tries, reviewed, reviewed_at, proposed_in, due: Time::NEVER }
+    }
+
+    pub(crate) fn poll(&mut self, now: Time, state: &State) -> Vec<Event> {
+        let is_new = mem::replace(&mut self.reviewed, state.position()) != state.position();
+        if is_new && (!self.tries.is_empty() || state.may_need_levelling()) {
+            self.due = now;
+        }
+        self.proposed_in.take_if(|epoch| *epoch != state.epoch());
+        if now < self.deadline() {
+            return Vec::new();
+        }
+        (self.reviewed_at, self.due) = (now, Time::NEVER);
+        let earlier = mem::take(&mut self.tries);
+        let tries_of = |slot| {
+            let after_rejoin = last_rejoin_in(state, slot);
+            let tries = earlier.get(&slot).copied().filter(|it| it.after_rejoin == after_rejoin);
+            tries.unwrap_or(Tries { after_rejoin, count: 0, next: now })
+        };
+        let opening = self.open(now, state, tries_of);
+        self.proposed_in = opening.as_ref().map(|_| state.epoch());
+        opening.into_iter().chain(self.give_up(now, state, tries_of)).collect()
+    }
+
+    /// Each review visits every slot, so they are spaced.
+    pub(crate) fn deadline(&self) -> Time {
+        let gap = if self.proposed_in.is_some() { self.tuning.tick } else { self.tuning.batch_interval };
+        self.due.max(self.reviewed_at + gap)
+    }
+
+    fn open(&mut self, now: Time, state: &State, tries_of: impl Fn(SlotId) -> Tries) -> Option<Event> {
+        let (mut except, mut opened) = (Vec::new(), 0);
+        for slot in state.slots_to_level() {
+            let tries = self.tries.entry(slot).or_insert(tries_of(slot));
+            if tries.count > 0 && is_being_refilled(state, slot) {
+                except.push(slot);
+                continue;
+            }
+            if now < tries.next {
+                except.push(slot);
+            } else if opened < MAX_LEVELLINGS_OPENED {
+                opened += 1;
+                tries.next = now + self.tuning.tick * (1 << tries.count.min(MAX_DOUBLINGS));
+                tries.count += 1;
+            }
+            self.due = self.due.min(tries.next);
+        }
+        (opened > 0).then_some(Event::OpenLevellings { except })
+    }
+
+    /// Follows the open levellings, and calls off those for which a fill has waited too long.
+    fn give_up(&mut self, now: Time, state: &State, tries_of: impl Fn(SlotId) -> Tries) -> Option<Event> {
+        let mut moves = Vec::new();
+        for (slot, moving) in state.moves().filter(|(_, moving)| moving.incoming().is_none()) {
+            let tries = self.tries.entry(slot).or_insert(tries_of(slot));
+            tries.count = tries.count.max(1);
+            if state.replicas_of(slot).is_some_and(|homes| state.is_present(homes[moving.seat])) {
+                let limit = tries.next + self.tuning.tick * PATIENCE_TICKS;
+                moves.extend((limit <= now).then_some((slot, moving.epoch)));
+                self.due = self.due.min(limit.max(now + self.tuning.tick));
+            }
+        }
+        (!moves.is_empty()).then_some(Event::LevellingFailed { moves })
+    }
+}
+
+/// Whether a drive is being filled for the very seat that a levelling would free. That may take hours, and must not
+/// begin anew for each try.
+fn is_being_refilled(state: &State, slot: SlotId) -> bool {
+    state.move_in(slot).is_some_and(|moving| Some(moving.seat) == state.seat_to_level(slot))
+}
+
+fn last_rejoin_in(state: &State, slot: SlotId) -> Epoch {
+    let members = state.replicas_of(slot).into_iter().flatten().filter_map(|node| state.member(node));
+    members.map(|member| member.rejoin_epoch).max().unwrap_or_default()
+}

@@ -1,0 +1,87 @@
+//! Which seats are unverified, as one mark for each drive.
+//!
+//! After a blackout that is every seat of every drive. A mark covers them all without naming any, and a drive's report
+//! names only those that it could not verify.
+
+use imbl::OrdMap;
+use paddock_types::{DriveId, Epoch, SlotId};
+use serde::{Deserialize, Serialize};
+
+use crate::Seat;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Doubts(OrdMap<DriveId, Mark>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Mark {
+    /// Every seat that the drive got before this epoch has been unverified since then.
+    all_before: Option<Epoch>,
+    /// Further seats, each with the epoch since which it has been unverified.
+    listed: OrdMap<SlotId, Epoch>,
+    /// No seat became unverified after this epoch.
+    latest: Epoch,
+    /// Some of the seats have not been verified since an operator's override, which may have left them without any write.
+    follows_override: bool,
+}
+
+impl Doubts {
+    pub(super) fn drives(&self) -> impl Iterator<Item = DriveId> {
+        self.0.keys().copied()
+    }
+
+    /// The epoch since which this seat, which must be held, has been unverified.
+    pub(super) fn since(&self, slot: SlotId, seat: Seat) -> Option<Epoch> {
+        let mark = self.0.get(&seat.drive)?;
+        mark.all_before.filter(|&epoch| seat.since < epoch).max(mark.listed.get(&slot).copied())
+    }
+
+    pub(super) fn latest(&self, drive: DriveId) -> Option<Epoch> {
+        self.0.get(&drive).map(|mark| mark.latest)
+    }
+
+    pub(super) fn all_before(&self, drive: DriveId) -> Option<Epoch> {
+        self.0.get(&drive)?.all_before
+    }
+
+    pub(super) fn listed(&self, drive: DriveId) -> impl Iterator<Item = (SlotId, Epoch)> {
+        self.0
+            .get(&drive)
+            .into_iter()
+            .flat_map(|mark| mark.listed.iter().map(|(&slot, &since)| (slot, since)))
+    }
+
+    pub(super) fn follows_override(&self, drive: DriveId) -> bool {
+        self.0.get(&drive).is_some_and(|mark| mark.follows_override)
+    }
+
+    pub(super) fn mark_all(&mut self, drive: DriveId, epoch: Epoch, is_override: bool) {
+        let mark = self.0.entry(drive).or_default();
+        (mark.all_before, mark.latest) = (Some(epoch), epoch);
+        mark.follows_override |= is_override;
+    }
+
+    pub(super) fn list(&mut self, drive: DriveId, slot: SlotId, since: Epoch, is_override: bool) {
+        let mark = self.0.entry(drive).or_default();
+        mark.follows_override |= is_override;
+        mark.listed.insert(slot, since);
+        mark.latest = mark.latest.max(since);
+    }
+
+    pub(super) fn unlist(&mut self, drive: DriveId, slot: SlotId) {
+        self.reduce(drive, |mark| _ = mark.listed.remove(&slot));
+    }
+
+    /// Leaves only the listed seats unverified.
+    pub(super) fn unmark_all(&mut self, drive: DriveId) {
+        self.reduce(drive, |mark| mark.all_before = None);
+    }
+
+    fn reduce(&mut self, drive: DriveId, change: impl FnOnce(&mut Mark)) {
+        if let Some(mark) = self.0.get_mut(&drive) {
+            change(mark);
+            if mark.all_before.is_none() && mark.listed.is_empty() {
+                self.0.remove(&drive);
+            }
+        }
+    }
+}

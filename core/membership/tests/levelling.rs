@@ -1,0 +1,170 @@
+//! Doing without a seat, and giving it back (levelling rule).
+
+mod cluster;
+
+use cluster::*;
+use paddock_membership::*;
+use paddock_types::*;
+
+/// A slot of n1, n2 and n3, whose levelling without n1 is open.
+fn levelling() -> (Cluster, SlotId) {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    cluster.fills = false;
+    cluster.stop("n1");
+    cluster.run_for(seconds(1));
+    let slot = cluster.disk("d1").slots()[0];
+    assert!(is_levelling(&cluster, slot));
+    (cluster, slot)
+}
+
+fn is_levelling(cluster: &Cluster, slot: SlotId) -> bool {
+    cluster.state.move_in(slot).is_some_and(|moving| moving.incoming().is_none())
+}
+
+fn standing(cluster: &Cluster, name: &str, slot: SlotId) -> Standing {
+    cluster.state.slot(slot).unwrap().standing_of(id(name)).unwrap()
+}
+
+fn failure(cluster: &Cluster) -> Event {
+    let levellings = cluster.state.moves().filter(|(_, moving)| moving.incoming().is_none());
+    Event::LevellingFailed { moves: levellings.map(|(slot, moving)| (slot, moving.epoch)).collect() }
+}
+
+#[test]
+fn the_second_report_makes_the_seat_vacant() {
+    let (mut cluster, slot) = levelling();
+    let [first, second] = cluster.backfill_events().try_into().unwrap();
+    assert_eq!(cluster.order_all(vec![first.clone()]).epoch, None);
+    assert_eq!(cluster.order(first), Err(Refusal::Stale));
+    assert_eq!(standing(&cluster, "n1", slot), Standing::Verified);
+
+    cluster.order(second).unwrap();
+    assert_eq!((standing(&cluster, "n1", slot), cluster.state.move_in(slot)), (Standing::Vacant, None));
+    let slots = cluster.health().slots;
+    assert_eq!((slots.degraded, slots.moving), (slots.in_use, 0));
+}
+
+#[test]
+fn a_levelling_is_called_off_when_any_of_its_drives_rejoins_or_one_that_stays_leaves() {
+    let changes: [fn(&mut Cluster); 3] = [|it| it.start("n1"), |it| it.start("n2"), |it| it.stop("n2")];
+    for change in changes {
+        let (mut cluster, slot) = levelling();
+        let reports = cluster.backfill_events();
+        change(&mut cluster);
+        assert!(!is_levelling(&cluster, slot));
+        cluster.order_all(reports);
+        assert_eq!(standing(&cluster, "n1", slot), Standing::Verified);
+    }
+}
+
+#[test]
+fn no_levelling_opens_beside_a_seat_that_is_unverified() {
+    let (mut cluster, slot) = levelling();
+    let mut arrival = cluster.arrival("n2", "");
+    cluster.log_boots();
+    arrival.proof.last = None;
+    cluster.arrive(arrival).unwrap();
+
+    assert_eq!(standing(&cluster, "n2", slot), Standing::Unverified);
+    assert_eq!(cluster.order(Event::OpenLevellings { except: Vec::new() }), Err(Refusal::Stale));
+}
+
+#[test]
+fn the_pause_after_a_failed_levelling_doubles_and_ends_with_a_rejoin() {
+    let (mut cluster, slot) = levelling();
+    let mut tries = Vec::new();
+    for second in 1..300 {
+        if cluster.order(failure(&cluster)).is_ok() {
+            tries.push(second);
+        }
+        cluster.run_for(seconds(1));
+    }
+    assert_eq!(tries, [1, 2, 4, 8, 16, 32, 64, 128, 256]);
+
+    cluster.start("n2");
+    cluster.run_for(seconds(1));
+    assert!(is_levelling(&cluster, slot));
+}
+
+#[test]
+fn a_levelling_displaces_a_lost_seat_s_fill_only_once_and_not_for_long() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let slot = cluster.disk("d1").slots()[0];
+    cluster.fills = false;
+    cluster.wipe("n1");
+    cluster.start("n1");
+    cluster.run_for(seconds(1));
+    assert!(is_levelling(&cluster, slot));
+    cluster.run_for(seconds(15));
+
+    let fill = cluster.state.move_in(slot).unwrap();
+    cluster.run_for(seconds(600));
+    assert_eq!((fill.incoming(), cluster.state.move_in(slot)), (Some(id("n1")), Some(fill)));
+}
+
+#[test]
+fn a_node_that_is_away_keeps_its_seats_from_a_newcomer_and_gets_them_back_whatever_the_limits() {
+    let mut cluster = Cluster::new(3, 3).with_disks(64);
+    let seats = cluster.state.slot_count(id("n1"));
+    cluster.fills = false;
+    cluster.join("n4", "z1");
+    cluster.run_for(seconds(5));
+    assert!(cluster.moves_opened() > 0);
+    cluster.stop("n1");
+    cluster.run_for(seconds(1));
+    cluster.fills = true;
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.state.unheld_slots(id("n1")).count(), seats as usize);
+
+    cluster.command(Command::PauseRecovery(true)).unwrap();
+    cluster.store("n1").utilization.capacity = 91;
+    cluster.start("n1");
+    cluster.order_all(cluster.backfill_events());
+    assert_eq!(
+        (cluster.state.unheld_slots(id("n1")).count(), cluster.state.slot_count(id("n1"))),
+        (0, seats)
+    );
+}
+
+#[test]
+fn a_seat_whose_home_drive_is_too_full_to_get_it_back_can_move_to_a_newcomer() {
+    let (mut cluster, _) = levelling();
+    cluster.order_all(cluster.backfill_events());
+    cluster.start("n1");
+    cluster.join("n4", "z1");
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.moves_opened(), 0);
+
+    cluster.store("n1").utilization.capacity = 99;
+    cluster.run_for(seconds(10));
+    assert!(cluster.state.moves().any(|(_, moving)| moving.incoming() == Some(id("n4"))));
+}
+
+#[test]
+fn a_wave_of_thirty_among_six_hundred_takes_few_and_small_events_and_no_move() {
+    let mut cluster = Cluster::new(600, 20);
+    let create =
+        |i| Event::command(Command::CreateDisk { name: format!("d{i}"), size: 4096 * GIB }, Position(600));
+    cluster.order_all((0..800).map(create).collect());
+    let (wave, epoch) = (Vec::from_iter((1..=30).map(|i| format!("n{i}"))), cluster.state.epoch());
+    let unheld =
+        |cluster: &Cluster| wave.iter().map(|it| cluster.state.unheld_slots(id(it)).count()).sum::<usize>();
+    cluster.log.clear();
+
+    cluster.order_all(wave.iter().map(|name| cluster.departure(name)).collect());
+    cluster.run_for(seconds(3));
+    assert!(unheld(&cluster) > 35_000, "{}", unheld(&cluster));
+    let arrivals = Vec::from_iter(wave.iter().map(|name| Event::Arrive(Box::new(cluster.arrival(name, "")))));
+    cluster.order_all(arrivals);
+    cluster.run_for(seconds(1));
+
+    let proposals = cluster.log.iter().flat_map(|(entry, _)| &entry.proposals);
+    let sizes = Vec::from_iter(proposals.map(|it| postcard::to_stdvec(it).unwrap().len()));
+    let (bytes, largest) = (sizes.iter().sum::<usize>(), sizes.iter().max().unwrap());
+    let epochs = cluster.state.epoch().0 - epoch.0;
+    assert!(
+        bytes < 300_000 && *largest < 8192 && epochs <= 16,
+        "{bytes} bytes, {largest} at most, {epochs} epochs"
+    );
+    assert_eq!((unheld(&cluster), cluster.moves_opened()), (0, 0));
+}

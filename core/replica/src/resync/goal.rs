@@ -1,0 +1,207 @@
+//! What is resynced, why, and what follows from the reason: the sources to hear, the pace and the space.
+
+use paddock_membership::{Slot, Standing};
+use paddock_store_api::BlockStore;
+use paddock_types::{Epoch, NodeId, ReserveAccess, SlotId};
+use paddock_wire::WholeObject;
+
+use crate::context::Context;
+use crate::reclaim;
+
+/// What one task is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Goal {
+    pub scope: Scope,
+    pub reason: Reason,
+    pub priority: Priority,
+    /// The drive's assignment of the slot. For an offer, that of its old copy.
+    pub assignment: Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Scope {
+    /// One object, for which a request waits.
+    Object(SlotId, WholeObject),
+    Slot(SlotId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reason {
+    /// Fetch what was written during an absence. Both other seats have every such write.
+    CatchUp,
+    /// Fetch what the drive may have lost, as it has been suspected of since this epoch. Any one other seat may be
+    /// the only one to have it.
+    Verify { since: Epoch },
+    /// Become equal to two seats, even where the drive's old copy has higher versions.
+    Fill { move_epoch: Epoch, kind: FillKind },
+    /// Fetch everything from the other seat that stays, so that the third can become vacant.
+    Level { move_epoch: Epoch },
+    /// Fetch a write that a gateway's hint says this drive has missed, or a good copy of a damaged block.
+    Repair,
+    /// Compare with this replica, in case a hint was lost.
+    AntiEntropy(NodeId),
+    /// Give the holders, of which the latest was assigned in this epoch, an old copy's data for their damaged blocks.
+    Offer { holders_since: Epoch },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FillKind {
+    /// The seat goes to another drive.
+    Move,
+    /// A vacant seat returns to its home drive.
+    Return,
+    /// The home drive has lost data, or is a new one.
+    Rebuild,
+}
+
+/// Highest first. Each priority has its own tasks and its own rate, so none waits behind a lower one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    /// A request waits for the object.
+    Request,
+    /// The slot serves nothing until its fill has ended.
+    Stalled,
+    /// The slot is short of a copy.
+    Repair,
+    Move,
+}
+
+/// Where a task waits for its turn. Anti-entropy never runs out of work, so it queues behind the other tasks of its
+/// priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Queue {
+    pub priority: Priority,
+    pub is_anti_entropy: bool,
+}
+
+impl Priority {
+    pub(super) const COUNT: usize = 4;
+}
+
+impl Scope {
+    pub(super) fn slot(self) -> SlotId {
+        let (Self::Object(slot, _) | Self::Slot(slot)) = self;
+        slot
+    }
+}
+
+impl Reason {
+    /// What the slot's move asks of this drive, whether or not that has been done.
+    pub(super) fn of_move(cx: &Context<impl BlockStore>, slot: Slot) -> Option<Self> {
+        let (me, moving) = (cx.me, slot.moving?);
+        let kind = match slot.seats[moving.seat].standing {
+            _ if !slot.is_home_fill() => FillKind::Move,
+            Standing::Vacant if !cx.view.has_lost_data_on(me) => FillKind::Return,
+            _ => FillKind::Rebuild,
+        };
+        match moving.incoming() {
+            Some(incoming) => (incoming == me).then_some(Self::Fill { move_epoch: moving.epoch, kind }),
+            None => (slot.is_holder(me) && slot.outgoing() != Some(me))
+                .then_some(Self::Level { move_epoch: moving.epoch }),
+        }
+    }
+
+    pub(super) fn is_fill(self) -> bool {
+        matches!(self, Self::Fill { .. })
+    }
+
+    pub(super) fn is_offer(self) -> bool {
+        matches!(self, Self::Offer { .. })
+    }
+
+    pub(super) fn is_anti_entropy(self) -> bool {
+        matches!(self, Self::AntiEntropy(_))
+    }
+
+    /// Whether the drive lacks something that it ought to have, for as long as the task lasts.
+    pub(super) fn is_degraded(self) -> bool {
+        !matches!(self, Self::Fill { kind: FillKind::Move, .. } | Self::AntiEntropy(_) | Self::Offer { .. })
+    }
+}
+
+impl Goal {
+    /// `None` if the drive has nothing to do with the slot.
+    pub(super) fn new(cx: &Context<impl BlockStore>, scope: Scope, reason: Reason) -> Option<Self> {
+        let slot = scope.slot();
+        let priority = match (scope, reason) {
+            (Scope::Object(..), _) => Priority::Request,
+            (_, Reason::Fill { .. }) if cx.view.is_stalled(slot) => Priority::Stalled,
+            (_, Reason::Fill { kind: FillKind::Move, .. }) => Priority::Move,
+            _ => Priority::Repair,
+        };
+        let assignment = if reason.is_offer() { cx.store.assignment(slot) } else { cx.assignment(slot) }?;
+        Some(Self { scope, reason, priority, assignment })
+    }
+
+    /// The slot, unless the view has made this goal obsolete.
+    pub(super) fn slot(self, cx: &Context<impl BlockStore>) -> Option<Slot> {
+        let id = self.scope.slot();
+        let slot = cx.view.slot(id)?;
+        let is_assigned = slot.assignment(cx.me) == Some(self.assignment);
+        let is_wanted = match self.reason {
+            Reason::CatchUp | Reason::Repair | Reason::AntiEntropy(_) => is_assigned,
+            Reason::Verify { since } => is_assigned && cx.view.unverified_since(cx.me, id) == Some(since),
+            Reason::Fill { move_epoch, .. } | Reason::Level { move_epoch } => {
+                slot.moving.is_some_and(|moving| moving.epoch == move_epoch)
+            }
+            Reason::Offer { holders_since } => {
+                reclaim::is_held_by_others_since(cx, id) == Some(holders_since)
+            }
+        };
+        is_wanted.then_some(slot)
+    }
+
+    pub(super) fn queue(self) -> Queue {
+        Queue { priority: self.priority, is_anti_entropy: self.reason.is_anti_entropy() }
+    }
+
+    /// Whether the answer of this holder brings the task closer to [enough](Self::is_enough).
+    pub(super) fn counts(self, slot: Slot, holder: NodeId) -> bool {
+        match self.reason {
+            Reason::CatchUp | Reason::Verify { .. } | Reason::Repair | Reason::Offer { .. } => true,
+            Reason::Fill { .. } => slot.standing_of(holder) == Some(Standing::Verified),
+            Reason::Level { .. } => slot.outgoing() != Some(holder),
+            Reason::AntiEntropy(peer) => holder == peer,
+        }
+    }
+
+    /// Whether these other holders have, between them, everything that the task is after.
+    pub(super) fn is_enough(self, me: NodeId, slot: Slot, heard: &[NodeId]) -> bool {
+        let is_heard = |node| heard.contains(&node);
+        match self.reason {
+            // A write that an incoming drive has missed is sure to be only on the two seats that stay.
+            Reason::Repair if slot.incoming() == Some(me) => {
+                heard.iter().any(|&it| slot.outgoing() != Some(it))
+            }
+            Reason::CatchUp | Reason::Repair => slot.replica_set().can_catch_up_from(heard),
+            Reason::Verify { .. } => slot.replica_set().can_verify_from(me, is_heard),
+            Reason::Fill { .. } => slot.replica_set().can_fill_from(is_heard),
+            Reason::Level { .. } | Reason::AntiEntropy(_) => heard.iter().any(|&it| self.counts(slot, it)),
+            Reason::Offer { .. } => slot.holders().all(is_heard),
+        }
+    }
+
+    /// Whether the task also hears a source that it could do without, unless that is late. The first source may have
+    /// lost a write, and have yet to resync it.
+    pub(super) fn welcomes_more(self) -> bool {
+        matches!(self.reason, Reason::CatchUp | Reason::Repair)
+    }
+
+    /// Whether the task only makes an old copy fit to serve a request. It then leaves unwritten blocks to the fill of the
+    /// whole slot, and so ends even in a full store.
+    pub(super) fn only_replaces(self) -> bool {
+        self.reason.is_fill() && matches!(self.scope, Scope::Object(..))
+    }
+
+    /// How much of the store's reserve the resync may use. While this node was absent, read repairs may have used half
+    /// of the other replicas' reserves for stamps (unclean-disk rule). With less for the same stamps, the node could
+    /// never catch up in a full cluster.
+    pub(super) fn reserve_access(self) -> ReserveAccess {
+        match (self.scope, self.reason) {
+            (_, Reason::Fill { kind: FillKind::Move, .. }) => ReserveAccess::Backfill,
+            // A request can do without the resync.
+            (Scope::Object(..), _) => ReserveAccess::Ordinary,
+            (Scope::Slot(_), _) => ReserveAccess::HalfReserveForMetadata,
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Puts one query to as many of a slot's holders as its task needs, and collects their answers.
+//!
+//! Answers count together only if they are of one epoch, and that is the current one. An older answer could show an
+//! orphan write that the present replicas have ruled out, or come from a drive that has lost data since (fencing rule).
+
+use paddock_membership::{MemberState, Slot};
+use paddock_store_api::BlockStore;
+use paddock_types::{Blocks, Epoch, NodeId};
+use paddock_wire::{Query, ReplyBody};
+use smallvec::SmallVec;
+
+use super::goal::{Goal, Priority, Reason};
+use super::sources::Sources;
+use crate::context::Context;
+
+pub(super) type Nodes = SmallVec<[NodeId; 3]>;
+
+/// Whom a query must hear.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Audience {
+    /// Whoever is [enough](Goal::is_enough) for the task.
+    Enough,
+    /// These were enough in this epoch, and had equal copies. A holder's versions only rise, so each of them still has
+    /// all that the others showed, and can answer alone.
+    Alike(Nodes, Epoch),
+    /// As `Enough`, and every other holder too, since a block seems to have no good copy.
+    Everyone,
+    /// Any one holder, and these first. Data is checked against the versions that were asked for.
+    Anyone(Nodes),
+    Only(NodeId),
+}
+
+#[derive(Debug)]
+pub(super) struct Hearing {
+    pub query: Query,
+    audience: Audience,
+    pub epoch: Epoch,
+    /// The sources to ask as soon as the pacer and their windows allow.
+    pub unsent: Nodes,
+    /// The sources that have been asked, and have yet to answer.
+    pub asked: Nodes,
+    refused: Nodes,
+    pub answers: Vec<(NodeId, ReplyBody)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Progress {
+    Heard,
+    Waiting {
+        is_late: bool,
+    },
+    /// A source that is needed is absent, or has refused.
+    Impossible,
+}
+
+/// The order in which sources are chosen, lowest first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_given_up: bool,
+    is_unasked: bool,
+    is_second_choice: bool,
+    is_late: bool,
+    unanswered_queries: usize,
+    /// Depends on the slot, so that the data does not all come from one node.
+    tie_break: u32,
+}
+
+impl Hearing {
+    pub(super) fn new(query: Query, audience: Audience, epoch: Epoch) -> Self {
+        let (unsent, asked, refused, answers) = Default::default();
+        Self { query, audience, epoch, unsent, asked, refused, answers }
+    }
+
+    /// Takes a source's answer of the current epoch.
+    pub(super) fn answered(&mut self, epoch: Epoch, source: NodeId, answer: ReplyBody) {
+        self.enter(epoch);
+        self.ask_again(source);
+        self.answers.push((source, answer));
+    }
+
+    pub(super) fn refused(&mut self, source: NodeId) {
+        self.ask_again(source);
+        self.refused.push(source);
+    }
+
+    /// The source's answer is of no use, but its next may be.
+    pub(super) fn ask_again(&mut self, source: NodeId) {
+        self.asked.retain(|it| *it != source);
+    }
+
+    /// Chooses the sources that are still to be heard.
+    pub(super) fn review(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        sources: &Sources,
+        goal: Goal,
+        slot: Slot,
+    ) -> Progress {
+        self.enter(cx.view.epoch());
+        let mut chosen = self.heard();
+        let is_candidate = |&node: &NodeId| {
+            node != cx.me
+                && cx.view.is_present(node)
+                && !chosen.contains(&node)
+                && !self.refused.contains(&node)
+                && self.includes(goal, slot, node)
+        };
+        let mut candidates = Nodes::from_iter(slot.holders().filter(is_candidate));
+        candidates.sort_by_key(|&node| self.rank(cx, sources, goal, node));
+        let mut awaited = Nodes::new();
+        for node in candidates {
+            if !self.is_enough(cx, goal, slot, &chosen) || self.welcomes(goal, sources.is_late(cx, node)) {
+                chosen.push(node);
+                awaited.push(node);
+            }
+        }
+        self.unsent = awaited.iter().copied().filter(|node| !self.asked.contains(node)).collect();
+        if !self.is_enough(cx, goal, slot, &chosen) {
+            Progress::Impossible
+        } else if awaited.is_empty() {
+            Progress::Heard
+        } else {
+            Progress::Waiting { is_late: awaited.iter().any(|&node| sources.is_late(cx, node)) }
+        }
+    }
+
+    /// The answers to a query for blocks.
+    pub(super) fn blocks(&self) -> impl Iterator<Item = (NodeId, &Blocks)> {
+        self.answers.iter().filter_map(|(node, answer)| match answer {
+            ReplyBody::Blocks(blocks) => Some((*node, blocks)),
+            _ => None,
+        })
+    }
+
+    /// The sources for which the answers speak.
+    pub(super) fn represented(&self) -> Nodes {
+        match &self.audience {
+            Audience::Alike(nodes, _) if self.answers.iter().all(|(node, _)| nodes.contains(node)) => {
+                nodes.clone()
+            }
+            _ => self.heard(),
+        }
+    }
+
+    /// Whom to ask about a part of what this query covered, given each answer's digest of that part.
+    pub(super) fn audience_for<T: PartialEq>(&self, goal: Goal, digests: &[T]) -> Audience {
+        let are_alike = digests.len() == self.answers.len() && digests.iter().all(|it| *it == digests[0]);
+        if are_alike && !goal.reason.is_offer() {
+            Audience::Alike(self.represented(), self.epoch)
+        } else {
+            Audience::Enough
+        }
+    }
+
+    /// Whether no further holder could be heard.
+    pub(super) fn is_exhaustive(&self, me: NodeId, slot: Slot) -> bool {
+        let heard = self.heard();
+        self.audience == Audience::Everyone || slot.holders().all(|it| it == me || heard.contains(&it))
+    }
+
+    fn heard(&self) -> Nodes {
+        self.answers.iter().map(|&(node, _)| node).collect()
+    }
+
+    fn enter(&mut self, epoch: Epoch) {
+        if self.epoch != epoch {
+            self.epoch = epoch;
+            self.answers.clear();
+            self.refused.clear();
+        }
+        if matches!(self.audience, Audience::Alike(_, since) if since != epoch) {
+            self.audience = Audience::Enough;
+        }
+    }
+
+    fn includes(&self, goal: Goal, slot: Slot, holder: NodeId) -> bool {
+        match self.audience {
+            Audience::Enough | Audience::Alike(..) => goal.counts(slot, holder),
+            Audience::Everyone | Audience::Anyone(_) => true,
+            Audience::Only(node) => holder == node,
+        }
+    }
+
+    fn is_enough(&self, cx: &Context<impl BlockStore>, goal: Goal, slot: Slot, heard: &[NodeId]) -> bool {
+        let is_out = |node| cx.view.member(node).is_none_or(|member| member.state == MemberState::Out);
+        match &self.audience {
+            Audience::Alike(nodes, _) if heard.iter().any(|node| nodes.contains(node)) => true,
+            // A fill gives up the old copy's versions, so it waits even for a holder that is away.
+            Audience::Everyone if goal.reason.is_fill() => {
+                goal.is_enough(cx.me, slot, heard)
+                    && slot.holders().all(|it| heard.contains(&it) || is_out(it))
+            }
+            Audience::Enough | Audience::Alike(..) | Audience::Everyone => goal.is_enough(cx.me, slot, heard),
+            Audience::Anyone(_) | Audience::Only(_) => !heard.is_empty(),
+        }
+    }
+
+    /// Whether to hear a source beyond those that are enough.
+    fn welcomes(&self, goal: Goal, is_late: bool) -> bool {
+        match self.audience {
+            Audience::Enough => goal.welcomes_more() && !is_late,
+            // Nothing waits for a repair, and nothing else would find the good copy.
+            Audience::Everyone => goal.reason == Reason::Repair || !is_late,
+            Audience::Alike(..) | Audience::Anyone(_) | Audience::Only(_) => false,
+        }
+    }
+
+    fn rank(&self, cx: &Context<impl BlockStore>, sources: &Sources, goal: Goal, node: NodeId) -> Rank {
+        let is_late = sources.is_late(cx, node);
+        // Behind a slow link every source is late, and a second one would send everything over that link again.
+        let has_failed = sources.has_stalled(cx, node) || sources.is_backing_off(cx, node);
+        let is_first_choice = match &self.audience {
+            Audience::Alike(nodes, _) | Audience::Anyone(nodes) => nodes.contains(&node),
+            Audience::Enough | Audience::Everyone | Audience::Only(_) => true,
+        };
+        Rank {
+            is_given_up: has_failed || (is_late && goal.priority == Priority::Request),
+            is_unasked: !self.asked.contains(&node),
+            is_second_choice: !is_first_choice,
+            is_late,
+            unanswered_queries: sources.load(node),
+            tie_break: (node.0 ^ goal.scope.slot().0).reverse_bits(),
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! One pass of a task over its scope: runs a few [steps](super::step) at a time, depth first.
+//!
+//! When it ends without a failure, this drive durably has everything that its sources had when it began. It does not
+//! wait for the digests to become equal, because under live writes they never would.
+//!
+//! A coalesce moves blocks from a newer layer to an older one, which the walk may have passed. So it looks at an object
+//! again if that can have happened: at all of it if the disk's layers have changed, and at its older layers while one is
+//! hidden.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use paddock_membership::Disk;
+use paddock_store_api::BlockStore;
+use paddock_types::{LayerId, NodeId, Time, whole_slot};
+use paddock_wire::{Group, WholeObject};
+
+use super::goal::Scope;
+use super::hearing::{Hearing, Nodes, Progress};
+use super::step::{Failure, Next, Opening, Scene, Step};
+use crate::context::StoreResult;
+use crate::job::{Job, StepId};
+
+#[derive(Debug, Default)]
+pub(super) struct Walk {
+    /// The steps that have not begun, the next one last.
+    todo: Vec<Todo>,
+    active: BTreeMap<StepId, (Todo, Stage)>,
+    /// The objects that those steps are for.
+    open: BTreeMap<WholeObject, OpenObject>,
+    /// The sources that every comparison has heard. `None` before the first.
+    pub heard: Option<Nodes>,
+    pub failure: Option<Failure>,
+    /// A step waits for a late source.
+    pub is_late: bool,
+}
+
+#[derive(Debug)]
+struct Todo {
+    step: Step,
+    whole: Option<WholeObject>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    Asking(Hearing),
+    /// The sources have answered, and the store is reading this drive's versions.
+    Reading(Hearing),
+    /// The store has been working on the step since then.
+    Submitted(Time),
+}
+
+#[derive(Debug)]
+struct OpenObject {
+    steps: usize,
+    /// The newest of its layers that differed.
+    newest: LayerId,
+    layers: Option<Layers>,
+}
+
+/// Changes whenever a disk gains or loses a layer, or another becomes its top.
+type Layers = (LayerId, usize);
+
+fn layers(disk: &Disk) -> Layers {
+    (disk.top, disk.history.sealed.len())
+}
+
+impl Walk {
+    pub(super) fn new(scene: &Scene<impl BlockStore>) -> Self {
+        let first = match scene.goal.scope {
+            Scope::Slot(slot) if scene.goal.reason.is_offer() => {
+                Step::inspect_from(scene.cx, Some(*whole_slot(slot).start()))
+            }
+            Scope::Slot(_) => Step::Summary { group: Group::ALL, older_than: None },
+            Scope::Object(_, whole) => Step::Summary { group: Group::Object(whole), older_than: None },
+        };
+        let mut walk = Self::default();
+        walk.follow(scene, None, first.into());
+        walk
+    }
+
+    /// Whether there is nothing more to do, in this pass.
+    pub(super) fn is_over(&self) -> bool {
+        (self.todo.is_empty() && self.active.is_empty())
+            || self.failure.is_some_and(|it| it != Failure::Unfinished)
+    }
+
+    /// Ends the steps that have heard enough, and begins others.
+    pub(super) fn advance(&mut self, scene: &mut Scene<impl BlockStore>) {
+        self.is_late = false;
+        for (id, (todo, stage)) in mem::take(&mut self.active) {
+            match stage {
+                Stage::Asking(hearing) => self.review(scene, id, todo, hearing),
+                stage => _ = self.active.insert(id, (todo, stage)),
+            }
+        }
+        while self.active.len() < scene.cx.tuning.max_steps_per_task
+            && !self.is_over()
+            && let Some(todo) = self.todo.pop()
+        {
+            let id = scene.cx.new_step_id();
+            match todo.step.open(scene) {
+                Opening::Ask(query, audience) => {
+                    self.review(scene, id, todo, Hearing::new(query, audience, scene.cx.view.epoch()))
+                }
+                Opening::Submit(op) => {
+                    scene.cx.submit(Job::Resync(scene.goal.scope, id), op);
+                    self.active.insert(id, (todo, Stage::Submitted(scene.cx.now)));
+                }
+                Opening::Instead(next) => self.follow(scene, todo.whole, next),
+            }
+        }
+    }
+
+    pub(super) fn hearings(&self) -> impl Iterator<Item = (StepId, &Hearing)> {
+        self.active.iter().filter_map(|(&id, (_, stage))| match stage {
+            Stage::Asking(hearing) => Some((id, hearing)),
+            Stage::Reading(_) | Stage::Submitted(_) => None,
+        })
+    }
+
+    pub(super) fn hearings_mut(&mut self) -> impl Iterator<Item = (StepId, &mut Hearing)> {
+        self.active.iter_mut().filter_map(|(&id, (_, stage))| match stage {
+            Stage::Asking(hearing) => Some((id, hearing)),
+            Stage::Reading(_) | Stage::Submitted(_) => None,
+        })
+    }
+
+    /// The step's hearing, if that is not over.
+    pub(super) fn hearing(&mut self, id: StepId) -> Option<&mut Hearing> {
+        self.hearings_mut().find_map(|(its, hearing)| (its == id).then_some(hearing))
+    }
+
+    /// The steps that wait for the store.
+    pub(super) fn submitted(&self) -> impl Iterator<Item = StepId> {
+        self.active.iter().filter(|(_, (_, stage))| !matches!(stage, Stage::Asking(_))).map(|(&id, _)| id)
+    }
+
+    /// When the step's write was submitted, if it is one.
+    pub(super) fn writing_since(&self, id: StepId) -> Option<Time> {
+        match *self.active.get(&id)? {
+            (Todo { step: Step::Store { .. }, .. }, Stage::Submitted(since)) => Some(since),
+            _ => None,
+        }
+    }
+
+    pub(super) fn store_done(&mut self, scene: &Scene<impl BlockStore>, id: StepId, result: StoreResult) {
+        let Some((Todo { step, whole }, stage)) = self.active.remove(&id) else { return };
+        let next = match stage {
+            Stage::Reading(hearing) => step.compared(scene, &hearing, result),
+            Stage::Submitted(_) => step.stored(scene, result),
+            Stage::Asking(_) => unreachable!("{step:?} has asked the store nothing"),
+        };
+        self.follow(scene, whole, next);
+    }
+
+    fn review(&mut self, scene: &mut Scene<impl BlockStore>, id: StepId, todo: Todo, mut hearing: Hearing) {
+        match hearing.review(scene.cx, scene.sources, scene.goal, scene.slot) {
+            Progress::Waiting { is_late } => {
+                self.is_late |= is_late;
+                self.active.insert(id, (todo, Stage::Asking(hearing)));
+            }
+            Progress::Impossible => self.follow(scene, todo.whole, Failure::Unfinished.into()),
+            Progress::Heard => {
+                if !matches!(todo.step, Step::Fetch { .. }) {
+                    let heard = hearing.represented();
+                    self.heard
+                        .get_or_insert_with(|| heard.clone())
+                        .retain(|it: &mut NodeId| heard.contains(it));
+                }
+                if let Some(read) = todo.step.own_read() {
+                    scene.cx.submit(Job::Resync(scene.goal.scope, id), read);
+                    self.active.insert(id, (todo, Stage::Reading(hearing)));
+                } else {
+                    let next = todo.step.heard(scene, hearing);
+                    self.follow(scene, todo.whole, next);
+                }
+            }
+        }
+    }
+
+    /// Ends a step, which was for the object `parent`, and queues those that follow from it.
+    fn follow(&mut self, scene: &Scene<impl BlockStore>, parent: Option<WholeObject>, next: Next) {
+        let view = &scene.cx.view;
+        if self.failure.is_none_or(|it| it == Failure::Unfinished) {
+            self.failure = next.failure.or(self.failure);
+        }
+        for step in next.steps {
+            let whole = step.object().and_then(|object| parent.or(scene.cx.whole_object(object)));
+            if let Some((whole, object)) = whole.zip(step.object()) {
+                let layers = view.disk_of(whole.lineage).map(layers);
+                let open =
+                    self.open.entry(whole).or_insert(OpenObject { steps: 0, newest: object.layer, layers });
+                (open.steps, open.newest) = (open.steps + 1, open.newest.max(object.layer));
+            }
+            self.todo.push(Todo { step, whole });
+        }
+        let Some(whole) = parent else { return };
+        let open = self.open.get_mut(&whole).expect("an object is open while it has steps");
+        open.steps -= 1;
+        if open.steps > 0 {
+            return;
+        }
+        let OpenObject { newest, layers: before, .. } =
+            self.open.remove(&whole).expect("it was just looked at");
+        let older_than = match view.disk_of(whole.lineage) {
+            Some(disk) if Some(layers(disk)) != before => None,
+            Some(disk) if disk.history.has_hidden_layer() => Some(newest),
+            _ => return,
+        };
+        self.todo.push(Todo { step: Step::Summary { group: Group::Object(whole), older_than }, whole: None });
+    }
+}

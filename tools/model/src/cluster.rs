@@ -1,0 +1,311 @@
+//! The replicated state of one slot and one disk, and the events that change it.
+
+use paddock_membership::{Move, MoveKind, ReplicaSet, Seat, SeatChange, Slot, Standing};
+use paddock_types::{Epoch, Generation, NodeId};
+
+use crate::switch::{Rules, Switch};
+
+pub(crate) const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
+
+/// One value for each node.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PerNode<T>(pub [T; NODES.len()]);
+
+impl<T> std::ops::Index<NodeId> for PerNode<T> {
+    type Output = T;
+
+    fn index(&self, node: NodeId) -> &T {
+        &self.0[node.0 as usize]
+    }
+}
+
+impl<T> std::ops::IndexMut<NodeId> for PerNode<T> {
+    fn index_mut(&mut self, node: NodeId) -> &mut T {
+        &mut self.0[node.0 as usize]
+    }
+}
+
+/// A drive's last rejoin, and its commits since.
+pub(crate) type Watermark = (Epoch, u32);
+
+/// What a node says when it has finished a resync.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Report {
+    pub node: NodeId,
+    pub watermark: Watermark,
+    /// The epoch of the move, or the one since which the seat has been unverified.
+    pub since: Epoch,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Event {
+    Leave(NodeId),
+    Rejoin { node: NodeId, watermark: Watermark, recorded: usize, is_proven: bool },
+    OpenFill { seat: usize, incoming: NodeId },
+    OpenLevelling { seat: usize },
+    Resynced(Report),
+    Verified(Report),
+    HandOver,
+    CallOff,
+    Attach { is_quiesced: bool },
+    Checked(Generation),
+    Seal,
+    Reopen,
+    AcceptLoss,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cluster {
+    pub position: usize,
+    pub epoch: Epoch,
+    pub slot: Slot,
+    /// Since when each node's seat has been unverified, if it is.
+    pub doubted_at: PerNode<Epoch>,
+    pub is_present: PerNode<bool>,
+    pub watermarks: PerNode<Watermark>,
+    pub generation: Generation,
+    /// The layer awaits a check. For a sealed one, that is its reconciliation.
+    pub is_unclean: bool,
+    pub is_sealed: bool,
+    /// The first and last of the entries that a forced quorum gave up.
+    pub given_up: Option<(usize, usize)>,
+    is_doubted_since_forced: bool,
+}
+
+impl Cluster {
+    pub(crate) fn founded() -> Self {
+        let seats = [0, 1, 2].map(|seat| Seat::new(NODES[seat].drive(), Epoch(0)));
+        Self {
+            position: 0,
+            epoch: Epoch(0),
+            slot: Slot { seats, moving: None },
+            doubted_at: PerNode::default(),
+            is_present: PerNode([true; NODES.len()]),
+            watermarks: PerNode::default(),
+            generation: Generation(0),
+            is_unclean: false,
+            is_sealed: false,
+            given_up: None,
+            is_doubted_since_forced: false,
+        }
+    }
+
+    pub(crate) fn replicas(&self, rules: Rules) -> ReplicaSet {
+        let moving = self.slot.moving.filter(|_| !rules.breaks(Switch::NoJointQuorum));
+        Slot { moving, ..self.slot }.replica_set()
+    }
+
+    pub(crate) fn is_unverified(&self, node: NodeId) -> bool {
+        self.slot.standing_of(node) == Some(Standing::Unverified)
+    }
+
+    /// Whether the seat is verified, and its holder present.
+    pub(crate) fn is_sound(&self, seat: Seat) -> bool {
+        seat.standing == Standing::Verified && self.is_present[seat.drive.host()]
+    }
+
+    pub(crate) fn is_at_rest(&self) -> bool {
+        self.slot.moving.is_none() && self.slot.seats.iter().all(|&seat| self.is_sound(seat))
+    }
+
+    /// Whether the slot could neither serve nor fill a seat, even with every node running.
+    pub(crate) fn awaits_operator(&self) -> bool {
+        let replicas = self.slot.replica_set();
+        !replicas.has_enough_copies(|node| replicas.is_backed(node, |_| true))
+            && !replicas.can_fill_from(|_| true)
+    }
+
+    pub(crate) fn acceptance_cuts_off(&self) -> bool {
+        self.slot.holders().count() < 2 || self.is_doubted_since_forced
+    }
+
+    /// This state as the first of a new era, which gives up the entries from here to `latest`.
+    pub(crate) fn forced(mut self, latest: &Self) -> Self {
+        self.given_up = Some((self.position + 1, latest.position));
+        (self.position, self.epoch, self.generation) =
+            (latest.position + 1, latest.epoch.next(), latest.generation);
+        (self.slot.moving, self.is_present) = (None, PerNode::default());
+        (self.is_unclean, self.is_doubted_since_forced) = (true, true);
+        for seat in 0..ReplicaSet::COPIES {
+            self.change(seat, SeatChange::Doubted);
+        }
+        self
+    }
+
+    /// `None` if the event is refused.
+    pub(crate) fn after(mut self, event: Event, rules: Rules) -> Option<Self> {
+        self.position += 1;
+        let makes_epoch =
+            !matches!(event, Event::Resynced(_) | Event::Attach { .. } | Event::Checked(_) | Event::Seal);
+        if makes_epoch {
+            self.epoch = self.epoch.next();
+        }
+        match event {
+            Event::Leave(node) => {
+                require(std::mem::take(&mut self.is_present[node]))?;
+                self.call_off_for(node, rules);
+            }
+            Event::Rejoin { node, watermark, recorded, is_proven } => {
+                let is_abandoned =
+                    self.given_up.is_some_and(|(first, last)| (first..=last).contains(&recorded));
+                let (boot, commits) = self.watermarks[node];
+                let logged = (boot, if rules.breaks(Switch::NoReportWatermark) { 0 } else { commits });
+                self.rejoin(node, is_abandoned || watermark < logged, is_proven, rules);
+            }
+            Event::OpenFill { seat, incoming } => {
+                require(self.slot.moving.is_none() && self.is_present[incoming])?;
+                require(self.slot.seat_of(incoming).is_none())?;
+                self.slot.moving = Some(Move::fill(self.epoch, seat, incoming.drive()));
+            }
+            Event::OpenLevelling { seat } => self.open_levelling(seat, rules)?,
+            Event::Resynced(report) => self.resynced(report)?,
+            Event::Verified(report) => {
+                self.log_watermark(report)?;
+                require(self.doubted_at[report.node] == report.since)?;
+                self.change(self.slot.seat_of(report.node)?, SeatChange::Verified)?;
+                self.is_doubted_since_forced &= NODES.iter().any(|&node| self.is_unverified(node));
+            }
+            Event::HandOver => self.hand_over(rules)?,
+            Event::CallOff => _ = self.slot.moving.take()?,
+            Event::Attach { is_quiesced } => {
+                self.generation.0 += 1;
+                self.is_unclean |= !is_quiesced && !self.is_sealed;
+            }
+            Event::Checked(generation) => {
+                require(generation == self.generation && std::mem::take(&mut self.is_unclean))?
+            }
+            Event::Seal => {
+                require(!self.is_sealed && !self.is_unclean)?;
+                (self.is_sealed, self.is_unclean) = (true, !rules.breaks(Switch::NoReconciliation));
+            }
+            Event::Reopen => require(!self.is_unclean && std::mem::take(&mut self.is_sealed))?,
+            Event::AcceptLoss => self.accept_loss(rules)?,
+        }
+        if makes_epoch {
+            self.open_home_fill();
+        }
+        Some(self)
+    }
+
+    fn rejoin(&mut self, node: NodeId, is_behind: bool, is_proven: bool, rules: Rules) {
+        (self.is_present[node], self.watermarks[node]) = (true, (self.epoch, 0));
+        self.call_off_for(node, rules);
+        let Some(seat) = self.slot.seat_of(node) else { return };
+        if is_behind && rules.breaks(Switch::LostIsVacant) {
+            self.change(seat, SeatChange::Vacated(self.epoch));
+        } else if is_behind {
+            self.change(seat, SeatChange::FellBehind);
+        } else if !is_proven && !rules.breaks(Switch::NoVerification) {
+            self.change(seat, SeatChange::Doubted);
+        }
+    }
+
+    /// Ends the move if it cannot go on, now that the node has left or rejoined.
+    fn call_off_for(&mut self, node: NodeId, rules: Rules) {
+        let (seat, has_rejoined) = (self.slot.seat_of(node), self.is_present[node]);
+        self.slot.moving.take_if(|moving| match (moving.incoming(), seat) {
+            (Some(incoming), _) => incoming == node && !rules.breaks(Switch::FillOutlastsRejoin),
+            (None, None) => false,
+            (None, Some(seat)) if seat == moving.seat => {
+                has_rejoined && !rules.breaks(Switch::LevellingOutlastsSwap)
+            }
+            (None, Some(_)) if has_rejoined => !rules.breaks(Switch::LevellingOutlastsRejoin),
+            (None, Some(_)) => !rules.breaks(Switch::LevellingOutlastsSwap),
+        });
+    }
+
+    /// It displaces any fill.
+    fn open_levelling(&mut self, seat: usize, rules: Rules) -> Option<()> {
+        let given_up = self.slot.seats[seat];
+        require(
+            given_up.standing == Standing::Lost || given_up.holder().is_some_and(|it| !self.is_present[it]),
+        )?;
+        require(self.slot.moving.is_none_or(|moving| moving.incoming().is_some()))?;
+        let may_stay = |other: Seat| {
+            self.is_sound(other)
+                || (rules.breaks(Switch::LevelUnverified)
+                    && other.holder().is_some_and(|it| self.is_present[it]))
+        };
+        require(self.slot.seats.iter().all(|&other| other == given_up || may_stay(other)))?;
+        let kind = MoveKind::Levelling { reported: Default::default() };
+        self.slot.moving = Some(Move { epoch: self.epoch, seat, kind });
+        Some(())
+    }
+
+    /// It displaces another drive's fill.
+    fn open_home_fill(&mut self) {
+        let is_busy = self.slot.is_home_fill() || self.slot.moving.is_some_and(|it| it.incoming().is_none());
+        let seats = self.slot.seats.into_iter().enumerate();
+        let due = seats.filter(|(_, seat)| !seat.standing.is_held() && self.is_present[seat.drive.host()]);
+        if let Some((index, seat)) = due.min_by_key(|(_, seat)| seat.standing).filter(|_| !is_busy) {
+            self.slot.moving = Some(Move::fill(self.epoch, index, seat.drive));
+        }
+    }
+
+    fn resynced(&mut self, report: Report) -> Option<()> {
+        self.log_watermark(report)?;
+        let seat = self.slot.seat_of(report.node);
+        match &mut self.slot.moving.as_mut().filter(|moving| moving.epoch == report.since)?.kind {
+            MoveKind::Fill { is_reported, .. } => *is_reported = true,
+            MoveKind::Levelling { reported } => reported[seat?] = true,
+        }
+        Some(())
+    }
+
+    fn hand_over(&mut self, rules: Rules) -> Option<()> {
+        let moving = self.slot.moving.take()?;
+        match moving.kind {
+            MoveKind::Fill { incoming, is_reported } => {
+                require(is_reported)?;
+                self.change(moving.seat, SeatChange::Filled(incoming, moving.epoch))
+            }
+            MoveKind::Levelling { reported } => {
+                require(
+                    moving.is_reported() || (rules.breaks(Switch::LevelOneWay) && reported.contains(&true)),
+                )?;
+                self.change(moving.seat, SeatChange::Vacated(self.epoch))
+            }
+        }
+    }
+
+    /// Either two holders go on alone, or every free seat goes to its home drive, with whatever that has.
+    fn accept_loss(&mut self, rules: Rules) -> Option<()> {
+        require(self.awaits_operator())?;
+        let cuts_off = self.acceptance_cuts_off();
+        (self.slot.moving, self.is_doubted_since_forced) = (None, false);
+        self.is_unclean |= cuts_off;
+        for index in 0..ReplicaSet::COPIES {
+            let seat = self.slot.seats[index];
+            let is_skipped =
+                rules.breaks(Switch::AcceptSkipsLevelledDrive) && !self.is_present[seat.drive.host()];
+            let spare = NODES.into_iter().find(|&node| self.slot.seat_of(node).is_none());
+            let change = match seat.standing {
+                Standing::Verified if rules.breaks(Switch::AcceptVerifiesNobody) => continue,
+                Standing::Verified | Standing::Unverified => SeatChange::Doubted,
+                Standing::Vacant | Standing::Lost if !cuts_off => SeatChange::Vacated(self.epoch),
+                Standing::Vacant if is_skipped => SeatChange::Taken(spare?.drive(), self.epoch),
+                Standing::Vacant | Standing::Lost => SeatChange::Taken(seat.drive, self.epoch),
+            };
+            self.change(index, change);
+        }
+        Some(())
+    }
+
+    /// A report counts only for the rejoin under which it was made.
+    fn log_watermark(&mut self, Report { node, watermark, .. }: Report) -> Option<()> {
+        require(watermark.0 == self.watermarks[node].0)?;
+        self.watermarks[node] = self.watermarks[node].max(watermark);
+        Some(())
+    }
+
+    fn change(&mut self, index: usize, change: SeatChange) -> Option<()> {
+        let seat = self.slot.seats[index].after(change)?;
+        self.slot.seats[index] = seat;
+        self.doubted_at[seat.drive.host()] = self.epoch;
+        Some(())
+    }
+}
+
+fn require(holds: bool) -> Option<()> {
+    holds.then_some(())
+}

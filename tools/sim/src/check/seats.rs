@@ -1,0 +1,117 @@
+//! Checks that a fault explains each seat that is lost or unverified, and that no drive which is provably old keeps
+//! one (rejoin rule).
+//!
+//! The other checks and the healing phase allow for such seats. Without this one, a cluster that gave up seats
+//! needlessly would excuse itself.
+
+use paddock_membership::{Event, Standing, State};
+use paddock_types::NodeId;
+
+use super::Violation;
+use crate::totals::Work;
+use crate::world::{HarmKind, World};
+
+impl World {
+    /// `events` are those between the two states.
+    pub(crate) fn check_seats(
+        &mut self,
+        earlier: &State,
+        head: &State,
+        events: &[&Event],
+    ) -> Result<(), Violation> {
+        let is_overridden =
+            head.forced_at() > earlier.epoch() || !head.losses_accepted_since(earlier).is_empty();
+        for (node, was) in earlier.members() {
+            let (id, has_rejoined) =
+                (self.host_of(node), head.member(node).is_some_and(|is| is.rejoin_epoch != was.rejoin_epoch));
+            let host = || self.host(id).name.clone();
+            let is_newly_lost = |slot| {
+                let standing = |state: &State| state.slot(slot).and_then(|it| it.standing_of(node));
+                standing(head) == Some(Standing::Lost) && standing(earlier) != Some(Standing::Lost)
+            };
+            let is_harmed =
+                self.harms.iter().any(|harm| harm.host == id && (!harm.is_repaired || harm.is_rot()));
+            let has_lost_seats = head.unheld_slots(node).any(is_newly_lost)
+                || (head.has_lost_data_on(node) && !earlier.has_lost_data_on(node));
+            if has_lost_seats && !is_harmed && !self.log.has_given_up_entries {
+                return Err(Violation::IntactDriveLostSeat { host: host() });
+            }
+            if head.doubted_at(node) > Some(earlier.epoch())
+                && !is_overridden
+                && !(has_rejoined && self.may_be_unproven(node, earlier, head, events))
+            {
+                return Err(Violation::NeedlessDoubt { host: host() });
+            }
+            if has_rejoined {
+                self.judge_rejoin(node, earlier, head)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a fault has left the node nothing to prove its drive with: a quorum was forced, its host lost its memory
+    /// with the drive not closed, or the drive itself is bad.
+    fn may_be_unproven(&self, node: NodeId, earlier: &State, head: &State, events: &[&Event]) -> bool {
+        let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
+        let has_rejoined_twice = events.iter().any(|event| {
+            matches!(event, Event::Arrive(it) if it.name == is.name && it.previous_rejoin > Some(was.rejoin_epoch))
+        });
+        let host = self.host_of(node);
+        // A process that died in the moment of its rejoin has left the drive as provable as it found it.
+        let has_no_proof = self
+            .host(host)
+            .drive
+            .provable
+            .is_none_or(|boot| boot != was.rejoin_epoch && was.is_boot_logged());
+        was.rejoin_epoch < head.forced_at()
+            || (was.session != is.session && (has_no_proof || has_rejoined_twice || self.is_harmed(host)))
+    }
+
+    /// Notes whether the cluster has noticed an old drive, and checks that it has if it could.
+    fn judge_rejoin(&mut self, node: NodeId, earlier: &State, head: &State) -> Result<(), Violation> {
+        let id = self.host_of(node);
+        let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return Ok(()) };
+        let life = 1 + self
+            .host(id)
+            .sessions
+            .iter()
+            .position(|&it| it == is.session)
+            .expect("sessions are recorded");
+        let held = Vec::from_iter(head.slots_of(node).filter(|&slot| head.is_holder(node, slot)));
+        // A lost seat that goes back to the store that had it is not kept, and has no assignment before.
+        let is_kept = |&slot: &_| {
+            let assignment = |state: &State| state.slot(slot).and_then(|it| it.assignment(node));
+            assignment(earlier) == assignment(head)
+        };
+        // What would have shown an old drive may be in entries that were given up.
+        let is_hidden_by_forced_quorum = self.log.has_given_up_entries
+            && was.rejoin_epoch < head.forced_at()
+            && is.watermark.covers(was.watermark)
+            && held.iter().all(|&slot| !head.is_verified(node, slot));
+        let mut last_erasure = None;
+        for harm in
+            self.harms.iter_mut().filter(|harm| harm.host == id && harm.life < life && !harm.has_rejoined)
+        {
+            harm.has_rejoined = true;
+            harm.is_unnoticed =
+                !held.is_empty() && matches!(harm.kind, HarmKind::Erasure { .. } | HarmKind::Reversion);
+            if let HarmKind::Erasure { known_since } = harm.kind {
+                last_erasure = Some(known_since);
+            }
+        }
+        // A rejoin is judged by the last old drive that its process was given.
+        let Some(known_since) = last_erasure else { return Ok(()) };
+        let has_kept = held.iter().any(is_kept);
+        self.totals.add_work(Work::UnnoticedRollbacks, has_kept.into());
+        // A drive that has been put in since then replaces one on which that process never stored anything.
+        for later in self.harms.iter_mut().filter(|harm| harm.host == id && !harm.has_rejoined) {
+            if let HarmKind::Erasure { known_since } = &mut later.kind {
+                *known_since = paddock_types::Time::ZERO;
+            }
+        }
+        if has_kept && self.voters_forgot_at < known_since && !is_hidden_by_forced_quorum {
+            return Err(Violation::OldDriveKeptSeat { host: self.host(id).name.clone() });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Faults that destroy what a node had stored. Each leaves a [`Harm`](super::harm::Harm).
+
+use std::iter;
+
+use paddock_store_api::{BlockStore, MemoryDevice};
+use paddock_types::{BLOCK_BYTES, Losses, OBJECT_BYTES, Time};
+
+use super::{Ending, HarmKind, World};
+use crate::clock::Clock;
+use crate::host::{Host, HostId, Media, Thread};
+use crate::trace::trace;
+
+impl World {
+    /// Replaces a node's store with an empty or older one, and its consensus log too if `whole`. Returns false, and
+    /// does nothing, if the host is no member yet.
+    pub(crate) fn replace_media(&mut self, host: HostId, older: Media, whole: bool) -> bool {
+        let found =
+            self.inspect_device(host, &older.device).map(|copy| copy.store.watermark()).unwrap_or_default();
+        let Some(kind) = self.erasure(host, found) else { return false };
+        trace!(
+            self,
+            Events,
+            "{} goes back to {found:?}, {kind:?}, with its log: {whole}",
+            self.host(host).name
+        );
+        self.stop(host, Ending::PowerLoss);
+        let Host { media, heard, .. } = &mut self.hosts[host.0];
+        media.device = older.device;
+        if whole {
+            (media.log, *heard) = (older.log, Default::default());
+        }
+        // An old drive brings back the corruption that it had.
+        for harm in self.harms.iter_mut().filter(|harm| harm.host == host) {
+            harm.is_repaired &= !harm.is_on(&media.device);
+        }
+        self.record(host, kind, whole);
+        true
+    }
+
+    /// Puts a node back to an earlier moment together with its memory, as reverting a virtual machine does.
+    /// A process cannot be copied, so it comes from a world that has had the same history up to that moment.
+    pub(crate) fn revert(&mut self, id: HostId, mut earlier: World) {
+        trace!(self, Events, "{} is reverted with its memory", self.host(id).name);
+        let mut process = earlier.hosts[id.0].process.take().expect("the node ran then");
+        assert!(earlier.host(id).media.writing.is_none(), "the node was writing to its log");
+        process.clock = Clock::new(self.now(), process.clock.read(earlier.now()));
+        self.record(id, HarmKind::Reversion, true);
+        let (host, was) = (&mut self.hosts[id.0], &earlier.hosts[id.0]);
+        if host.life() != was.life() {
+            host.sessions.extend(was.sessions.last());
+        }
+        process.life = host.life();
+        (host.process, host.media, host.powered) = (Some(process), was.media.clone(), true);
+        host.heard = was.heard.clone();
+        self.positions.remove(&id);
+        self.suspend(id, Thread::ALL, self.now());
+    }
+
+    /// Makes the host's note match the old drive that it has just been given, as a revert with its memory would.
+    pub(crate) fn revert_note(&mut self, host: HostId) {
+        self.hosts[host.0].note = self.inspect(host).ok().map(|copy| copy.store.watermark());
+        self.harms.last_mut().expect("the drive has just been replaced").kind = HarmKind::Reversion;
+    }
+
+    pub(crate) fn corrupt_any_page(&mut self, host: HostId) -> bool {
+        // Picking a region first gives the few pages of stamps a fair chance beside the many pages of data.
+        let pages = self.host(host).media.device.pages();
+        let near = self.rng.any(pages.chunk_by(|a, b| a / OBJECT_BYTES == b / OBJECT_BYTES));
+        near.map(|near| self.rng.pick(near)).is_some_and(|page| self.corrupt_page(host, page))
+    }
+
+    /// Corrupts the data of one of the node's blocks, of any layer, and the copies of that block on `others`.
+    /// Returns how many copies it corrupted.
+    pub(crate) fn corrupt_block(&mut self, host: HostId, others: &[HostId]) -> usize {
+        let with_data = |world: &Self, host| {
+            let blocks = world.host(host).media.blocks().into_iter().flatten();
+            blocks.filter_map(|(object, it)| Some(((object, it.block), it.offset?)))
+        };
+        let Some((block, _)) = self.rng.any(with_data(self, host)) else { return 0 };
+        let corrupts = |&host: &HostId| {
+            with_data(self, host)
+                .find(|&(it, _)| it == block)
+                .is_some_and(|(_, page)| self.corrupt_page(host, page))
+        };
+        iter::once(host).chain(others.iter().copied()).filter(corrupts).count()
+    }
+
+    /// Corrupts a byte, a sector or all of a page. If no store could tell the result from a torn write, the host
+    /// loses power too, and so its last commit.
+    fn corrupt_page(&mut self, host: HostId, page: u64) -> bool {
+        let mut device = self.host(host).media.device.clone();
+        let length = self.rng.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
+        let offset = page + (self.rng.below(BLOCK_BYTES / length) * length) as u64;
+        device.damage(offset, &Vec::from_iter((0..length).map(|_| self.rng.bits().to_le_bytes()[0] | 1)));
+        // Corruption of the last commit looks like a torn write if the commit marker is lost too. The unsynced
+        // marker is therefore dropped here, to try the worst case.
+        let [before, after] = [self.host(host).media.device.clone(), device.clone()].map(|mut device| {
+            device.lose_unsynced();
+            self.inspect_device(host, &device)
+        });
+        let (Ok(before), Ok(after)) = (before, after) else { return false };
+        let unnoticed =
+            after.store.lost() == Losses::None && !after.store.watermark().covers(before.store.watermark());
+        if unnoticed
+            && self.erasure(host, after.store.watermark())
+                != Some(HarmKind::Erasure { known_since: Time::NEVER })
+        {
+            device.lose_unsynced();
+            return self.replace_media(host, Media { device, ..self.host(host).media.clone() }, false);
+        }
+        trace!(self, Events, "{} is corrupted: {length} bytes at {offset}", self.host(host).name);
+        self.put_corrupt(host, device, page);
+        true
+    }
+
+    pub(crate) fn put_corrupt(&mut self, host: HostId, device: MemoryDevice, page: u64) {
+        self.hosts[host.0].media.device = device;
+        self.record(host, HarmKind::Rot(page, self.host(host).media.device.page(page)), false);
+    }
+
+    /// Stops the node, and flips a bit of its consensus log.
+    pub(crate) fn corrupt_log_file(&mut self, host: HostId) {
+        self.stop(host, Ending::PowerLoss);
+        let file = &mut self.hosts[host.0].media.log;
+        // The first byte names the format, and a node rightly refuses a file of a format unknown to it.
+        let at = 1 + self.rng.below(file.len().max(1));
+        if let Some(byte) = file.get_mut(at) {
+            *byte ^= 1 << self.rng.below(8);
+        }
+        trace!(self, Events, "the log of {} is corrupted at byte {at}", self.host(host).name);
+        self.record(host, HarmKind::OldLog, true);
+    }
+
+    /// Gives a node that has just been wiped a new host.
+    pub(crate) fn replace_host(&mut self, id: HostId) {
+        trace!(self, Events, "{} gets a new host", self.host(id).name);
+        let host = &mut self.hosts[id.0];
+        (host.serial, host.note, host.heartbeat_note) = (host.serial + 1, None, None);
+    }
+
+    pub(crate) fn destroy(&mut self, host: HostId) {
+        trace!(self, Events, "{} is destroyed", self.host(host).name);
+        self.retired.push(host);
+        self.stop(host, Ending::PowerLoss);
+        self.record(host, HarmKind::Destruction, true);
+    }
+}

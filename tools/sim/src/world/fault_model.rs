@@ -1,0 +1,240 @@
+//! The one fault model by which every run is judged, as `docs/promises.md` states it.
+//!
+//! Any number of crashes, pauses, losses of power and network faults excuse nothing, nor does harm to one of a slot's
+//! drives. A slot is *beyond* the model once a second seat lacks its data before the first is repaired. Even then:
+//!
+//! - a read may fail only if one of the two harms is bit rot, and the block has not been written since;
+//! - an answer may be wrong only if both drives went back unnoticed, or for a write that an operator has given up.
+//!
+//! One failure lies within the model. If a block's only copy of a write rots while another seat is unverified, nothing
+//! tells an unanswered write from an acknowledged one that the other drive has lost. Reads of that block may fail.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
+
+use paddock_membership::{Disk, MemberState, Seat, Slot, Standing, State};
+use paddock_types::{Content, DiskId, Lineage, NodeId, ObjectId, ObjectIndex, SlotId};
+
+use super::World;
+use crate::check::{Anomaly, Discontinuity, Inspections, Violation};
+use crate::host::{HostId, locate};
+
+#[derive(Debug, Default)]
+pub(super) struct FaultModel {
+    /// For each slot that has been beyond the model, the sets of harms that were open in it together.
+    beyond: BTreeMap<SlotId, BTreeSet<Vec<usize>>>,
+    /// The rotten only copies, each with the harm. They name no layer, because a transfer carries damage along.
+    only_copies: BTreeSet<(SlotId, ObjectIndex, u16, usize)>,
+    accepted: BTreeMap<SlotId, Acceptance>,
+    /// Every disk that there has been, with the lineage that it was cloned from. Flattening does not erase that.
+    ancestry: BTreeMap<Lineage, (Disk, Option<Lineage>)>,
+}
+
+/// An operator has accepted a loss in a slot.
+#[derive(Clone, Copy, Debug)]
+struct Acceptance {
+    /// It can affect only writes with a lower tag than this.
+    next_tag: u64,
+    /// Some seat has been unverified ever since, so such a write may be on one seat alone.
+    is_open: bool,
+    /// This acceptance or an earlier one may really have given up a write.
+    is_costly: bool,
+}
+
+impl World {
+    /// Notes the slots that are beyond the model now. Call this after each harm, and in each epoch.
+    pub(super) fn follow_fault_model(&mut self) {
+        let head = std::sync::Arc::clone(self.head());
+        let slots = head.slots().filter(|_| self.harms.iter().any(|harm| !harm.is_repaired));
+        for (id, slot) in Vec::from_iter(slots.filter_map(|(id, _)| Some((id, head.slot(id)?)))) {
+            let nodes = BTreeSet::from_iter(slot.homes().into_iter().chain(slot.incoming()));
+            let is_here = |&at: &usize| {
+                !self.harms[at].is_repaired
+                    && self.host(self.harms[at].host).node().is_some_and(|it| nodes.contains(&it))
+            };
+            let harms = Vec::from_iter((0..self.harms.len()).filter(is_here));
+            let is_short = |&&node: &&NodeId| self.is_harmed(self.host_of(node)) || is_out(&head, node);
+            if nodes.iter().filter(is_short).count() >= 2 || self.has_open_acceptance(id) {
+                self.fault_model.beyond.entry(id).or_default().insert(harms);
+                continue;
+            }
+            for at in harms.into_iter().filter(|&at| self.harms[at].is_rot()) {
+                let blocks = self.rotten_only_copies(self.harms[at].host, id, slot);
+                self.fault_model
+                    .only_copies
+                    .extend(blocks.into_iter().map(|(index, block)| (id, index, block, at)));
+            }
+        }
+    }
+
+    /// Forgives the writes that no holder has any more, in the slots whose loss has just been accepted.
+    pub(super) fn follow_acceptances(&mut self, earlier: &State, head: &State) {
+        let is_unverified = |id| {
+            head.slot(id).is_some_and(|it| it.seats.iter().any(|it| it.standing == Standing::Unverified))
+        };
+        for (&id, acceptance) in &mut self.fault_model.accepted {
+            acceptance.is_open &= is_unverified(id);
+        }
+        let slots = head.losses_accepted_since(earlier);
+        for &id in &slots {
+            // To vouch for two sound drives costs nothing.
+            let is_costly = head.data_given_up_at(id).is_some()
+                || head
+                    .slot(id)
+                    .is_some_and(|slot| slot.holders().any(|node| self.is_harmed(self.host_of(node))))
+                || self.fault_model.accepted.get(&id).is_some_and(|it| it.is_costly);
+            self.fault_model
+                .accepted
+                .insert(id, Acceptance { next_tag: self.guests.next_tag, is_open: true, is_costly });
+        }
+        let (in_a_block, mut inspections) = (self.guests.sectors.in_a_block(), Inspections::new());
+        for (id, sector) in
+            Vec::from_iter(self.guests.histories.keys().copied().filter(|_| !slots.is_empty()))
+        {
+            let block = sector / in_a_block;
+            let Some(disk) = head.disk(id).filter(|disk| slots.contains(&locate(disk, block).0.slot)) else {
+                continue;
+            };
+            let within = usize::try_from(sector % in_a_block).expect("a block has few sectors");
+            let copies = self.copies(disk, block, &mut inspections);
+            let is_left =
+                |seat: Seat| seat.holder().is_some_and(|node| !self.retired.contains(&self.host_of(node)));
+            let left =
+                copies.into_iter().filter(|&(seat, _)| is_left(seat)).filter_map(|(_, it)| Some(it?[within]));
+            let left = Vec::from_iter(left);
+            self.guests.histories.get_mut(&(id, sector)).expect("it was just listed").forgive(&left);
+        }
+    }
+
+    pub(super) fn note_ancestry(&mut self, head: &State) {
+        for disk in head.disks() {
+            self.fault_model.ancestry.entry(disk.lineage).or_insert_with(|| {
+                let base = head.base(disk.top).and_then(|base| head.layer(base));
+                (disk.clone(), base.map(|layer| layer.lineage))
+            });
+        }
+    }
+
+    /// Whether the seat counts as a copy of the write `tag`, whatever its drive has.
+    pub(crate) fn may_lack(&self, seat: Seat, slot: SlotId, tag: u64) -> bool {
+        let was_given_up =
+            self.fault_model.accepted.get(&slot).is_some_and(|it| it.is_open && tag < it.next_tag);
+        match seat.standing {
+            Standing::Vacant => false,
+            Standing::Lost => true,
+            Standing::Unverified if was_given_up => true,
+            Standing::Verified | Standing::Unverified => self.is_harmed(self.host_of(seat.drive.host())),
+        }
+    }
+
+    /// Whether bit rot may have left no good copy of what the write `tag` put into a block.
+    pub(crate) fn may_be_unreadable(&self, disk: &Disk, block: u64, tag: u64) -> bool {
+        self.line_of(disk).any(|disk| {
+            let (ObjectId { slot, index, .. }, range) = locate(disk, block);
+            let only_copies = self.fault_model.only_copies.iter();
+            let only_copies =
+                only_copies.filter(|it| (it.0, it.1, it.2) == (slot, index, range.start)).map(|it| &it.3);
+            let mut harms =
+                self.fault_model.beyond.get(&slot).into_iter().flatten().flatten().chain(only_copies);
+            harms.any(|&at| self.harms[at].is_rot() && tag < self.harms[at].next_tag)
+        })
+    }
+
+    /// The same for a disk or snapshot of the other loads, whose tags cannot be compared with the main load's.
+    pub(crate) fn may_be_damaged(&self, export: &str, block: u64) -> bool {
+        self.disks_named(export).any(|disk| self.may_be_unreadable(disk, block, 0))
+    }
+
+    /// Whether some block may be damaged for good.
+    pub(crate) fn has_lasting_rot(&self) -> bool {
+        let mut harms = self.fault_model.beyond.values().flatten().flatten();
+        !self.fault_model.only_copies.is_empty() || harms.any(|&at| self.harms[at].is_rot())
+    }
+
+    /// Whether such a block is still stored, perhaps on other nodes than those where it was corrupted.
+    pub(crate) fn has_lost_blocks(&self) -> bool {
+        let has_some = |host| self.bad_blocks(host).is_some_and(|bad| !bad.is_empty());
+        self.has_lasting_rot() && self.nodes().any(|(host, _)| self.host(host).is_running() && has_some(host))
+    }
+
+    /// The slots in which an operator has accepted a loss between the two states, and that may really have lost a write.
+    pub(crate) fn costly_accepted_losses(&self, earlier: &State, later: &State) -> Vec<SlotId> {
+        let mut slots = later.losses_accepted_since(earlier);
+        slots.retain(|slot| self.fault_model.accepted.get(slot).is_none_or(|it| it.is_costly));
+        slots
+    }
+
+    /// Turns a violation into [`Violation::LostTwice`] if two drives of its slot went back unnoticed at once. Nothing
+    /// then shows that a write existed, so no rule could keep a read from returning the older data.
+    pub(crate) fn allow_for_rollbacks(&self, violation: Violation) -> Violation {
+        let in_a_block = self.guests.sectors.in_a_block();
+        let with_id = |id: DiskId| Vec::from_iter(self.all_disks().filter(|disk| disk.id == id));
+        let (disks, block) = match violation {
+            Violation::History { anomaly: Anomaly::Garbage, .. }
+            | Violation::Discontinuity { cause: Discontinuity::History(Anomaly::Garbage), .. } => {
+                return violation;
+            }
+            Violation::History { disk, sector, .. } | Violation::TooFewCopies { disk, sector, .. } => {
+                (with_id(disk), sector / in_a_block)
+            }
+            Violation::Discontinuity {
+                disk: ref export, block, cause: Discontinuity::History(_), ..
+            }
+            | Violation::WrongHistory { ref export, block, was_written: true, .. } => {
+                (self.disks_named(export).collect(), block)
+            }
+            _ => return violation,
+        };
+        let are_two_unnoticed = |harms: &Vec<usize>| {
+            let unnoticed = harms.iter().map(|&at| &self.harms[at]).filter(|harm| harm.is_unnoticed);
+            BTreeSet::from_iter(unnoticed.map(|harm| harm.host)).len() >= 2
+        };
+        let slots =
+            disks.into_iter().flat_map(|disk| self.line_of(disk)).map(|disk| locate(disk, block).0.slot);
+        let is_beyond =
+            slots.filter_map(|slot| self.fault_model.beyond.get(&slot)).flatten().any(are_two_unnoticed);
+        if is_beyond { Violation::LostTwice(Box::new(violation)) } else { violation }
+    }
+
+    fn has_open_acceptance(&self, slot: SlotId) -> bool {
+        self.fault_model.accepted.get(&slot).is_some_and(|it| it.is_open)
+    }
+
+    /// The host's bad blocks whose stamp no other holder has, if one of those is unverified. Once that has resynced,
+    /// nothing shows any more that one replica had the stamp alone.
+    fn rotten_only_copies(&self, host: HostId, id: SlotId, slot: Slot) -> Vec<(ObjectIndex, u16)> {
+        let others = slot.holders().filter(|&node| self.host_of(node) != host);
+        if !others.clone().any(|node| slot.standing_of(node) == Some(Standing::Unverified)) {
+            return Vec::new();
+        }
+        let blocks_on =
+            |host| self.host(host).media.blocks().into_iter().flatten().filter(|it| it.0.slot == id);
+        let elsewhere = Vec::from_iter(others.flat_map(|node| blocks_on(self.host_of(node))));
+        let bad = blocks_on(host).filter(|(_, it)| !it.intact || it.version.content == Content::Damaged);
+        let only = bad.filter(|(object, it)| {
+            let mut copies = elsewhere.iter().filter(|(of, copy)| (of, copy.block) == (object, it.block));
+            copies.all(|(_, copy)| copy.version.stamp < it.version.stamp)
+        });
+        only.map(|(object, it)| (object.index, it.block)).collect()
+    }
+
+    /// A read can outlast its disk, so the disks that were removed count too.
+    fn all_disks(&self) -> impl Iterator<Item = &Disk> {
+        self.fault_model.ancestry.values().map(|(disk, _)| disk)
+    }
+
+    fn disks_named(&self, export: &str) -> impl Iterator<Item = &Disk> {
+        self.all_disks().filter(move |disk| Some(disk.name.as_str()) == export.split('@').next())
+    }
+
+    /// The disk, and then those that it descends from.
+    fn line_of<'a>(&'a self, disk: &'a Disk) -> impl Iterator<Item = &'a Disk> {
+        let ancestry = &self.fault_model.ancestry;
+        iter::successors(Some(disk), |disk| Some(&ancestry.get(&ancestry.get(&disk.lineage)?.1?)?.0))
+    }
+}
+
+/// Whether the node's copies are out of reach, so that the cluster goes on without them.
+fn is_out(state: &State, node: NodeId) -> bool {
+    state.member(node).is_some_and(|member| member.state == MemberState::Out)
+}

@@ -1,0 +1,177 @@
+//! The record of faults that have destroyed what a node had stored.
+//!
+//! A harm stays *open* until the cluster says that the node has all its data again, or the node has gone for good. The
+//! audit then checks that claim. [`super::fault_model`] says what open harms excuse.
+
+use bytes::Bytes;
+use paddock_membership::{BlockId, Member, State};
+use paddock_store_api::{BlockStore, MemoryDevice};
+use paddock_types::{Content, Losses, Time, Watermark};
+
+use super::World;
+use crate::host::HostId;
+use crate::totals::Fault;
+
+/// One fault that took data from a node.
+#[derive(Clone, Debug)]
+pub(crate) struct Harm {
+    pub(crate) host: HostId,
+    pub(crate) kind: HarmKind,
+    /// The number of the last process that used the drive before the fault.
+    pub(crate) life: usize,
+    /// Whether the consensus log is affected too.
+    takes_log: bool,
+    /// The harm can affect only writes with a lower tag than this.
+    pub(super) next_tag: u64,
+    /// Whether a later process of the node has rejoined.
+    pub(crate) has_rejoined: bool,
+    /// It has, with the old drive, and has kept seats.
+    pub(crate) is_unnoticed: bool,
+    pub(crate) is_repaired: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum HarmKind {
+    /// The store is empty or old. The cluster must notice that, unless a voter has stopped since this time. It is
+    /// `NEVER` if the log has a watermark that shows it, and `ZERO` if no majority of the voters has heard one.
+    Erasure {
+        known_since: Time,
+    },
+    /// The whole host has gone back, with the running process.
+    Reversion,
+    /// A page's offset, and what the page held afterwards.
+    Rot(u64, [Bytes; 2]),
+    /// Only the consensus log is old or corrupt.
+    OldLog,
+    Destruction,
+}
+
+impl Harm {
+    pub(crate) fn is_rot(&self) -> bool {
+        matches!(self.kind, HarmKind::Rot(..))
+    }
+
+    /// Whether this is bit rot whose corrupt bytes are still on the device.
+    pub(super) fn is_on(&self, device: &MemoryDevice) -> bool {
+        matches!(&self.kind, HarmKind::Rot(page, corrupt) if device.page(*page).iter().any(|now| corrupt.contains(now)))
+    }
+}
+
+impl World {
+    pub(crate) fn is_harmed(&self, host: HostId) -> bool {
+        self.open_harms().any(|harm| harm.host == host)
+    }
+
+    pub(crate) fn has_open_harm(&self) -> bool {
+        self.open_harms().next().is_some()
+    }
+
+    /// How many open harms have taken a consensus log.
+    pub(crate) fn lost_logs(&self) -> usize {
+        self.open_harms().filter(|harm| harm.takes_log).count()
+    }
+
+    /// Whether some voter has lost its log, or may never have had one.
+    pub(crate) fn may_lack_a_log(&self) -> bool {
+        self.lost_logs() > 0 || !self.absent_voters.is_empty() || self.lacks_majority_after_a_lost_log()
+    }
+
+    pub(super) fn was_reverted(&self, host: HostId) -> bool {
+        self.open_harms().any(|harm| harm.host == host && harm.kind == HarmKind::Reversion)
+    }
+
+    pub(super) fn open_harms(&self) -> impl Iterator<Item = &Harm> {
+        self.harms.iter().filter(|harm| !harm.is_repaired)
+    }
+
+    pub(super) fn record(&mut self, host: HostId, kind: HarmKind, takes_log: bool) {
+        if self.open_harms().any(|harm| harm.host != host) {
+            self.totals.add_fault(Fault::SecondLoss);
+        }
+        if takes_log && self.host(host).node().is_some_and(|node| self.head().is_voter(node)) {
+            self.totals.add_fault(Fault::OldVoterDrive);
+        }
+        if takes_log {
+            self.recoveries.insert(host, None);
+        }
+        let (life, next_tag) = (self.host(host).life(), self.guests.next_tag);
+        let (has_rejoined, is_unnoticed, is_repaired) = Default::default();
+        self.harms.push(Harm {
+            host,
+            kind,
+            life,
+            takes_log,
+            next_tag,
+            has_rejoined,
+            is_unnoticed,
+            is_repaired,
+        });
+        self.follow_fault_model();
+    }
+
+    /// The harm that it would do to give the node a store with the watermark `found`. `None` unless it is a member.
+    pub(super) fn erasure(&self, host: HostId, found: Watermark) -> Option<HarmKind> {
+        let &Member { watermark: logged, rejoin_epoch, .. } = self.head().member(self.host(host).node()?)?;
+        let heard = self.host(host).process.as_ref().and_then(|process| process.watermark_heard);
+        let shows_it = |heard: Watermark| {
+            heard.store == logged.store && heard.boot == rejoin_epoch && !found.covers(heard)
+        };
+        let heard_at = heard.filter(|&(_, watermark)| shows_it(watermark)).map_or(Time::ZERO, |(at, _)| at);
+        Some(HarmKind::Erasure { known_since: if found.covers(logged) { heard_at } else { Time::NEVER } })
+    }
+
+    /// Closes the harms that the cluster says that it has repaired. Returns whether there were any.
+    pub(super) fn close_harms(&mut self, head: &State) -> bool {
+        let open = self.open_harms().count();
+        for harm in self.harms.iter_mut().filter(|harm| !harm.is_repaired) {
+            let node = self.hosts[harm.host.0].node().expect("only nodes lose data");
+            let is_gone = head.slot_count(node) == 0 && !head.is_voter(node);
+            let is_whole = harm.has_rejoined
+                && !head.has_lost_data_on(node)
+                && (!harm.is_unnoticed || head.doubted_at(node).is_none());
+            harm.is_repaired = match harm.kind {
+                HarmKind::Rot(..) => false,
+                HarmKind::Reversion if harm.is_unnoticed => false,
+                HarmKind::Destruction => {
+                    is_gone && head.member(node).is_some_and(|member| !member.is_target())
+                }
+                _ => is_whole || (is_gone && self.retired.contains(&harm.host)),
+            };
+        }
+        self.open_harms().count() < open
+    }
+
+    /// Closes the bit rot that has been repaired since. This reads whole stores, so it is done only on demand.
+    pub(crate) fn review_rot(&mut self) {
+        for at in 0..self.harms.len() {
+            let harm = &self.harms[at];
+            // Corruption of a redundant page does no harm until its twin is torn, so the harm stays open for as
+            // long as the bytes are there.
+            if harm.is_rot() && !harm.is_repaired && !harm.is_on(&self.host(harm.host).media.device) {
+                self.harms[at].is_repaired = self.is_sound(harm.host);
+            }
+        }
+    }
+
+    /// The node's blocks that cannot be read back, in any layer that still exists. `None` if even some of its
+    /// stamps cannot be read.
+    pub(crate) fn bad_blocks(&self, host: HostId) -> Option<Vec<BlockId>> {
+        let blocks = self.host(host).media.blocks()?.into_iter();
+        let bad = blocks.filter(|(_, block)| !block.intact || block.version.content == Content::Damaged);
+        let bad = bad.map(|(object, it)| BlockId { object, block: it.block });
+        Some(bad.filter(|it| self.head().layer(it.object.layer).is_some()).collect())
+    }
+
+    /// Whether the node has lost no seat, and everything in its store reads back.
+    fn is_sound(&self, host: HostId) -> bool {
+        let (Some(node), Ok(copy)) = (self.host(host).node(), self.inspect(host)) else { return false };
+        let Some(replica) = self.host(host).process.as_ref().and_then(|process| process.replica()) else {
+            return false;
+        };
+        self.head().member(node).is_some_and(|member| replica.report().watermark.boot == member.rejoin_epoch)
+            && !self.head().has_lost_data_on(node)
+            && self.bad_blocks(host).is_some_and(|bad| bad.is_empty())
+            && copy.store.lost() == Losses::None
+            && copy.store.watermark().covers(replica.report().watermark)
+    }
+}

@@ -1,0 +1,152 @@
+//! Damage hides data, and never destroys it. An operator can bring back what lies beneath a lost block (damage rule).
+
+use paddock_gateway::IoError;
+use paddock_membership::{Command, Recovered};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
+
+use crate::damage::{corrupt, corrupt_everywhere, lost_blocks, try_read};
+use crate::layers::{finish_transfers, remove_snapshot, take_snapshot};
+use crate::{MOMENT, monday, orphan_tuesday};
+
+const ONE_RESTORED: Recovered = Recovered { restored: 1, zeroed: 0, left: 0 };
+
+/// Runs `paddock disk recover` to its end.
+#[track_caller]
+pub(crate) fn recover(cluster: &mut Cluster, block: Block) -> Recovered {
+    let earlier = cluster.disk(block).history.recovery;
+    let outcome =
+        |cluster: &Cluster| cluster.disk(block).history.recovery.filter(|&it| Some(it) != earlier)?.outcome;
+    cluster.command(Command::Recover { disk: block.disk });
+    cluster.wait_until(|cluster| outcome(cluster).is_some());
+    outcome(cluster).unwrap()
+}
+
+/// An unanswered write rots on its only replica, while another loses power. That looks just like an acknowledged write
+/// of which both drives have lost their copy, so the block must fail. Returns a new guest.
+fn lose_to_a_rotten_orphan(cluster: &mut Cluster, guest: Guest, block: Block) -> Guest {
+    let [rotten, unverified, _] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    orphan_tuesday(cluster, guest, block, &[rotten]);
+    cluster.stop(guest.gateway, Ending::PowerLoss);
+    cluster.stop(rotten, Ending::Kill);
+    cluster.start(rotten);
+    cluster.stop(rotten, Ending::Goodbye);
+    cluster.corrupt_block_unnoticed(rotten, block);
+    cluster.stop(unverified, Ending::PowerLoss);
+    cluster.start(rotten);
+    cluster.start(unverified);
+    cluster.lose(resyncs);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(try_read(cluster, guest, block), Err(IoError::Damaged));
+    cluster.wait_until(|cluster| cluster.is_clean(block) && !lost_blocks(cluster).is_empty());
+    guest
+}
+
+#[test]
+fn the_last_acknowledged_data_comes_back_while_the_guest_runs_or_while_nobody_has_the_disk() {
+    for is_open in [true, false] {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        cluster.write(guest, block.plus(1), "neighbour");
+        let mut guest = lose_to_a_rotten_orphan(&mut cluster, guest, block);
+        if !is_open {
+            cluster.close(guest);
+            cluster.run_for(MOMENT);
+        }
+
+        assert_eq!(recover(&mut cluster, block), ONE_RESTORED);
+
+        if !is_open {
+            cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+            guest = cluster.open(guest.gateway, block);
+        }
+        assert_eq!([block, block.plus(1)].map(|it| cluster.read(guest, it)), ["monday", "neighbour"]);
+        cluster.wait_until(|cluster| lost_blocks(cluster).is_empty());
+        assert_eq!(recover(&mut cluster, block), Recovered::default());
+    }
+}
+
+#[test]
+fn the_data_beneath_a_mark_outlasts_a_snapshot_s_removal_and_the_replacement_of_every_drive() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block, "daily");
+    cluster.write(guest, block, "wednesday");
+    cluster.settle();
+    let guest = lose_to_a_rotten_orphan(&mut cluster, guest, block);
+    remove_snapshot(&mut cluster, block, "daily");
+    finish_transfers(&mut cluster);
+    for node in cluster.replicas(block) {
+        cluster.wipe(node);
+        cluster.start(node);
+        cluster.settle();
+    }
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+
+    assert_eq!(recover(&mut cluster, block), ONE_RESTORED);
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+#[test]
+fn a_block_that_had_no_data_of_its_own_goes_back_to_its_snapshot_its_base_or_zeroes() {
+    let zeroed = Recovered { zeroed: 1, ..Recovered::default() };
+    for (is_clone, number, outcome, word) in
+        [(false, 0, ONE_RESTORED, "monday"), (true, 0, ONE_RESTORED, "monday"), (true, 1, zeroed, "")]
+    {
+        let (mut cluster, mut guest, mut block) = monday(Sim::new());
+        take_snapshot(&mut cluster, block, "daily");
+        finish_transfers(&mut cluster);
+        if is_clone {
+            block = cluster.clone_disk(block, "daily", "web-2").plus(number);
+            guest = cluster.open(guest.gateway, block);
+        }
+        let guest = lose_to_a_rotten_orphan(&mut cluster, guest, block);
+
+        assert_eq!(recover(&mut cluster, block), outcome);
+        assert_eq!(cluster.read(guest, block), word);
+    }
+}
+
+#[test]
+fn a_block_that_has_rotted_on_every_replica_is_left_alone() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    corrupt_everywhere(&mut cluster, block);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+
+    assert_eq!(recover(&mut cluster, block), Recovered { left: 1, ..Recovered::default() });
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_recovery_waits_for_an_absent_good_copy_and_then_changes_nothing() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block, "daily");
+    cluster.write(guest, block, "tuesday");
+    cluster.settle();
+    let [away, others @ ..] = cluster.replicas(block);
+    corrupt(&mut cluster, &others, block, |cluster| cluster.stop(away, Ending::Goodbye));
+    others.into_iter().for_each(|node| cluster.scrub(node));
+    cluster.wait_until(|cluster| !lost_blocks(cluster).is_empty());
+    cluster.command(Command::Recover { disk: block.disk });
+    cluster.run_for(cluster.lease() * 2);
+    assert!(cluster.disk(block).history.pending_recovery().is_some());
+
+    cluster.start(away);
+
+    cluster.wait_until(|cluster| cluster.disk(block).history.pending_recovery().is_none());
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_recovery_does_not_overwrite_what_the_guest_writes_meanwhile() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let guest = lose_to_a_rotten_orphan(&mut cluster, guest, block);
+    let older_data = cluster.intercept(Traffic::Data, &cluster.nodes(), &[guest.gateway]);
+    cluster.command(Command::Recover { disk: block.disk });
+    cluster.wait_until(|cluster| cluster.has_intercepted(older_data));
+    let write = cluster.begin_write(guest, block, "wednesday");
+    cluster.run_for(MOMENT);
+    cluster.release(older_data);
+
+    cluster.finish(write).unwrap();
+    cluster.wait_until(|cluster| cluster.disk(block).history.pending_recovery().is_none());
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
