@@ -11,6 +11,8 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Counting space](counting-space.md) | What took space without being counted, and how does a node outlive `ENOSPC`? |
 | [The overflow area](overflow-area.md) | How does a node start and delete while another program takes every free block? |
 | [Remaining limits](remaining-limits.md) | Which limits on hostile gateways and full file systems were defects, and why do the others remain? |
+| [Seats](seats.md) | What does a drive count for after it has lost data, lost power or been given up? |
+| [The fill](fill.md) | How does a drive with an old copy return, without bringing an orphan write or losing a last good copy? |
 | [The merge](merge.md) | How does a node copy only what it missed? |
 | [The field's own words](vocabulary.md) | Why were things renamed, and what do the older files' words mean now? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |
@@ -25,6 +27,8 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
 | [The page store's log](page-store-log.md) | How does a commit with one page of data and one frame survive power cuts and rot? |
 | [Keyed checksums](keyed-checksums.md) | What keeps a guest or a gateway from choosing bytes that a node will trust? |
+| [Marks](marks.md) | What becomes of a block with no good copy, and of the data before it? |
+| [One check](one-check.md) | How are a crashed disk and a new snapshot settled, also while a replica is away? |
 | [Tags](tags.md) | How does a version name its data, so that replicas agree without comparing it? |
 | [The store's interface](store-interface.md) | How can another engine be put behind the replica, and what must it pass? |
 | [A log, or extents](log-or-extents.md) | Would a log-structured store be better? |
@@ -54,7 +58,9 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |
-| [Exclusions](exclusions.md) | How can reads do without an absent replica after a gateway's crash, and copy nothing? |
+| [Exclusions](exclusions.md) | How did reads do without an absent replica before levelling? |
+| [Levelling](levelling.md) | How does a slot do without an absent drive, and give it its seat back? |
+| [The model](model.md) | How are the replication rules checked apart from their code? |
 | [Hostile gateways](hostile-gateways.md) | What can one hypervisor's credential do to the rest of the cluster? |
 | [Attaching](attaching.md) | How is a disk kept from the hosts that it is not for? |
 | [Ownership](ownership.md) | How does a disk stay with a guest that outlives its gateway? |

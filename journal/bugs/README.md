@@ -10,20 +10,17 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [If both drives that acknowledged a write lose it, the older data is read (open)](both-drives-lose-a-write.md)
 - [Clients that give no name cannot be told apart at one address, or behind one proxy](clients-at-one-address-cannot-be-told-apart.md)
 - [An exclusion that never ends holds up the drain of a node with a lost block](exclusion-holds-up-a-drain.md)
-- [A drive that is put back while both other replicas are `Out` saves only 64 last good copies (open)](full-lists-of-out-nodes-keep-no-slot.md)
 - [The loans of many coalesces can take all of a store's reserve (open)](loans-of-many-coalesces-have-no-bound.md)
 - [A node that is behind lets a revoked admin use what needs no quorum](node-that-is-behind-answers-the-revoked.md)
 - [One broken link keeps a snapshot pending, if the disk's gateway has died (open)](one-link-stalls-snapshots-of-unclean-disks.md)
 - [A client that overwrites its own data over several connections is hung up on](overlapping-connections-are-hung-up-on.md)
 - [In a full cluster, the first overwrite of a block that a snapshot holds gets ENOSPC (open)](overwrite-of-a-snapshot-s-block-needs-space.md)
 - [In a full cluster, overwrites that get ahead of a coalesce get ENOSPC (open if it takes over 20 s)](overwrites-get-ahead-of-a-coalesce.md)
-- [A read beneath an excluded replica's orphan write waits for a hung third replica (open)](read-beneath-an-orphan-needs-both-others.md)
+- [A read beneath an excluded replica's orphan write waits for a hung third replica](read-beneath-an-orphan-needs-both-others.md)
 - [After a gateway's crash, reads copy their blocks while a replica is silent but not reported gone](reads-copy-beside-a-silent-replica.md)
 - [Restarts forget the write of a gateway that was reported gone, and `wait` passes with two copies](restarts-forget-an-unheard-writer.md)
 - [A host that is reverted together with its memory serves older data](reverted-host-serves-older-data.md)
-- [When a second replaced drive is put back, the first can lose a write that it has acknowledged (open)](second-put-back-drive-empties-the-first.md)
 - [On a whole device, each object that a disk, snapshot or clone touches takes 4 MiB](small-writes-fill-a-whole-device.md)
-- [A snapshot stays pending while a drive that was put back fails to read](snapshot-waits-for-a-failing-drive.md)
 - [Two voters with old drives at once undo events (open)](two-old-voters-undo-events.md)
 - [Voters that a forced newcomer never reached elect the host that it replaced](unreached-voters-elect-a-replaced-host.md)
 - [A voter that is reverted or copied with its memory can begin a second history](voter-reverted-with-its-memory.md)
@@ -31,10 +28,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Fixed in part
 
-- [A drive that was put back was emptied for a comparison that it had taken part in](check-that-saw-the-drive-empties-it.md)
 - [Commands were refused as "in use" just after a VM had ended](commands-refused-after-a-vm-has-ended.md)
-- [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
-- [A drive that was put back spread an orphan write](drive-that-is-put-back-spreads-an-orphan.md)
 - [A destination's request for the disk outlived the guest whose write made it](ended-guest-s-switch-over-is-not-withdrawn.md)
 - [A gateway that kept opening a disk for new clients kept its eviction out of date](gateway-keeps-its-eviction-out-of-date.md)
 - [`maintenance begin` approved a stop beside a partial partition that no write had shown](maintenance-approves-beside-a-cut.md)
@@ -43,30 +37,26 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A node did not start on a full file system that cannot overwrite in place](no-start-on-a-full-copy-on-write-file-system.md)
 - [A voter with an old drive recovered on the word of a host that had been replaced](old-drive-recovers-beside-a-replaced-host.md)
 - [One close released the disk of a VM that had another connection to come back](one-close-releases-an-awaited-disk.md)
-- [One broken link between two nodes made reads of new snapshots wait for ever](one-link-stalls-new-snapshots.md)
 - [Ordinary proxies were not recognised, so that their restart let a VM's disk change under it](proxies-that-were-not-recognised.md)
-- [A drive that is put back deletes the last good copy beside a stale replica](put-back-drive-beside-a-stale-replica.md)
-- [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)
-- [A drive that was put back deleted last good copies although it could have no orphan write](put-back-drive-is-emptied-for-nothing.md)
 - [A reader at a migration's source let a second VM write under the moved guest](reader-at-the-source-lets-a-second-vm-in.md)
-- [A rebuild replaced a write that it had acknowledged by the stamp of a corrupt orphan](rebuild-copies-a-corrupt-orphan.md)
 - [A repair hid other data from a reconciliation, and the snapshot then read two ways](repair-hides-other-data.md)
 - [A replaced VM wrote again once its host had joined under another name](replaced-guest-writes-at-a-renamed-host.md)
 - [A replaced VM that had named itself wrote again through another gateway](replaced-name-writes-through-another-gateway.md)
 - [A restart just after a failed read hid the lost block](restart-hides-a-lost-block.md)
 - [Admins, and gateways that started, still believed a revoked node](revoked-node-is-still-believed.md)
 - [A revoked node can stop the cluster by way of a voter that is behind](revoked-node-lies-to-a-voter-that-is-behind.md)
-- [A scrub left the manifest and the superblock as they were, so the next start erased the store](scrub-skips-the-manifest.md)
 - [While a node is too full to catch up, other hosts cannot read a new snapshot](snapshot-cannot-be-read-in-a-full-cluster.md)
-- [A rebuild that did not fit replaced an acknowledged write by a stamp without data](stamps-replace-an-acknowledged-write.md)
 - [A new connection over TCP is hung up on for what its predecessor has left behind](successor-is-hung-up-on.md)
-- [Two replicas that could not read a page of stamps need an operator, even if both pages come back (open after a restart)](two-unreadable-table-pages-need-an-operator.md)
 - [An unanswered write can land after a snapshot that lacks it](unanswered-write-lands-after-a-snapshot.md)
 - [`wait` succeeds while a block has no good copy](wait-passes-with-lost-blocks.md)
-- [Moves that wait for last good copies hold up other moves](waiting-moves-hold-up-others.md)
 
 ## Fixed
 
+- [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
+- [One broken link between two nodes made reads of new snapshots wait for ever](one-link-stalls-new-snapshots.md)
+- [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)
+- [A rebuild replaced a write that it had acknowledged by the stamp of a corrupt orphan](rebuild-copies-a-corrupt-orphan.md)
+- [A scrub left the manifest and the superblock as they were, so the next start erased the store](scrub-skips-the-manifest.md)
 - [A host with a wrong clock or address waited, and did not say why](cause-of-a-wait-is-hidden.md)
 - [The revocation that `credential replace` prints is refused for an issued credential that was never used](printed-revocation-is-refused.md)
 - [A resumed roll rebooted a node again that had just gone down, and two zones were down at once](roll-commands-a-node-twice.md)
@@ -83,7 +73,12 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [`accept-loss` ended a drive's wait for its verifier although it kept the copy](accepted-loss-ends-a-wait-too-early.md)
 - [`accept-loss` ended the wait for a verifier that ran and still had the write](accepted-loss-skips-a-running-verifier.md)
 - [A node with a new, blank drive never started under systemd](blank-drive-never-starts.md)
+- [A drive that was put back was emptied for a comparison that it had taken part in](check-that-saw-the-drive-empties-it.md)
+- [A drive that was put back spread an orphan write](drive-that-is-put-back-spreads-an-orphan.md)
+- [A drive that is put back while both other replicas are `Out` saves only 64 last good copies](full-lists-of-out-nodes-keep-no-slot.md)
 - [A node went on serving from a store that was deleted](node-serves-from-a-deleted-store.md)
+- [A drive that is put back deletes the last good copy beside a stale replica](put-back-drive-beside-a-stale-replica.md)
+- [A drive that was put back deleted last good copies although it could have no orphan write](put-back-drive-is-emptied-for-nothing.md)
 - [A rebuild that spanned a handover left a damaged stamp out, and older data was read](rebuild-across-a-handover-reads-older-data.md)
 - [After `accept-loss`, the end of one rebuild deleted a new write on another replica](rebuild-s-end-deletes-a-new-write.md)
 - [Giving up a verifier changed a snapshot](accepted-loss-shows-a-hidden-block.md)
@@ -306,6 +301,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [`scrub` finds no damage if the node restarts](scrub-gives-a-false-all-clear.md)
 - [`scrub` missed a restart if somebody else had scrubbed the node since](scrub-reports-another-s-result-after-a-restart.md)
 - [Two processes of one host could write one disk by accident](second-process-wrote-a-disk.md)
+- [When a second replaced drive is put back, the first can lose a write that it has acknowledged](second-put-back-drive-empties-the-first.md)
 - [A second `scrub` hid the damage that the first had found](second-scrub-hides-damage.md)
 - [The service's user could take over any folder, and so the host](service-user-takes-over-any-folder.md)
 - [A SIGTERM in the first moment of a process was lost](sigterm-at-start-is-lost.md)
@@ -314,6 +310,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [While one replica was away, other hosts could not read a new snapshot](snapshot-cannot-be-read-while-a-replica-is-away.md)
 - [A snapshot ends a move's wait for the last good copy](snapshot-ends-the-wait-for-a-last-copy.md)
 - [A snapshot could stay pending while its disk's gateway was reported gone but still served](snapshot-pending-while-its-owner-is-reported-gone.md)
+- [A snapshot stays pending while a drive that was put back fails to read](snapshot-waits-for-a-failing-drive.md)
 - [An ended guest's write appeared after the other side of a migration had read the block](source-writes-after-a-cancelled-migration.md)
 - [An ended guest's write appeared between two reads at a migration's destination that had closed the disk in between](source-writes-after-the-destination-has-closed.md)
 - [A table page whose write the drive dropped is believed](stale-table-page-is-believed.md)
@@ -321,6 +318,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A stalled read held up its disk's release or switch-over](stalled-read-holds-up-a-release.md)
 - [Reads that wait for a stalled slot keep other slots' requests from being sent](stalled-reads-keep-a-window-full.md)
 - [A read that stalled in its repair held up its disk's release](stalled-repair-holds-up-a-release.md)
+- [A rebuild that did not fit replaced an acknowledged write by a stamp without data](stamps-replace-an-acknowledged-write.md)
 - [A node's start formatted a device that `join` would have refused](start-formats-a-foreign-device.md)
 - [A start gave up a block of the write-ahead log that it could not read](start-gives-up-an-unreadable-block-of-the-log.md)
 - [After two lost drives, status said to start nodes, although none was absent](status-asks-to-start-running-nodes.md)
@@ -340,6 +338,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [A token whose making a forced quorum had given up could not be withdrawn](token-outlives-a-forced-quorum.md)
 - [A torn write passes for a whole one, and a block reads as another guest's data](torn-write-passes-for-a-whole-one.md)
 - [Two short reboots put a node out](two-short-reboots-move-data.md)
+- [Two replicas that could not read a page of stamps need an operator, even if both pages come back](two-unreadable-table-pages-need-an-operator.md)
 - [A gateway that logged an exclusion without checking made intact drives pass for old ones](unchecked-exclusion-distrusts-intact-drives.md)
 - [An inspection destroyed the only good copy of a block, because nobody could confirm it](unconfirmed-last-copy-is-destroyed.md)
 - [Undoing an orphan write restored another, which an exclusion had ruled out](undone-orphan-restores-an-excluded-one.md)
@@ -362,6 +361,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 - [`paddock wait` could succeed, and status say "three copies", while a recent write had two](wait-passes-with-two-copies.md)
 - [A coalesce that waits for an unreadable block keeps other hosts from new snapshots](waiting-coalesce-holds-up-new-snapshots.md)
 - [An export that was waiting when a loss was accepted put zeroes into its backup](waiting-export-outlasts-an-accepted-loss.md)
+- [Moves that wait for last good copies hold up other moves](waiting-moves-hold-up-others.md)
 - [Overwrites that waited for a coalesce kept a snapshot from being taken](waiting-overwrites-starve-a-snapshot.md)
 - [`--wait` reports success when the work has become impossible](waiting-reports-false-success.md)
 - [A write that waited for a reconciliation landed on newer data](waiting-write-was-overtaken.md)

@@ -26,7 +26,7 @@ If other slots can go on, the command covers those and does not mention the rest
 
 ## Test
 
-`an_excluded_orphan_write_stays_ruled_out_in_a_slot_that_an_acceptance_cannot_restart` and `a_left_out_replica_does_not_change_a_snapshot_in_a_slot_that_an_acceptance_cannot_restart` fail without the fix.
+`an_orphan_write_stays_ruled_out_in_a_slot_that_an_acceptance_cannot_restart` and `a_left_out_replica_does_not_change_a_snapshot_in_a_slot_that_an_acceptance_cannot_restart` fail without the fix.
 `an_acceptance_gives_up_nothing_until_its_slots_have_enough_nodes_to_go_on` shows the refusal, and that new nodes end it.
 
 ## Attack

@@ -19,7 +19,7 @@ A copy that returns to such a slot is unverified until it has heard its verifier
 
 ## Test
 
-The story `a_drive_that_has_lost_a_write_still_waits_for_its_verifier_in_a_slot_that_an_acceptance_cannot_restart` reads the older data without the fix.
+The story `a_drive_that_has_lost_a_write_still_waits_for_the_other_copy_in_a_slot_that_an_acceptance_cannot_restart` reads the older data without the fix.
 `an_accepted_loss_that_keeps_a_slot_s_copies_does_not_end_their_wait_for_a_verifier` replays the seed.
 
 ## Attack

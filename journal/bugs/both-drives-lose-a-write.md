@@ -54,7 +54,7 @@ even if it is the only one. Before, a single drive that lost only its last secon
 
 ## Test
 
-`right_although_both_drives_that_acknowledged_a_write_lose_it_unnoticed` and `right_although_both_replicas_that_stay_lose_a_write_unnoticed_just_before_a_handover`, which are expected to fail.
+`older_data_is_read_if_both_drives_that_acknowledged_a_write_lose_it_unnoticed` and `older_data_is_read_if_both_replicas_that_stay_lose_a_write_unnoticed_just_before_a_handover`, which are expected to fail.
 `right_although_one_replica_that_stays_loses_a_write_just_before_a_handover` passes. The simulator proves such runs from the drives, and counts them apart.
 `no_older_data_is_read_when_both_drives_lose_a_write_in_a_blackout_before_its_watermarks_are_logged` passes, and fails without the notes.
 Also expected to fail, where the operator accepts the loss of one such drive or of both: `right_although_one_drive_loses_a_write_and_the_operator_gives_up_the_other` and `a_write_outlasts_the_loss_of_both_drives_that_acknowledged_it`.

@@ -1,5 +1,7 @@
 # A drive that was put back was emptied for a comparison that it had taken part in
 
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
+
 ## How it showed
 
 A tester took one snapshot, stopped a replica cleanly ten seconds later, and replaced its drive. Both other copies of eight blocks then rotted unnoticed. The old drive was put back and emptied the slot, and the blocks read as `EIO` for good.

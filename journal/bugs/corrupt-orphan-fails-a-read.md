@@ -33,7 +33,7 @@ That reached its aim. In the story the read failed, and after `accept-loss` it r
 
 But the state knows only whole slots as verified, so one bad sector kept the whole copy unverified until an operator came. After five minutes the node was still `CatchingUp`, and the disk unclean.
 When the verifier then stopped cleanly, a read of another block, which had just been written, got no answer in the minute that we waited. Without the change the node was `Up`, and that read was answered.
-Two of the other stories waited in vain too: `an_unacknowledged_write_that_is_corrupted_on_a_verifier_costs_its_block` and `replicas_agree_that_a_block_is_lost_while_its_generation_lasts_and_nobody_reads_it`. We ran no seeds with it.
+Two of the other stories waited in vain too: `an_unacknowledged_write_that_is_corrupted_beside_an_unverified_drive_fails_its_block` and `replicas_agree_that_a_block_is_lost_while_its_generation_lasts_and_nobody_reads_it`. We ran no seeds with it.
 
 So it traded an error on one block for stalls of sound ones at the next reboot. To verify the slot and still keep the older version, a replica would have to keep that beside the damaged stamp.
 A store has one version of each block, so that takes a new format of the store. We did not build that, and have not shown it to be impossible.
@@ -44,8 +44,12 @@ None.
 
 ## Test
 
-`a_corrupt_orphan_on_a_replica_that_is_no_verifier_costs_no_block_although_an_unverified_drive_is_full`. `a_corrupt_orphan_on_a_verifier_costs_no_block` is expected to fail.
+`a_block_beneath_a_corrupt_orphan_can_be_recovered_although_an_unverified_drive_was_full`. `a_corrupt_orphan_on_a_verifier_costs_no_block` is expected to fail.
 
 ## Attack
 
 The code was read for an orphan above an acknowledged write that only a verifier has. Nothing was found, and nothing was staged.
+
+## Later
+
+[Marks](../marks.md) keep the older data. The block still fails until `paddock disk recover`.

@@ -1,5 +1,7 @@
 # A drive that was put back spread an orphan write
 
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
+
 ## How it showed
 
 A gateway died and left a write on one drive. That drive was replaced, the disk was checked, and a guest read the block without the write. Then the drive was put back, and the same guest read the write, with no error.
@@ -52,7 +54,7 @@ This does not show that no cure exists. The others could read their data before 
 
 `a_replaced_drive_that_brings_back_the_last_good_copy_brings_no_orphan_write_with_it`, `an_orphan_write_on_a_replaced_drive_does_not_pass_for_the_last_good_copy`,
 `a_replaced_drive_keeps_the_last_good_copy_although_it_loses_power_as_it_is_put_back`, `a_drive_that_is_put_back_while_another_cannot_read_its_stamps_brings_no_orphan_write_with_it`,
-`a_superseded_drive_that_is_kept_as_a_verifier_shows_its_orphan_write_to_no_running_guest`.
+`a_replaced_drive_that_is_merged_after_a_forced_quorum_shows_its_orphan_write_to_no_running_guest`.
 `a_replaced_drive_brings_no_orphan_write_back_although_the_lists_of_damage_are_full` is expected to fail.
 So is `a_replaced_drive_that_is_put_back_keeps_the_last_good_copy_of_a_block_whose_damage_nobody_has_found`.
 

@@ -27,3 +27,7 @@ None.
 
 `a_gateway_that_never_ends_an_exclusion_does_not_hold_up_the_drain_of_a_node_with_a_lost_block`, an expected failure.
 `a_move_does_not_delete_an_excluded_replica_s_copy_while_that_is_the_only_good_one` shows what the wait is for.
+
+## Cure
+
+[Levelling](../levelling.md) has replaced exclusions. `a_gateway_that_never_ends_its_check_does_not_hold_up_the_drain_of_a_node_with_a_lost_block` passes.

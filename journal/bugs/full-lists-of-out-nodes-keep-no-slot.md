@@ -1,4 +1,6 @@
-# A drive that is put back while both other replicas are `Out` saves only 64 last good copies (open)
+# A drive that is put back while both other replicas are `Out` saves only 64 last good copies
+
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
 
 ## How it showed
 

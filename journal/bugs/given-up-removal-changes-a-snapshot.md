@@ -29,7 +29,7 @@ A single abandoned store now makes `accept-loss` cut off the clients of all its 
 
 ## Test
 
-In `given_up_changes.rs`, each with a mutant or seen to fail before its fix: `a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_is_not_trusted`,
+In `given_up_changes.rs`, each with a mutant or seen to fail before its fix: `a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_loses_its_seats`,
 and the three stories that begin with `a_snapshot_whose_removal_was_given_up`.
 
 ## Attack

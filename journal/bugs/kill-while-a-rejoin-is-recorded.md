@@ -19,7 +19,7 @@ None.
 
 ## Test
 
-`a_node_that_is_killed_while_its_drive_records_its_rejoin_needs_no_verifier`
+`a_node_that_is_killed_while_its_drive_records_its_rejoin_stays_verified`
 
 ## Attack
 
@@ -27,7 +27,7 @@ By somebody who did not write the fix. Nothing was found.
 
 - **Three processes in a row** were killed or stopped at 40 moments each, over the 2 ms after their rejoins. None left the drive unproven. A later process then acknowledged a write, every process was killed,
   and the drive from after the first kill was put back together with its note. It never counted:
-  `processes_that_end_one_after_another_around_their_rejoins_need_no_verifier_and_hide_no_old_drive`.
+  `processes_that_end_one_after_another_around_their_rejoins_stay_verified_and_hide_no_old_drive`.
 - **The other ways by which a watermark reaches the log** were read. A goodbye needs the process's own rejoin, a report of silence uses what the heartbeats said, and an arrival caps the drive's boot at the rejoin before.
   The daemon writes the note before it publishes a report or passes a proposal on.
 - **The empty watermark** that such a process reports is the lowest there is, so it hides nothing that the voters heard from an earlier one. That was only read, and real processes were not tried.

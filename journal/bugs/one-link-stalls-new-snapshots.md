@@ -46,3 +46,7 @@ On real processes the tester's reads were answered after ten seconds, with one l
 A tester ran eight loads of three minutes with a link broken throughout, and restarted or paused replicas just as the stand-ins began; no read of about 2,200 snapshots, or of their clones, was wrong.
 The ten seconds are paid for each snapshot in turn, so the last of six could be read after 53 s, and they begin anew if the stand-in restarts.
 The same link still holds up `disk snapshot` itself if the disk's gateway has died, since the background attachment has no stand-in, and neither status nor `wait` shows that.
+
+## Later
+
+Any replica may now [finish a reconciliation](../one-check.md), with its writes.

@@ -1,5 +1,7 @@
 # A drive that is put back deletes the last good copy beside a stale replica
 
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
+
 ## How it showed
 
 C missed a write, B's copy rotted, and A's drive, with the only good copy, was replaced. The old drive was put back before C had copied the damaged stamp. It emptied the slot and saved nothing.

@@ -1,5 +1,7 @@
 # A drive that was put back brought other data into a reconciled snapshot
 
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
+
 ## How it showed
 
 In a story. A gateway gave A other data than B and C, under one stamp. A's drive was replaced, and a snapshot was then reconciled. B's copy rotted, and A's old drive was put back.
@@ -54,3 +56,7 @@ In one run on real processes, a drive that was put back restored 20 blocks of a 
 
 On real processes a drive saved 20 lost blocks of a snapshot while both other replicas were down. The wait ended and all 20 came back, also if those two had lost power, if the waiting node lost power, or if the snapshot was removed meanwhile.
 Nothing was found. No hostile gateway was staged, so the dropping of a block that differs was only read.
+
+## Later
+
+[Tags](../tags.md) tell other data from a last good copy, and a fill lets no other data in.

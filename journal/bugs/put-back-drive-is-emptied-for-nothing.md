@@ -1,5 +1,7 @@
 # A drive that was put back deleted last good copies although it could have no orphan write
 
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
+
 ## How it showed
 
 Two known issues, both found by testers: a replaced drive deleted its good copy of a block [whose damage nobody had found](drive-that-is-put-back-spreads-an-orphan.md#cost), and of those that [did not fit one list](put-back-drive-beside-a-stale-replica.md#what-remains).
@@ -37,8 +39,8 @@ Having it wait for a scrub of the others would not help with more blocks than a 
 
 `a_replaced_drive_that_has_missed_no_check_keeps_the_last_good_copy_of_a_block_whose_damage_nobody_has_found`, `a_replaced_drive_that_has_missed_no_check_keeps_more_last_good_copies_than_one_list_holds`.
 
-These show that the slot is still emptied, and each has a mutant: `a_superseded_drive_is_emptied_even_while_another_replica_is_out`, `a_superseded_drive_is_emptied_if_a_read_has_ruled_its_orphan_write_out_and_no_check_has_ended`,
-`a_superseded_drive_is_emptied_when_it_comes_back_a_second_time`, `a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_that_was_reconciled_without_it`.
+These show that the slot is still emptied, and each has a mutant: `a_replaced_drive_brings_no_orphan_write_back_even_while_another_replica_is_out`, `a_replaced_drive_brings_no_orphan_write_back_that_a_read_has_ruled_out_and_no_check_has_ended`,
+`a_replaced_drive_brings_no_orphan_write_back_when_it_comes_back_a_second_time`, `a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_that_was_reconciled_without_it`.
 Three earlier stories of an emptied slot [now have a take-over](../changed-tests/lost-blocks.md#after-a-drive-that-has-missed-no-check-began-to-keep-its-slots), so that the drive still empties it.
 
 ## Attack

@@ -1,4 +1,4 @@
-# A read beneath an excluded replica's orphan write waits for a hung third replica (open)
+# A read beneath an excluded replica's orphan write waits for a hung third replica
 
 ## How it showed
 
@@ -24,3 +24,7 @@ None.
 ## Test
 
 `a_read_beneath_an_excluded_orphan_write_does_not_wait_for_a_hung_replica`, which is expected to fail.
+
+## Cure
+
+[Levelling](../levelling.md) has replaced exclusions. `a_read_beneath_an_orphan_write_that_is_ruled_out_does_not_wait_for_a_hung_replica` passes.

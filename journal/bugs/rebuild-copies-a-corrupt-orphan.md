@@ -52,3 +52,7 @@ Its stamp may be all that shows an acknowledged write beneath it, which is why [
 On real processes, the tester's case now read the acknowledged write in all 30 places, where the earlier program gave `EIO` in 11. A tester then let two replicas acknowledge a newer write during a rebuild, and let it rot on both, or on one while the other's drive was wiped or put back, so that the third had only the older data. In eight runs, with further kills, restarts, wipes and forced removals, every read gave `EIO` or waited, and none gave the older data; stamps that become unreadable during a rebuild were not tried. That was before a rebuild noted single blocks.
 
 Another tester attacked that on twelve real nodes. The case gave `EIO` in all 96 blocks before, and the right data in all of them after. In 167 held rebuilds with rot, resent writes, old drives and kills, none of 197,764 reads was stale, whereas a build that was broken on purpose gave stale reads in 7 of 17 rounds.
+
+## Later
+
+[Marks](../marks.md) keep the older data. The block still fails until `paddock disk recover`.

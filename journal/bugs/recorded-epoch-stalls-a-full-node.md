@@ -21,7 +21,7 @@ None
 
 ## Test
 
-`no_wait_when_the_source_has_a_full_file_system`, `a_node_whose_drive_hung_over_the_record_of_an_epoch_is_trusted_when_it_rejoins`
+`no_wait_when_the_source_has_a_full_file_system`, `a_node_whose_drive_hung_over_the_record_of_an_epoch_keeps_its_seat_when_it_rejoins`
 
 ## Attack
 

@@ -24,7 +24,7 @@ A rebuild without data may be recorded up to 2 s later, if the leader holds back
 
 ## Test
 
-`reports_of_backfills_do_not_pile_up_while_the_log_stands_still`, with a mutant. The rebuilds without data have no story of that, only the unit tests of the shared `Ledger`.
+`reports_of_fills_do_not_pile_up_while_the_log_stands_still`, with a mutant. The rebuilds without data have no story of that, only the unit tests of the shared `Ledger`.
 
 ## Attack
 

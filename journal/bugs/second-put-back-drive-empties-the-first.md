@@ -1,4 +1,6 @@
-# When a second replaced drive is put back, the first can lose a write that it has acknowledged (open)
+# When a second replaced drive is put back, the first can lose a write that it has acknowledged
+
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # A snapshot stays pending while a drive that was put back fails to read
 
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
+
 ## How it showed
 
 A replaced drive was put back, and [its node waited](one-failed-read-costs-the-last-good-copy.md) because it failed to read a lost block of a snapshot. A new snapshot of that disk stayed pending until the reads worked.

@@ -24,7 +24,7 @@ None. Beside stalled reads a request is still slower, by a ping for each window 
 
 ## Test
 
-`reads_that_wait_for_a_verifier_do_not_keep_the_windows_of_the_other_replicas_full` and `frequent_epochs_do_not_put_the_reads_that_wait_for_a_verifier_first_again`, each with a mutant.
+`reads_that_wait_for_a_verification_do_not_keep_the_windows_of_the_other_replicas_full` and `frequent_epochs_do_not_put_the_reads_that_wait_for_a_verification_first_again`, each with a mutant.
 
 ## Attack
 

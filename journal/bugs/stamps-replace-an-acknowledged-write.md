@@ -1,5 +1,7 @@
 # A rebuild that did not fit replaced an acknowledged write by a stamp without data
 
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
+
 ## How it showed
 
 After an accepted loss, n2 and n3 were being rebuilt on full drives, and both acknowledged a write. A later write to the block failed with `ENOSPC`, and reached only n5.

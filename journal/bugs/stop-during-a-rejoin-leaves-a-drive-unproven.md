@@ -26,7 +26,7 @@ After a rejoin, writes to that node wait for one more entry of the log. A guest 
 
 ## Test
 
-`a_node_that_ends_in_the_moment_of_its_rejoin_needs_no_verifier`, `a_node_acknowledges_no_write_until_the_log_has_a_watermark_of_its_rejoin` and
+`a_node_that_ends_in_the_moment_of_its_rejoin_stays_verified`, `a_node_acknowledges_no_write_until_the_log_has_a_watermark_of_its_rejoin` and
 `a_drive_needs_no_proof_until_the_log_relies_on_something_that_it_has_stored_since_its_rejoin`. The simulator no longer excuses this wait.
 
 ## Attack

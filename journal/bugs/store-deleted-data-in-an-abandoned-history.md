@@ -19,7 +19,7 @@ A few bytes in the commit of a deletion. After a forced quorum that gives entrie
 
 ## Test
 
-`a_store_that_handed_a_slot_over_under_entries_that_were_given_up_is_not_trusted` and `a_store_that_deleted_a_disk_under_entries_that_were_given_up_is_not_trusted`.
+`a_store_that_handed_a_slot_over_under_entries_that_were_given_up_loses_its_seats` and `a_store_that_deleted_a_disk_under_entries_that_were_given_up_loses_its_seats`.
 
 ## Attack
 

@@ -20,7 +20,7 @@ That was so before whenever the forced log had not yet reached the epoch's numbe
 
 ## Test
 
-`a_store_that_only_recorded_an_epoch_that_was_given_up_is_not_trusted`
+`a_store_that_only_recorded_an_epoch_that_was_given_up_loses_its_seats`
 
 ## Attack
 

@@ -1,4 +1,6 @@
-# Two replicas that could not read a page of stamps need an operator, even if both pages come back (open after a restart)
+# Two replicas that could not read a page of stamps need an operator, even if both pages come back
+
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
 
 ## How it showed
 

@@ -41,3 +41,7 @@ The disk itself still can read two ways: `a_block_that_a_hostile_host_wrote_read
 
 Followed a layer's writers through coalescing, reopening, flattening and a rollback, by reading. Only [the rollback](rollback-to-an-unreconciled-snapshot-reads-two-ways.md) got round the wait, and is fixed.
 The two mutants of this fix each fail their story.
+
+## Later
+
+[Tags](../tags.md), and a check whenever a disk changes hosts, cured what remained.

@@ -56,3 +56,7 @@ At 7406a7ea another tester found the same on real processes: those three cases f
 Status then shows neither `BLOCKS_LOST` nor `WRITES_MISSED` for about half a second, and the wait ends at its first such look. That is [fixed](coalesce-hides-a-lost-block-from-status.md).
 
 At dcecb09d the earlier tester's drain among snapshots failed with `blocks_lost`, as it should, in one run on real processes.
+
+## Later
+
+A gateway can no longer forge damage, since only nodes write [marks](../marks.md).

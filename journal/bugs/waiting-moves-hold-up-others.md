@@ -1,5 +1,7 @@
 # Moves that wait for last good copies hold up other moves
 
+[The fill](../fill.md) has since cured all of this, and replaced the mechanism that is described below.
+
 ## How it showed
 
 A node was gone for good, and two of its slots [waited for it](last-good-copy-is-given-up.md), since they had lost blocks. A third slot had no damage, and stayed at two copies too.

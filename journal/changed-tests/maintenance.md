@@ -20,7 +20,7 @@
 - `maintenance_is_refused_while_another_replica_is_full_unless_it_is_forced` has since had its staging moved into two helpers, unchanged.
 - `the_plan_takes_every_node_through_a_reboot_and_stalls_nothing` and `a_new_disk_starts_on_running_nodes_if_two_of_a_slot_s_targets_are_away` failed, because the tests' cluster let a store claim an epoch that began after its node had left.
   The rejoin rule rightly distrusts such a store. It now claims the epoch of its departure, and the tests themselves are unchanged.
-- A second reviewer confirmed that last change. The epoch of its departure is the most that a real store can record, and `a_store_that_is_ahead_of_a_forced_log_is_not_trusted_until_it_is_rebuilt` covers a store that is ahead.
+- A second reviewer confirmed that last change. The epoch of its departure is the most that a real store can record, and `a_store_that_is_ahead_of_a_forced_log_loses_its_seats` covers a store that is ahead.
 
 ## After a roll stopped repeating a command that has ended well
 

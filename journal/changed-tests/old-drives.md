@@ -7,7 +7,7 @@ Stories are in `tools/sim/tests/stories`. The rule no longer uses the voters' me
 | Tests | Mechanism | What is as strict now |
 | --- | --- | --- |
 | In `cluster_waits.rs`: `a_voter_that_had_stopped_hearing_*`, `a_voter_that_was_cut_off_long_before_*`, `a_voter_does_not_take_a_heartbeat_*`, `heartbeats_that_were_delayed_*`, `one_heartbeat_that_was_delayed_*`, `a_leader_that_had_long_stopped_hearing_*` | Which heartbeats may confirm a drive. None does now. | `right_after_one_node_lost_power_and_its_last_write`, where every voter has heard everything and the read still waits. |
-| `a_node_awaits_the_minority_of_voters_*`, `a_voter_awaits_those_that_heard_it_end_*`, `one_heartbeat_that_follows_*`, `a_drive_may_wait_for_its_verifier_only_if_*`, `a_node_that_restarts_just_after_it_had_its_own_watermark_logged_*` | When heartbeats spare a drive the wait. | `no_wait_for_a_node_that_never_returns_*`, `no_wait_when_a_node_loses_power_during_a_long_rebuild`. Every story and seed now fails on a wait that no fault explains. |
+| `a_node_awaits_the_minority_of_voters_*`, `a_voter_awaits_those_that_heard_it_end_*`, `one_heartbeat_that_follows_*`, `a_drive_may_wait_for_its_verifier_only_if_*`, `a_node_that_restarts_just_after_it_had_its_own_watermark_logged_*` | When heartbeats spare a drive the wait. | `no_wait_for_a_node_that_never_returns_*`, `no_wait_when_a_node_loses_power_during_a_long_fill`. Every story and seed now fails on a wait that no fault explains. |
 | `a_verifier_may_be_lost_if_it_rejoins_empty_after_a_goodbye_*` | An excuse of the simulator, for a watermark that was not yet logged. | The excuse is gone. |
 | All of `gateway_waits.rs`, and `a_background_attachment_forgets_a_drive_rollback_*` | A gateway's evidence. Several needed a move to copy from the old drive, which no longer happens. | The stories in `proofs.rs` read through a gateway with no evidence. `the_last_copy_is_not_replaced_from_an_old_drive_*` covers moves, and `a_verifier_with_no_space_to_be_rebuilt_*` a full verifier. The limit that `what_remains_is_a_rollback_*` staged is fixed. |
 
@@ -21,7 +21,7 @@ The mutants of those mechanisms went with them.
 | `a_node_that_dies_as_it_rejoins_needs_no_verifier_*` | That wait is now an accepted cost. | `a_node_that_is_killed_in_the_moment_of_its_rejoin_waits_for_its_verifier` requires the wait, and the right answer. |
 | `a_node_that_dies_as_soon_as_it_has_caught_up_*` | It asserted that no watermark of the rejoin was logged yet. One now always is. | Without that line. |
 | `after_an_ordinary_blackout_any_two_replicas_serve_*`, `a_drive_whose_watermark_the_voters_remember_serves_*` | They expected an answer where none is safe. | The same scenes with a kill: `after_every_process_was_killed_*`, `a_drive_that_its_note_proves_*`. With a loss of power, `an_intact_drive_waits_*` and `waits_for_an_operator_after_a_blackout_*` require the wait. |
-| `reads_that_wait_for_a_hung_verifier_*` | Its other slot is now unverified, with the same verifier. | The other slot is one that the hung node does not have, and the read is made to need the node under test. |
+| `reads_that_wait_for_a_hung_source_of_a_verification_*` | Its other slot is now unverified, with the same verifier. | The other slot is one that the hung node does not have, and the read is made to need the node under test. |
 | `a_discard_is_not_undone_by_the_last_copy_*` | The discard now waits for the verifier. | It requires that wait, and the same zeroes afterwards. |
 | `a_verifier_with_no_space_to_be_rebuilt_is_heard_*` | The verifier now answers without first being trusted for its stamps. | The same reads. The node must still be neither `Up` nor a source for a backfill. |
 | `a_read_of_a_damaged_block_says_*` | Its restarts were losses of power, so the read named a verifier. | They are clean stops. |

@@ -40,4 +40,4 @@ All of these are as strict or stricter, and none is recorded as having failed.
 | `one_pass_serves_all_rejoins_of_an_entry_*` | It begins with a real entry, and not with the result. |
 | The stores' `a_damaged_block_keeps_its_stamp_*` | It has one more assertion. |
 | The stories of a coalesce beside a full replica | They read every block at the end, and not only the last. |
-| `one_sequence_of_entries_survives_random_faults`, `no_disk_is_made_while_the_founder_is_the_only_voter`, `reads_that_wait_for_a_verifier_do_not_keep_*` | Each shares its body with a new test. Its own run is the same. |
+| `one_sequence_of_entries_survives_random_faults`, `no_disk_is_made_while_the_founder_is_the_only_voter`, `reads_that_wait_for_a_verification_do_not_keep_*` | Each shares its body with a new test. Its own run is the same. |

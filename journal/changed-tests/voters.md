@@ -8,7 +8,7 @@ Attestation is gone, a killed process now keeps its note, and voters are even in
 | --- | --- | --- |
 | cluster `a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum` | It meant a loss of power, but only killed, which no longer waits. | It cuts the power, and still demands the wait and the confirmation. After forcing it orders a command without the third node. It reads back only once that node runs, since after a blackout reads wait for the drive that may have a lost write. The new `two_of_three_nodes_that_were_only_killed_go_on_by_their_notes` reads back without it. |
 | story `voters_that_all_lost_power_wait_for_each_other_or_for_the_operator` | The same wait of reads, which is the rejoin rule's. | The same: a command is ordered without the third node, and the read follows its return. |
-| story `a_superseded_drive_is_emptied_even_while_another_replica_is_out` | One of three voters is stopped and a second loses power, which now waits. | The drive is exchanged while the host keeps its notes. The node still rejoins while the other replica is `Out`, and the read is the same. |
+| story `a_replaced_drive_brings_no_orphan_write_back_even_while_another_replica_is_out` | One of three voters is stopped and a second loses power, which now waits. | The drive is exchanged while the host keeps its notes. The node still rejoins while the other replica is `Out`, and the read is the same. |
 | consensus `forks.rs`, three tests | They meant a loss of power, and killed. With its note the old drive no longer forks. | They cut the power. |
 | consensus `a_lease_that_the_former_voters_granted_runs_out_before_anyone_is_reported_gone` | Four nodes in four zones now have four voters, and left no spare node. | The fourth node shares a zone with the voter that it replaces. |
 | consensus `voters.rs`, four tests | They counted odd numbers of voters. | They count exactly the new numbers, and have two more sizes. |
@@ -48,7 +48,7 @@ By somebody who wrote none of these changes. Each was compared with its earlier 
 | The operator may force beside a voter that was made one in its absence | Sound. In the trace, three voters were one with no claim, and a second that lost power while the first was still down. No voter can tell that from a blackout with a wiped drive, which is an accepted wait. The licence needs a voter that was added while absent, which only the founder does, and ends once it is `Up`. |
 | The operator may force a sole founder | Sound: an accepted wait. |
 | The two cold starts that read only once the third node is back | As strict for ordering: both need a leader before the third node starts. The read without it is given up by the rejoin rule, and has its own tests of that wait. |
-| `a_superseded_drive_is_emptied_even_while_another_replica_is_out` | As strict. Its row described an earlier staging, and was corrected. |
+| `a_replaced_drive_brings_no_orphan_write_back_even_while_another_replica_is_out` | As strict. Its row described an earlier staging, and was corrected. |
 | `forks.rs`, `voters.rs` and the lease of former voters | As strict. |
 | `random.rs` | Weaker by just the accepted cost. It still fails if five nodes or more need an operator, or if no log was lost. |
 | The audit's forced quorum | Stricter in that every round must force. Weaker in that the third node now returns before any I/O, which the rejoin rule requires. Read, not run. |
