@@ -254,6 +254,7 @@ fn disk_recover_brings_back_the_data_beneath_a_rotten_write_while_the_guest_runs
     rig.flip(&rotten, &[&orphan]);
     rig.wipe(&[&wiped]).unwrap();
     rig.start(&[&rotten, &sound, &wiped, "g1"]).unwrap();
+    rig.await_service().unwrap();
 
     let mut guest = rig.client("probe");
     let answer = guest.read(0, 4096).map(|_| "data");
