@@ -25,6 +25,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
+| [The page store](page-store.md) | How does a block take one page, be written once, and survive the loss of a leaf? |
 | [The page store's log](page-store-log.md) | How does a commit with one page of data and one frame survive power cuts and rot? |
 | [Keyed checksums](keyed-checksums.md) | What keeps a guest or a gateway from choosing bytes that a node will trust? |
 | [Marks](marks.md) | What becomes of a block with no good copy, and of the data before it? |

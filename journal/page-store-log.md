@@ -12,7 +12,7 @@ The log is that part, for records whose meaning it does not know. Nothing here w
 - A start checks the data of unsealed commits, and drops the first that fails and all after it. One sector of parity for each page of a frame, and one for a commit's data, keep a bad sector from looking like tearing.
 - A checkpoint packs the records into the journal, syncs, waits for its commits, and writes both roots.
 
-Ten lone blocks take 20 pages, and one more when the log goes idle.
+With delayed seals, ten lone blocks take 20 pages, and one more when the log goes idle.
 
 ## Options
 
@@ -22,12 +22,12 @@ Ten lone blocks take 20 pages, and one more when the log goes idle.
 | How are a chunk's pages found? | Its header lists them, through further pages of links if need be. | A link in every page makes a start read one page at a time. One level of links limits a record to 680 KiB. |
 | What if a frame does not fit the ring? | The commit gets none, and the next checkpoint makes it durable. | Admission by the ring's free space needs a bound on records and repeats. A wrong bound is a deadlock, since a checkpoint waits for its commits. The tests run with a ring of one page. |
 | Who checks the data? | The log's user, by its tags. | A checksum of the log's own would hash all data twice. |
-| When does an idle log seal? | A timer looks twice in 100 ms. | A deadline set at each commit needs the time of that commit, and a store is told the time only now and then. |
+| When does an idle log seal? | At once. If that is delayed, a timer looks twice in each period. | A deadline set at each commit needs the time of that commit, and a store is told the time only now and then. |
 | What if the page after the last frame cannot be read? | One such page counts as torn. Two in a row refuse the start, since they could be a sealed commit and its seal. | Refusing for one lets a single bad sector keep a node down for good. |
 
 ## What is weaker than in the extent engine
 
-A crash may come before a commit is sealed, which is at most 100 ms after it is durable. If a whole page of its frame is then rotten or unreadable, the commit looks torn and is dropped. The extent engine had that case for data pages only.
+A crash may come before a commit is sealed. That is one write after it is durable, [unless sealing is delayed](page-store.md#sealing-at-once). If a whole page of its frame is then rotten or unreadable, the commit looks torn and is dropped. The extent engine had that case for data pages only.
 The node's note or its verification finds such a loss, as it finds a drive that lied about a flush.
 
 ## Evidence

@@ -4,6 +4,7 @@ mod conformance;
 mod costs;
 mod leaves;
 mod many_objects;
+mod reuse;
 mod space;
 
 use paddock_page_store::Settings;

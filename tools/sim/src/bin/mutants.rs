@@ -58,6 +58,8 @@ enum Suite {
     Consensus,
     /// The page store's log, by itself on a simulated device.
     Log,
+    /// The page store as a whole, on a simulated device.
+    Engine,
 }
 
 impl Suite {
@@ -66,6 +68,7 @@ impl Suite {
             Self::Stories => ["--package", "paddock-sim", "--test", "stories"],
             Self::Consensus => ["--package", "paddock-consensus", "--test", "consensus"],
             Self::Log => ["--package", "paddock-page-store", "--test", "log"],
+            Self::Engine => ["--package", "paddock-page-store", "--test", "engine"],
         }
     }
 }
@@ -199,7 +202,7 @@ fn every_mutant_still_fits_the_code() {
 #[test]
 fn every_mutant_names_a_story_that_exists() {
     let shell = Shell::new().unwrap();
-    let suites = ["tools/sim/tests/stories", "core/consensus/tests/consensus", "core/page-store/tests/log"];
+    let suites = ["tools/sim/tests/stories", "core/consensus/tests/consensus", "core/page-store/tests"];
     let (mut paths, mut code) = (Vec::from(suites.map(|suite| Path::new(ROOT).join(suite))), String::new());
     while let Some(path) = paths.pop() {
         if path.is_dir() {
