@@ -277,6 +277,30 @@ fn a_levelled_drive_has_the_last_copy_after_an_accepted_loss() {
     }
 }
 
+/// A layer that is reopened before its reconciliation gets none while it is the top.
+#[test]
+fn a_disk_does_not_wait_for_its_reopened_layer_after_an_accepted_loss() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let transfers = hold_transfers(&mut cluster);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    remove_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().top == layer);
+    cluster.close(guest);
+    let [_, others @ ..] = cluster.replicas(block);
+    for node in others {
+        cluster.wipe(node);
+    }
+    for node in others {
+        cluster.start(node);
+    }
+
+    cluster.accept_loss();
+    cluster.lose(transfers);
+
+    let reader = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(reader, block), "monday");
+}
+
 /// Both other drives go back in a blackout, either before the reconciliation ends or after.
 #[test]
 fn a_write_that_only_the_levelled_drive_still_has_is_not_outranked() {
