@@ -29,7 +29,9 @@ So the keeper follows no conversation. It sends one answer when it takes over, a
 By QEMU's source (7.2, 10.0 and later), a wrong answer fails the request and keeps the connection. In a stop, QEMU then reads the ring's index from the guest's memory,
 which is the right one since rings answer in order, and collects the log. A spare answer does no harm, since all are alike. Three things follow:
 
-- **QEMU aborts if a request fails while it turns the log on.** So the gateway hands the socket over only after the last of those, when every queue has the flag for logging.
+- **QEMU aborts if a request fails while it turns the log on.** So the gateway first handed the socket over only after the last of those, when every queue has the flag for logging.
+  That was not enough. A gateway that is killed with a message unread resets the connection, which QEMU also takes for a failed request, and one VM in a random trial aborted so.
+  Now the keeper gets the socket before the log is acknowledged. Until the gateway says that the log is in use, the keeper only closes the socket in good order. Without a keeper, that millisecond remains.
 - **A cancelled migration never collects its log.** QEMU then gives the rings' addresses without that flag, and the keeper closes when it sees that.
   It tries every word as the start of such a message, since the gateway may have read half of one.
 - **A VM's devices share one log,** which the last of them to stop collects. So the keeper closes their sockets together, and none while a gateway serves another.

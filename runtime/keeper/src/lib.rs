@@ -13,7 +13,7 @@ mod orphan;
 mod service;
 mod systemd;
 
-pub use link::Link;
+pub use link::{Link, LogId};
 pub use service::{StartError, run};
 
 /// Where the package's keeper listens.

@@ -1,7 +1,7 @@
 //! Both ends of the link between a gateway and the keeper. Each link is about one hypervisor's socket and log.
 //!
-//! The gateway sends one byte with the two files, and the keeper confirms with a byte. If the gateway sends a second
-//! byte before it closes the link, the keeper forgets the files. Otherwise it takes the socket over.
+//! The gateway sends one byte with the two files, and the keeper confirms with a byte. The gateway sends a second before
+//! it marks the log, and two more if the keeper is to forget the files. When the link closes, the keeper counts them.
 //!
 //! The keeper only peeks. So the files stay in the link, and are open for as long as anybody has its end.
 
@@ -9,6 +9,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 
@@ -27,12 +28,30 @@ pub(crate) const AT_ONCE: SendFlags = SendFlags::DONTWAIT.union(SendFlags::NOSIG
 pub struct Link {
     stream: Socket,
     is_confirmed: bool,
+    is_in_use: bool,
 }
+
+/// The same for all descriptors of one log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LogId(u64, u64);
 
 /// What a gateway has handed over.
 pub(crate) struct Files {
     pub(crate) socket: UnixStream,
     pub(crate) log: File,
+}
+
+/// How far a gateway had come when it closed its link.
+pub(crate) enum Closed {
+    BeforeUse,
+    InUse,
+    Released,
+}
+
+impl LogId {
+    pub fn of(log: &File) -> io::Result<Self> {
+        log.metadata().map(|file| Self(file.dev(), file.ino()))
+    }
 }
 
 impl Link {
@@ -45,7 +64,16 @@ impl Link {
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&files));
         sendmsg(&stream, &[IoSlice::new(&[VERSION])], &mut control, AT_ONCE)?;
-        Ok(Self { stream, is_confirmed: false })
+        Ok(Self { stream, is_confirmed: false, is_in_use: false })
+    }
+
+    /// Says that the log may get marks from now on. Until then, the keeper hangs up as soon as the gateway lets go.
+    pub fn begin_use(&mut self) -> io::Result<()> {
+        if !self.is_in_use {
+            send(&self.stream, &[VERSION], AT_ONCE)?;
+            self.is_in_use = true;
+        }
+        Ok(())
     }
 
     /// Whether the keeper has the files. Fails once it is gone.
@@ -62,7 +90,7 @@ impl Link {
     /// Has the keeper forget the files, because the log is no longer in use.
     pub fn release(self) {
         // This fails only if the keeper is gone.
-        let _ = send(&self.stream, &[VERSION], AT_ONCE);
+        let _ = send(&self.stream, &[VERSION; 2], AT_ONCE);
     }
 }
 
@@ -91,6 +119,10 @@ pub(crate) fn confirm(link: &OwnedFd) {
     let _ = send(link, &[VERSION], AT_ONCE);
 }
 
-pub(crate) fn is_released(link: &OwnedFd) -> bool {
-    rustix::io::ioctl_fionread(link).is_ok_and(|bytes| bytes > 1)
+pub(crate) fn how_closed(link: &OwnedFd) -> Closed {
+    match rustix::io::ioctl_fionread(link) {
+        Ok(1) => Closed::BeforeUse,
+        Ok(3..) => Closed::Released,
+        _ => Closed::InUse,
+    }
 }

@@ -57,6 +57,10 @@ impl Files {
     /// Lets the hypervisor reconnect, although systemd may still have a copy of the socket.
     pub(crate) fn hang_up(&self) {
         let _ = self.socket.shutdown(Shutdown::Both);
+        // Closing with bytes unread would reset the connection. QEMU takes that for a failed request, and not for a
+        // hang-up, and aborts if it is turning its log on.
+        let mut buffer = [0; CHUNK_BYTES];
+        while let Ok((1.., _)) = recv(&self.socket, &mut buffer, RecvFlags::DONTWAIT) {}
     }
 }
 

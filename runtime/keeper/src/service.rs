@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use rustix::net::sockopt::socket_acceptconn;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
-use crate::link::{self, Files};
+use crate::link::{self, Closed, Files, LogId};
 use crate::systemd;
 
 /// How often the logs of orphans are read. A disk waits for this long at most, once its marks have been collected.
@@ -134,7 +134,7 @@ fn close_orphans_with_empty_logs(held: &mut [Held]) {
     let mut by_log = BTreeMap::<_, Vec<&mut Held>>::new();
     for it in held {
         if let Stage::Served(files) | Stage::Orphaned(files) = &it.stage {
-            by_log.entry(files.log.metadata().ok().map(|log| (log.dev(), log.ino()))).or_default().push(it);
+            by_log.entry(LogId::of(&files.log).ok()).or_default().push(it);
         }
     }
     for devices in by_log.into_values() {
@@ -158,6 +158,10 @@ impl Held {
 
     /// Acts on the event that this stage has waited for.
     fn advance(&mut self) {
+        let hang_up = |files: &Files| {
+            files.hang_up();
+            Stage::Finished
+        };
         self.stage = match std::mem::replace(&mut self.stage, Stage::Finished) {
             Stage::AwaitingFiles => match link::peek_files(&self.link) {
                 Ok(Some(files)) => {
@@ -171,19 +175,20 @@ impl Held {
                     Stage::Finished
                 }
             },
-            Stage::Served(_) if link::is_released(&self.link) => Stage::Finished,
-            Stage::Served(files) | Stage::Orphaned(files) if !files.serve() => {
-                files.hang_up();
-                Stage::Finished
-            }
-            Stage::Served(files) => {
-                tracing::info!(
-                    "a gateway has let go of a migrating VM, whose disk waits until its log is collected"
-                );
-                files.answer();
-                Stage::Orphaned(files)
-            }
-            stage @ (Stage::Orphaned(_) | Stage::Finished) => stage,
+            Stage::Served(files) => match link::how_closed(&self.link) {
+                Closed::Released => Stage::Finished,
+                Closed::InUse if files.serve() => {
+                    tracing::info!(
+                        "a gateway has let go of a migrating VM, whose disk waits until its log is collected"
+                    );
+                    files.answer();
+                    Stage::Orphaned(files)
+                }
+                Closed::InUse | Closed::BeforeUse => hang_up(&files),
+            },
+            Stage::Orphaned(files) if files.serve() => Stage::Orphaned(files),
+            Stage::Orphaned(files) => hang_up(&files),
+            Stage::Finished => Stage::Finished,
         };
     }
 

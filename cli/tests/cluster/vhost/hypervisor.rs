@@ -110,21 +110,25 @@ impl Hypervisor {
 
     /// As at the start of a migration. Returns the file in which each page that is written gets a bit.
     pub(super) fn start_log(&mut self) -> File {
-        let log: File = memfd_create("log", MemfdFlags::CLOEXEC).unwrap().into();
-        log.set_len(8).unwrap();
+        let log = new_log();
         self.share_log(&log);
         log
     }
 
     pub(super) fn share_log(&mut self, log: &File) {
         let protocol_features = 1 << 30;
-        self.send(SET_LOG_BASE, &[8, 0], Some(log)).unwrap();
-        self.await_answer();
+        self.give_log(log);
         self.send(SET_FEATURES, &[LOG_ALL | protocol_features], None).unwrap();
         for queue in 0..self.queues {
             self.send_addresses(queue.into(), true).unwrap();
         }
         self.await_turn().unwrap();
+    }
+
+    /// The first step of turning the log on, or all of replacing it.
+    pub(super) fn give_log(&mut self, log: &File) {
+        self.send(SET_LOG_BASE, &[8, 0], Some(log)).unwrap();
+        self.await_answer();
     }
 
     fn send_addresses(&self, queue: u64, is_logged: bool) -> io::Result<()> {
@@ -202,6 +206,12 @@ impl Hypervisor {
         sendmsg(&self.stream, &[IoSlice::new(&message)], &mut control, SendFlags::empty())?;
         Ok(())
     }
+}
+
+pub(super) fn new_log() -> File {
+    let log: File = memfd_create("log", MemfdFlags::CLOEXEC).unwrap().into();
+    log.set_len(8).unwrap();
+    log
 }
 
 /// The three descriptors of a request, from `head` on. Its status follows its header.

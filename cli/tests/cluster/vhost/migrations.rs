@@ -2,13 +2,14 @@
 //! guest's memory may be written only while something else holds that open. `guest::vhost_faults` has QEMU itself.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 
 use paddock_client::is_ready;
 use rustix::event::PollFlags;
 use rustix::process::{Pid, Signal};
 
-use super::hypervisor::{AVAILABLE, DATA, EVENT_INDICES, HEADER, Hypervisor, LOG_ALL, PAGE};
+use super::hypervisor::{AVAILABLE, DATA, EVENT_INDICES, HEADER, Hypervisor, LOG_ALL, PAGE, new_log};
 use crate::nbd::raw::await_hang_up;
 use crate::nbd::small_cluster;
 use crate::rig::{Rig, send_signal, until};
@@ -65,6 +66,40 @@ fn a_hypervisor_is_sent_an_answer_as_soon_as_its_gateway_has_ended() {
     rig.kill(&["g1"]).unwrap();
 
     guest.await_answer();
+}
+
+/// QEMU aborts if a request fails then, and a reset of the connection counts as that. Another device has marked the log.
+#[test]
+fn a_hypervisor_whose_gateway_ends_while_it_turns_its_log_on_sees_only_a_hang_up() {
+    let (rig, mut guest) = guest_with_data();
+    let log = new_log();
+    log.write_all_at(&[1], 0).unwrap();
+    guest.give_log(&log);
+    rig.pause(&["g1", "keeper"]).unwrap();
+    guest.ask_for_features();
+
+    rig.kill(&["g1"]).unwrap();
+    rig.resume(&["keeper"]).unwrap();
+
+    until("the keeper has hung up", || has_hung_up(&guest));
+    rig.stop(&["keeper"]).unwrap();
+    assert_eq!(guest.stream.read(&mut [0]).unwrap(), 0);
+}
+
+/// QEMU replaces it when the guest's memory grows, and collects the old one.
+#[test]
+fn a_log_that_replaces_another_is_kept_in_its_place() {
+    let (rig, mut guest, _old) = guest_that_has_read_during_a_migration();
+    let new = new_log();
+    guest.give_log(&new);
+    offer_the_read_again(&mut guest);
+
+    rig.kill(&["g1"]).unwrap();
+
+    guest.stop_queues();
+    assert!(marks_in(&new) & 1 << (DATA / PAGE) != 0 && !has_hung_up(&guest));
+    collect(&new);
+    await_hang_up(&mut guest.stream);
 }
 
 /// QEMU may drop the log that they share with either socket.

@@ -171,6 +171,11 @@ impl Control {
                 }
                 self.has_announced = false;
             }
+            Some(FrontendReq::SET_LOG_BASE) => {
+                if let Some(log) = &message.file {
+                    self.custody.prepare(&self.messages.stream, log);
+                }
+            }
             Some(FrontendReq::SET_VRING_KICK) => self.stopping_since = None,
             _ => {}
         }

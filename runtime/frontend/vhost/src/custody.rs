@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use paddock_keeper::Link;
+use paddock_keeper::{Link, LogId};
 
 use crate::device::Device;
 
@@ -18,7 +18,7 @@ pub(crate) struct Custody {
     disk: String,
     keeper: Arc<Path>,
     /// With the log that the keeper was given.
-    link: Option<(Link, Arc<File>)>,
+    link: Option<(Link, LogId)>,
     pause: Option<Pause>,
 }
 
@@ -32,17 +32,23 @@ impl Custody {
         Self { disk: disk.to_owned(), keeper, link: None, pause: None }
     }
 
+    /// Call it before a log that the hypervisor shares is acknowledged. QEMU then turns the log on, and may abort if its
+    /// gateway ends meanwhile, unless the keeper closes the socket in good order.
+    pub(crate) fn prepare(&mut self, socket: &UnixStream, log: &File) {
+        if self.link.is_none() {
+            // `follow` tries again, and reports a failure.
+            self.link = self.hand_over(socket, log).ok();
+        }
+    }
+
     /// Returns whether the guest's memory may be written. Call it after each message, and often while the log is on.
     pub(crate) fn follow(&mut self, socket: &UnixStream, device: &Device) -> bool {
-        let wanted = device.log_file.as_ref().filter(|_| device.log.is_enabled());
-        if let Some((link, _)) =
-            self.link.take_if(|(_, given)| !wanted.is_some_and(|it| Arc::ptr_eq(it, given)))
-        {
+        let wanted = device.log_file.as_ref().filter(|_| device.is_log_wanted);
+        if let Some((link, _)) = self.link.take_if(|(_, given)| wanted.is_none_or(|(_, id)| id != given)) {
             link.release();
         }
         let is_kept = match wanted {
-            // The keeper fails every request that it answers, and QEMU aborts if one fails while it turns the log on.
-            Some(log) if self.link.is_some() || !device.has_unlogged_queue() => self.keep(socket, log),
+            Some((log, _)) if device.log.is_enabled() => self.keep(socket, log, device),
             _ => Ok(false),
         };
         let may_write = !device.log.is_enabled() || matches!(is_kept, Ok(true));
@@ -54,14 +60,20 @@ impl Custody {
         may_write
     }
 
-    fn keep(&mut self, socket: &UnixStream, log: &Arc<File>) -> io::Result<bool> {
-        let mut link = match self.link.take() {
-            Some((link, _)) => link,
-            None => Link::hand_over(&self.keeper, socket, log)?,
-        };
+    fn keep(&mut self, socket: &UnixStream, log: &File, device: &Device) -> io::Result<bool> {
+        let (mut link, id) = self.link.take().map_or_else(|| self.hand_over(socket, log), Ok)?;
+        // The keeper fails every request that it answers, and QEMU aborts if one fails while it turns the log on.
+        let is_ready = !device.has_unlogged_queue();
+        if is_ready {
+            link.begin_use()?;
+        }
         let is_confirmed = link.is_confirmed()?;
-        self.link = Some((link, log.clone()));
-        Ok(is_confirmed)
+        self.link = Some((link, id));
+        Ok(is_ready && is_confirmed)
+    }
+
+    fn hand_over(&self, socket: &UnixStream, log: &File) -> io::Result<(Link, LogId)> {
+        Ok((Link::hand_over(&self.keeper, socket, log)?, LogId::of(log)?))
     }
 
     fn note_pause(&mut self, cause: Option<io::Error>) {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use mio::{Registry, Token};
 use paddock_client::{Export, MAX_REQUEST_BYTES};
+use paddock_keeper::LogId;
 use paddock_types::BLOCK_BYTES;
 use paddock_virtqueue::{DirtyLog, MAX_SEGMENTS, MAX_ZERO_SECTORS, Memory, SECTOR_BYTES};
 use vhost::VhostUserMemoryRegionBase;
@@ -31,7 +32,9 @@ pub(crate) struct Device {
     pub(crate) queues: Vec<Queue>,
     pub(crate) log: DirtyLog,
     /// The file in which the log lies.
-    pub(crate) log_file: Option<Arc<File>>,
+    pub(crate) log_file: Option<(File, LogId)>,
+    /// The log is on, or has just been shared and is about to be.
+    pub(crate) is_log_wanted: bool,
     /// The hypervisor has been told the features, which depend on `export`.
     pub(crate) has_offered_features: bool,
     /// Kept to translate addresses: the hypervisor gives a ring's place in its own address space, not the guest's.
@@ -50,6 +53,7 @@ impl Device {
             queues: Vec::new(),
             log: DirtyLog::default(),
             log_file: None,
+            is_log_wanted: false,
             has_offered_features: false,
             regions: Vec::new(),
             features: 0,
@@ -172,6 +176,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     fn set_features(&mut self, features: u64) -> Result<()> {
         self.features = features;
         self.log.set_enabled(features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0);
+        self.is_log_wanted = self.log.is_enabled();
         Ok(())
     }
 
@@ -310,9 +315,9 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
-        let copy = file.try_clone().map_err(unusable)?;
+        let (copy, id) = (file.try_clone().map_err(unusable)?, LogId::of(&file).map_err(unusable)?);
         self.log.share(mapping::map(file, log.mmap_offset, log.mmap_size).map_err(unusable)?, &self.memory);
-        self.log_file = Some(Arc::new(copy));
+        (self.log_file, self.is_log_wanted) = (Some((copy, id)), true);
         Ok(())
     }
 

@@ -3,9 +3,9 @@
 //! The `vhost` crate, which parses the messages, expects a blocking socket, but a worker must never block. So this
 //! module looks at the socket first, and calls the crate only when the call can finish at once.
 
+use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 
@@ -28,14 +28,15 @@ pub(crate) struct Messages {
     pub(crate) stream: Arc<UnixStream>,
     handler: BackendReqHandler<Mutex<Device>>,
     /// The socket on which the device sends requests of its own to the hypervisor.
-    back_channel: Option<OwnedFd>,
+    back_channel: Option<File>,
 }
 
 /// A whole message that is still in the socket.
 pub(crate) struct Waiting {
     /// `None` for a code that vhost-user does not have.
     pub(crate) request: Option<FrontendReq>,
-    file: Option<OwnedFd>,
+    /// A copy of the first file that came with it.
+    pub(crate) file: Option<File>,
 }
 
 impl Messages {
@@ -86,7 +87,7 @@ impl Messages {
     }
 
     /// The next message's header, and a copy of the first file that came with it.
-    fn peek(&self) -> Option<([u32; 3], Option<OwnedFd>)> {
+    fn peek(&self) -> Option<([u32; 3], Option<File>)> {
         let (mut header, mut space) =
             (Header::default(), [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
         let mut control = RecvAncillaryBuffer::new(&mut space);
@@ -99,7 +100,7 @@ impl Messages {
         )
         .ok()?;
         let file = control.drain().find_map(|message| match message {
-            RecvAncillaryMessage::ScmRights(mut files) => files.next(),
+            RecvAncillaryMessage::ScmRights(mut files) => files.next().map(File::from),
             _ => None,
         });
         (peeked.bytes == size_of::<Header>()).then(|| (header.map(u32::from_ne_bytes), file))
