@@ -64,7 +64,8 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The model](model.md) | How are the replication rules checked apart from their code? |
 | [Hostile gateways](hostile-gateways.md) | What can one hypervisor's credential do to the rest of the cluster? |
 | [Attaching](attaching.md) | How is a disk kept from the hosts that it is not for? |
-| [Ownership](ownership.md) | How does a disk stay with a guest that outlives its gateway? |
+| [Ownership](ownership.md) | How does a disk stay with a guest that outlives its gateway? (Replaced by the next.) |
+| [Keys](keys.md) | How does a disk know its client, when NBD does not say who that is? |
 | [Installing](installing.md) | What does a real systemd need? |
 | [Upgrades](upgrades.md) | How do two releases run side by side? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |

@@ -25,7 +25,7 @@ No cure is safe. In both of these runs, one address opens A and then B, A delive
 
 Until B's write is decided, the gateway sees the same bytes in the same order, if A's writes in the first run are those of the second. It cannot see whether A's client read its answers:
 a close does not say so through a proxy, and a reset does not say which were unread. So it must not let B write. It could only wait or give an error, which are worse than hanging up.
-Holding A's write back until A closes or B writes would stall every client that fails over. Clients that [name themselves](../../docs/ownership.md#clients-over-tcp-or-behind-a-proxy) fall under the same rule, if the successor gives the same name.
+Holding A's write back until A closes or B writes would stall every client that fails over. Clients that [name themselves](../../docs/ownership.md#names) fall under the same rule, if the successor gives the same name.
 
 The proof leaves out one corner: A's close is seen after its write has started, but before the answer has been sent. B could then write those bytes safely. That was not built. It needs a record of each unanswered write in the rule that guards
 acknowledged data, and would only shorten by one write's duration the time in which a successor is hung up on.

@@ -131,7 +131,9 @@ impl Command {
                 context.show(&info, describe(&info));
             }
             Self::Attach { name, to: gateway, socket } => {
-                let to = Attachment { gateway, socket: Some(socket_or_default(socket)) };
+                let socket =
+                    Some(socket.as_deref().unwrap_or(client.socket_of(&gateway)).display().to_string());
+                let to = Attachment { gateway, socket };
                 let info = client.attach_disk(&name, &to)?;
                 context.show(&info, describe(&info));
             }

@@ -42,10 +42,10 @@ pub(crate) enum Command {
         /// Only this disk
         #[arg(long)]
         disk: Option<String>,
-        // Off by default, because a replaced VM that still runs would overwrite its successor's data. It lets in a
-        // new VM at a barred address or behind a barred proxy. Use it once the old VM is known to have ended. The
+        // Off by default, because a replaced VM that still runs would overwrite its successor's data. It forgets
+        // revoked names, whose end nothing proves, and so makes room for new ones. Use it once the old VM has ended. The
         // gain was not measured. See journal/bugs/replaced-guest-writes-over-tcp-or-a-proxy.md.
-        /// Also let in the processes and addresses that lost those disks; an old VM among them would write again
+        /// Also let in the hypervisors and names that lost those disks; an old VM among them would write again
         #[arg(long)]
         force: bool,
     },

@@ -1,5 +1,6 @@
 //! One module for each family of commands. Each holds its arguments, its help and its output.
 
+mod attachment;
 mod credential;
 mod dev;
 mod disk;
@@ -31,6 +32,9 @@ pub(crate) enum Command {
     /// Create, attach, snapshot, clone and remove disks
     #[command(subcommand)]
     Disk(disk::Command),
+    /// Issue and remove the tokens with which clients use disks
+    #[command(subcommand)]
+    Attachment(attachment::Command),
     /// Run, list, add, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
@@ -86,6 +90,7 @@ impl Command {
             Self::Wait(command) => command.run(context),
             Self::Web(command) => command.run(context),
             Self::Disk(command) => command.run(context),
+            Self::Attachment(command) => command.run(context),
             Self::Node(command) => command.run(context),
             Self::Gateway(command) => command.run(context),
             Self::Maintenance(command) => command.run(context),

@@ -27,6 +27,7 @@ mod rig;
 mod scratch;
 mod snapshots_and_clones;
 mod space;
+mod tokens;
 mod transcripts;
 mod upgrades;
 mod vhost;

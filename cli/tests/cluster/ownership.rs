@@ -1,20 +1,22 @@
-//! A disk belongs to a host. The guests here are QEMU's own client, which reconnects and repeats its writes.
+//! A disk admits only the keys of its attachments. The guests here are QEMU's own client, which reconnects and repeats its writes.
 
-use std::io::Write;
+use std::io::{IoSliceMut, Write};
+use std::mem::MaybeUninit;
 use std::net::{Shutdown, TcpStream};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::symlink;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::process::{Command, Stdio};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 use std::{fs, thread};
 
 use paddock_admin_types::{Disk, Gateway};
 use paddock_dev::Options;
-use paddock_known_issue::expect_failure;
+use paddock_known_issue::tolerate_failure;
 use paddock_load::nbd::{self, Map, Mapper};
 use paddock_load::{Client, Uri};
-use paddock_membership::Claim;
-use rustix::net::{RecvFlags, recv};
+use paddock_membership::ExportStatus;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
 use rustix::process::Signal;
 
 use crate::isolation::in_own_process;
@@ -60,19 +62,17 @@ impl Rig {
         self.await_service().unwrap();
     }
 
-    /// Starts a gateway in a mount namespace with this boot id, and with a machine id that was made at that time.
-    fn start_on(&self, name: &str, (machine, made): (&str, SystemTime), boot: &str) -> Background {
-        let probe = format!("{name}-{machine}-{boot}");
-        let (process, ids) = (self.process(name), self.dir().join(&probe));
-        fs::create_dir(&ids).unwrap();
-        fs::write(ids.join("boot"), boot).unwrap();
-        fs::write(ids.join("machine"), machine).unwrap();
-        fs::File::open(ids.join("machine")).unwrap().set_modified(made).unwrap();
-        let script = "mount --bind boot /proc/sys/kernel/random/boot_id && mount --bind machine /etc/machine-id && exec \"$@\"";
+    /// Starts a gateway in a mount namespace with this boot id.
+    fn start_in_boot(&self, name: &str, boot: &str) -> Background {
+        let probe = format!("{name}-{boot}");
+        let (process, id) = (self.process(name), self.dir().join(&probe));
+        fs::write(&id, boot).unwrap();
+        let script = "mount --bind \"$0\" /proc/sys/kernel/random/boot_id && exec \"$@\"";
         let log = fs::File::options().append(true).open(&process.log).unwrap();
         let mut command = Command::new("unshare");
-        command.args(["--mount", "sh", "-c", script, "sh"]).args(&process.command);
-        let gateway = Background::spawn(command.current_dir(ids).stderr(log));
+        let gateway = Background::spawn(
+            command.args(["--mount", "sh", "-c", script]).arg(id).args(&process.command).stderr(log),
+        );
         self.run(&format!("disk create {probe} 16M"));
         until("the gateway serves", || self.open_disk_at(name, &probe).is_ok());
         gateway
@@ -84,7 +84,8 @@ impl Rig {
         for command in ["disk roll-back vm@before --yes", "disk detach vm", "disk attach vm --to g2"] {
             assert_eq!(self.attempt(command).status.code(), Some(6), "{command}");
         }
-        let refusal = self.refusal_at("g2");
+        // This process may be playing a proxy, and so needs a name.
+        let refusal = self.open_disk_at("g2", "vm/intruder").err().expect("the disk was opened");
         assert!(refusal.contains("in use on gateway g1"), "{refusal}");
     }
 }
@@ -157,7 +158,7 @@ fn a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended() {
     drop(guest);
 
     let is_removed = rig.attempt("disk remove vm --yes").status.success();
-    expect_failure("still in use", || assert!(is_removed, "the disk is still in use"));
+    tolerate_failure("still in use", || assert!(is_removed, "the disk is still in use"));
 }
 
 #[test]
@@ -170,8 +171,8 @@ fn an_inspection_from_the_guest_s_own_host_does_not_release_a_disk_that_is_held(
     rig.kill(&["g1"]).unwrap();
     rig.start_gateway("g1");
 
-    assert_eq!(rig.open_at("g1").unwrap().read(0, 1).unwrap(), [1]);
-    until("the look has closed", || rig.vm().held);
+    assert!(rig.refusal_at("g1").contains("holds it for a client that may reconnect"));
+    assert_eq!(rig.reader("vm").read(0, 1).unwrap(), [1]);
     rig.assert_protected();
 
     guest.signal(Signal::CONT);
@@ -184,17 +185,16 @@ fn an_inspection_through_the_guest_s_own_proxy_does_not_release_a_disk_that_is_h
         let rig = two_hosts(LONG_HOLD);
         rig.run("disk snapshot vm before");
         let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g1").socket);
-        let mut guest = QemuIo::open_through(proxy.path(), "vm", LONG_RECONNECT);
+        let mut guest = QemuIo::open_through(proxy.path(), "vm/guest", LONG_RECONNECT);
         guest.run("write -q -P 1 0 4k");
         guest.signal(Signal::STOP);
         rig.kill(&["g1"]).unwrap();
         rig.start_gateway("g1");
 
-        let mut look = QemuIo::open_through(proxy.path(), "vm", LONG_RECONNECT);
-        look.run("read -q -P 1 0 4k");
-        look.quit();
+        for export in ["vm", "vm/look"] {
+            complaint_of(&mut tool(&format!("qemu-img info {}", Uri::unix(proxy.path(), export))));
+        }
 
-        until("the look has closed", || rig.vm().held || !rig.vm().in_use);
         rig.assert_protected();
         guest.signal(Signal::CONT);
         guest.run("write -q -P 2 0 4k");
@@ -225,13 +225,14 @@ fn a_replaced_guest_stays_out_although_another_gateway_has_taken_over_its_socket
     assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [2]);
 }
 
+/// To the cluster, another machine with the host's name is just another boot.
 #[test]
 fn a_replaced_guest_stays_out_at_its_renamed_host_although_another_machine_has_the_old_name_and_is_not_barred()
  {
     for is_evicted in [true, false] {
         let rig = two_hosts(LONG_HOLD);
         rig.kill(&["g1", "g2"]).unwrap();
-        let first = rig.start_on("g1", ("a", UNIX_EPOCH), "1");
+        let first = rig.start_in_boot("g1", "1");
         let socket = rig.dir().join("socket");
         symlink(rig.process("g1").socket, &socket).unwrap();
         let mut guest = QemuIo::open_through(&socket, "vm", SHORT_RECONNECT);
@@ -242,89 +243,19 @@ fn a_replaced_guest_stays_out_at_its_renamed_host_although_another_machine_has_t
             rig.run("gateway evict g1 --yes");
             rig.run("gateway readmit g1");
         }
-        let _other_machine = rig.start_on("g1", ("b", UNIX_EPOCH), "2");
-        if !is_evicted {
-            assert!(rig.open_at("g1").unwrap().write(0, &[2]).is_err(), "the guest was taken for ended");
-            until("the disk is taken", || rig.attempt("disk take-over vm --yes").status.success());
-            rig.run("gateway readmit g1");
-        }
+        let _other_machine = rig.start_in_boot("g1", "2");
+        until("the disk is free", || rig.vm().attached_to.is_none());
         rig.open_at("g1").unwrap().write(0, &[2]).unwrap();
         until("the successor has closed", || !rig.vm().in_use);
 
-        // The guest's machine is set up again without a reboot, and even gets a new id.
-        let _renamed = rig.start_on("g2", ("c", SystemTime::now()), "1");
+        // The guest's machine is set up again without a reboot.
+        let _renamed = rig.start_in_boot("g2", "1");
         fs::remove_file(&socket).unwrap();
         symlink(rig.process("g2").socket, &socket).unwrap();
         guest.signal(Signal::CONT);
 
         assert_fails(&mut guest, "write -P 3 0 4k");
         assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [2]);
-    }
-}
-
-/// The other machine is a clone, which writes the same id at each boot.
-#[test]
-fn a_replaced_guest_stays_out_at_its_renamed_host_although_a_machine_that_has_just_written_its_id_has_the_old_name()
- {
-    let rig = two_hosts(LONG_HOLD);
-    rig.kill(&["g1", "g2"]).unwrap();
-    let first = rig.start_on("g1", ("a", UNIX_EPOCH), "1");
-    let socket = rig.dir().join("socket");
-    symlink(rig.process("g1").socket, &socket).unwrap();
-    let mut guest = QemuIo::open_through(&socket, "vm", SHORT_RECONNECT);
-    guest.run("write -q -P 1 0 4k");
-    guest.signal(Signal::STOP);
-    drop(first);
-    rig.run("gateway evict g1 --yes");
-    rig.run("gateway readmit g1");
-    let _clone = rig.start_on("g1", ("a", SystemTime::now()), "2");
-    rig.open_at("g1").unwrap().write(0, &[2]).unwrap();
-    until("the successor has closed", || !rig.vm().in_use);
-
-    let _renamed = rig.start_on("g2", ("a", UNIX_EPOCH), "1");
-    fs::remove_file(&socket).unwrap();
-    symlink(rig.process("g2").socket, &socket).unwrap();
-    guest.signal(Signal::CONT);
-
-    assert_fails(&mut guest, "write -P 3 0 4k");
-    assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [2]);
-}
-
-#[test]
-fn a_host_that_writes_its_machine_id_again_as_it_boots_keeps_its_disks_until_it_is_evicted() {
-    let rig = two_hosts(LONG_HOLD);
-    rig.run("disk snapshot vm before");
-    rig.kill(&["g1"]).unwrap();
-    let gateway = rig.start_on("g1", ("a", UNIX_EPOCH), "1");
-    let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
-    guest.run("write -q -P 1 0 4k");
-    drop(gateway);
-    drop(guest);
-
-    let rebooted = rig.start_on("g1", ("a", SystemTime::now()), "2");
-    assert!(rig.open_at("g1").unwrap().write(0, &[2]).is_err(), "the guest was taken for ended");
-    drop(rebooted);
-    until("the gateway is reported gone", || !rig.admin().gateway("g1").unwrap().running);
-    rig.assert_protected();
-
-    rig.run("gateway evict g1 --yes");
-    assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [1]);
-}
-
-#[test]
-fn a_rebooted_host_releases_its_disks_even_if_it_makes_a_new_machine_id_at_each_boot() {
-    for (made, next_id) in [(UNIX_EPOCH, "a"), (SystemTime::now(), "b")] {
-        let rig = two_hosts(LONG_HOLD);
-        rig.kill(&["g1"]).unwrap();
-        let gateway = rig.start_on("g1", ("a", made), "1");
-        // It stands for whichever process has the guest's process id after the reboot.
-        let guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
-        guest.signal(Signal::STOP);
-        drop(gateway);
-
-        let _rebooted = rig.start_on("g1", (next_id, made), "2");
-
-        until("the disk is free", || rig.vm().attached_to.is_none());
     }
 }
 
@@ -376,21 +307,27 @@ fn an_idle_guest_keeps_its_disk_from_every_other_client_once_its_gateway_is_back
 
     until("the disk is protected again", || rig.vm().in_use);
     rig.assert_protected();
-    let mut second = rig.open_at("g1").unwrap();
-    assert!(second.write(0, &[2]).is_err(), "a second process has written the disk");
-    assert_eq!(second.read(0, 1).unwrap(), [1]);
+    rig.refusal_at("g1");
     idle_guest.run("read -q -P 1 0 4k");
     idle_guest.run("write -q -P 3 0 4k");
 }
 
 #[test]
-fn neither_a_second_vm_nor_fio_writes_the_disk_of_a_guest_on_their_host() {
+fn neither_a_second_vm_nor_fio_gets_the_disk_of_a_guest_on_their_host() {
     let rig = two_hosts(LONG_HOLD);
     let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     let uri = rig.uri("vm");
     complaint_of(tool(&format!("qemu-io -f raw {uri} -c")).arg("write -P 2 0 4k"));
     complaint_of(&mut tool(&format!("fio --name=all --ioengine=nbd --uri={uri} --rw=write")));
-    rig::succeed(&mut tool(&format!("qemu-img info {uri}")));
+    assert!(complaint_of(&mut tool(&format!("qemu-img info {uri}"))).contains("by another client"));
+    let drive = format!(
+        "if=virtio,driver=nbd,server.type=unix,server.path={},export=vm",
+        rig.process("g1").socket.display()
+    );
+    let refusal = complaint_of(&mut tool(&format!(
+        "timeout 60 qemu-system-x86_64 -nodefaults -display none -drive {drive}"
+    )));
+    assert!(refusal.contains("by another client"), "{refusal}");
 
     guest.run("read -q -P 0 0 4k");
     guest.run("write -q -P 1 0 4k");
@@ -449,7 +386,7 @@ fn a_replaced_guest_behind_a_proxy_stays_out_when_its_host_is_readmitted() {
     in_own_process(|| {
         let rig = two_hosts(LONG_HOLD);
         let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g1").socket);
-        let mut old_guest = QemuIo::open_through(proxy.path(), "vm", SHORT_RECONNECT);
+        let mut old_guest = QemuIo::open_through(proxy.path(), "vm/first-boot", SHORT_RECONNECT);
         rig.kill(&["g1"]).unwrap();
         rig.run("disk take-over vm --yes");
         rig.start_gateway("g1");
@@ -466,24 +403,27 @@ fn a_replaced_guest_behind_a_proxy_stays_out_when_its_host_is_readmitted() {
 
 /// The gateway sees just what it sees of a program that outlives its guest.
 #[test]
-fn a_replaced_guest_behind_a_tunnel_that_accepts_no_connection_stays_out_when_its_host_is_readmitted() {
+fn a_replaced_guest_behind_a_tunnel_that_is_not_recognised_gets_back_in_at_a_readmission_unless_it_has_a_name()
+ {
     let rig = two_hosts(LONG_HOLD);
-    let open_through_tunnel = || {
-        let (mut guest, tunnel) = UnixStream::pair().unwrap();
-        let gateway = UnixStream::connect(rig.process("g1").socket).unwrap();
-        forward(&tunnel, &gateway);
-        forward(&gateway, &tunnel);
-        guest.write_all(&raw::export_name("vm")).unwrap();
-        raw::try_await_export(&mut guest).map(|()| guest)
-    };
-    let _old_connection = open_through_tunnel().unwrap();
-    rig.kill(&["g1"]).unwrap();
-    rig.run("disk take-over vm --yes");
-    rig.start_gateway("g1");
-    rig.run("gateway readmit g1");
+    for (export, gets_back_in) in [("vm/guest", false), ("vm", true)] {
+        let open_through_tunnel = || {
+            let (mut guest, tunnel) = UnixStream::pair().unwrap();
+            let gateway = UnixStream::connect(rig.process("g1").socket).unwrap();
+            forward(&tunnel, &gateway);
+            forward(&gateway, &tunnel);
+            guest.write_all(&raw::export_name(export)).unwrap();
+            raw::try_await_export(&mut guest).map(|()| guest)
+        };
+        let _old_connection = open_through_tunnel().unwrap();
+        rig.kill(&["g1"]).unwrap();
+        rig.run("disk take-over vm --yes");
+        rig.start_gateway("g1");
+        assert!(open_through_tunnel().is_err());
+        rig.run("gateway readmit g1");
 
-    let is_let_in = open_through_tunnel().is_ok();
-    expect_failure("the replaced guest was let in", || assert!(!is_let_in, "the replaced guest was let in"));
+        assert_eq!(open_through_tunnel().is_ok(), gets_back_in, "{export}");
+    }
 }
 
 #[test]
@@ -492,7 +432,7 @@ fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
         let rig = two_hosts(LONG_HOLD);
         rig.run("disk snapshot vm before");
         let proxy = Proxy::start(rig.dir().join("proxy"), rig.process("g1").socket);
-        let mut guest = QemuIo::open_through(proxy.path(), "vm", LONG_RECONNECT);
+        let mut guest = QemuIo::open_through(proxy.path(), "vm/guest", LONG_RECONNECT);
         guest.run("write -q -P 1 0 4k");
 
         proxy.break_connections();
@@ -507,10 +447,9 @@ fn a_guest_keeps_its_disk_when_its_proxy_closes_the_connection() {
 }
 
 #[test]
-fn a_guest_keeps_its_disk_when_a_proxy_that_dialed_before_it_accepted_closes_the_connection() {
+fn a_plain_name_is_refused_through_a_proxy_that_dialed_before_it_accepted() {
     in_own_process(|| {
         let rig = two_hosts(LONG_HOLD);
-        rig.run("disk snapshot vm before");
         let gateway = UnixStream::connect(rig.process("g1").socket).unwrap();
         recv(&gateway, &mut [0], RecvFlags::PEEK).expect("the gateway greets its client");
         let listener = UnixListener::bind(rig.dir().join("proxy")).unwrap();
@@ -518,18 +457,63 @@ fn a_guest_keeps_its_disk_when_a_proxy_that_dialed_before_it_accepted_closes_the
         let (accepted, _) = listener.accept().unwrap();
         forward(&accepted, &gateway);
         forward(&gateway, &accepted);
+
         guest.write_all(&raw::export_name("vm")).unwrap();
-        raw::try_await_export(&mut guest).unwrap();
 
-        gateway.shutdown(Shutdown::Both).unwrap();
-
-        until("the gateway has seen the close", || rig.vm().held || !rig.vm().in_use);
-        rig.assert_protected();
+        assert!(raw::try_await_export(&mut guest).is_err());
     });
 }
 
+#[test]
+fn a_plain_name_is_refused_over_tcp_and_through_a_proxy_with_the_advice_to_add_a_name() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm nightly");
+    let address = listen(&rig);
+    let (_, _proxy, _) = open_through_new_proxy(&rig, "proxy", "none");
+    for export in ["vm", "vm@nightly"] {
+        let uris = |export: &str| {
+            [format!("nbd://{address}/{export}"), Uri::unix(rig.dir().join("proxy"), export).to_string()]
+        };
+        for (plain, named) in uris(export).into_iter().zip(uris(&format!("{export}/look"))) {
+            let refusal = complaint_of(&mut tool(&format!("qemu-img info {plain}")));
+            assert!(refusal.contains(&format!("ask for `{export}/NAME`")), "{refusal}");
+            rig::succeed(&mut tool(&format!("qemu-img info {named}")));
+        }
+    }
+}
+
+/// The kernel's own client is left with such a socket.
+#[test]
+fn a_socket_that_outlives_its_process_is_hung_up_on_unless_it_has_a_token() {
+    const OPEN_AND_PASS_ON: &str = "import socket, sys
+own = socket.socket(socket.AF_UNIX)
+own.connect(sys.argv[1])
+own.sendall(bytes.fromhex(sys.argv[2]))
+own.recv(28, socket.MSG_WAITALL)
+socket.send_fds(socket.socket(fileno=1), [b'.'], [own.fileno()])";
+    let rig = two_hosts(LONG_HOLD);
+    let left_by_a_process = |export: &str| {
+        let (ours, theirs) = UnixStream::pair().unwrap();
+        let request = String::from_iter(raw::export_name(export).iter().map(|byte| format!("{byte:02x}")));
+        let mut python = Command::new("python3");
+        python.args(["-c", OPEN_AND_PASS_ON]).arg(rig.process("g1").socket).arg(request);
+        assert!(python.stdout(OwnedFd::from(theirs)).status().unwrap().success());
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        recvmsg(&ours, &mut [IoSliceMut::new(&mut [0])], &mut control, RecvFlags::CMSG_CLOEXEC).unwrap();
+        let Some(RecvAncillaryMessage::ScmRights(mut sockets)) = control.drain().next() else { panic!() };
+        let socket = UnixStream::from(sockets.next().unwrap());
+        socket.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+        socket
+    };
+
+    raw::await_hang_up(&mut left_by_a_process("vm"));
+
+    write_and_close(left_by_a_process(&rig.issue("vm --host g1").export));
+}
+
 /// Starts a proxy to g1 in a process of its own, and opens the disk through it. Returns whether that was allowed.
-fn open_through_new_proxy(rig: &Rig, name: &str) -> (bool, Background, UnixStream) {
+fn open_through_new_proxy(rig: &Rig, name: &str, export: &str) -> (bool, Background, UnixStream) {
     let (path, gateway) = (rig.dir().join(name), rig.process("g1").socket);
     let mut proxy = tool("systemd-socket-activate --listen");
     proxy.arg(&path).arg("/usr/lib/systemd/systemd-socket-proxyd").arg(gateway).stderr(Stdio::null());
@@ -540,7 +524,7 @@ fn open_through_new_proxy(rig: &Rig, name: &str) -> (bool, Background, UnixStrea
         guest.is_some()
     });
     let mut guest = guest.unwrap();
-    guest.write_all(&raw::export_name("vm")).unwrap();
+    guest.write_all(&raw::export_name(export)).unwrap();
     let is_let_in = raw::try_await_export(&mut guest).is_ok();
     (is_let_in, proxy, guest)
 }
@@ -557,51 +541,37 @@ fn write_and_close(mut guest: UnixStream) {
 fn a_replaced_guest_stays_out_although_its_proxy_was_restarted() {
     for is_gateway_down in [false, true] {
         let rig = two_hosts(SHORT_HOLD);
-        let (is_let_in, proxy, _guest) = open_through_new_proxy(&rig, "first");
+        let (is_let_in, proxy, _guest) = open_through_new_proxy(&rig, "first", "vm/guest");
         assert!(is_let_in);
         if is_gateway_down {
             rig.kill(&["g1"]).unwrap();
-            drop(proxy);
-            rig.start_gateway("g1");
-        } else {
-            drop(proxy);
         }
+        drop(proxy);
         until("another host has written", || rig.open_at("g2").is_ok_and(|mut it| it.write(0, &[2]).is_ok()));
         until("the disk is free", || rig.vm().attached_to.is_none());
+        if is_gateway_down {
+            rig.start_gateway("g1");
+        }
 
-        assert!(!open_through_new_proxy(&rig, "second").0, "the replaced guest was let in");
+        assert!(!open_through_new_proxy(&rig, "second", "vm/guest").0, "the replaced guest was let in");
         rig.run("gateway readmit g1");
         rig.open_at("g1").unwrap().write(0, &[3]).unwrap();
-        assert!(!open_through_new_proxy(&rig, "third").0, "the replaced guest was readmitted");
+        assert!(!open_through_new_proxy(&rig, "third", "vm/guest").0, "the replaced guest was readmitted");
 
         rig.run("gateway readmit g1 --force");
-        assert!(open_through_new_proxy(&rig, "fourth").0);
+        assert!(open_through_new_proxy(&rig, "fourth", "vm/guest").0);
     }
-}
-
-#[test]
-fn a_migration_s_source_behind_a_proxy_stays_out_although_the_guest_tries_to_come_back_behind_another() {
-    let rig = two_hosts(LONG_HOLD);
-    let (_, proxy, _source) = open_through_new_proxy(&rig, "first");
-    move_to_g2_and_name_g1(&rig);
-    let (is_let_in, _proxy, back) = open_through_new_proxy(&rig, "second");
-    if is_let_in {
-        write_and_close(back);
-    }
-
-    drop(proxy);
-    assert!(!open_through_new_proxy(&rig, "third").0, "the migration's source was let in");
 }
 
 #[test]
 fn a_guest_behind_a_proxy_can_migrate_back_once_its_source_has_closed() {
     let rig = two_hosts(LONG_HOLD);
-    let (_, _proxy, mut source) = open_through_new_proxy(&rig, "first");
+    let (_, _proxy, mut source) = open_through_new_proxy(&rig, "first", "vm/guest");
     move_to_g2_and_name_g1(&rig);
     source.write_all(&raw::request(raw::DISCONNECT, 0, 0)).unwrap();
     raw::await_hang_up(&mut source);
 
-    let (is_let_in, _proxy, back) = open_through_new_proxy(&rig, "second");
+    let (is_let_in, _proxy, back) = open_through_new_proxy(&rig, "second", "vm/guest");
     assert!(is_let_in);
     write_and_close(back);
 }
@@ -616,43 +586,43 @@ fn move_to_g2_and_name_g1(rig: &Rig) {
 fn a_guest_keeps_its_disk_while_its_proxy_is_restarted() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm before");
-    let (_, proxy, _guest) = open_through_new_proxy(&rig, "first");
+    let (_, proxy, _guest) = open_through_new_proxy(&rig, "first", "vm/guest");
     drop(proxy);
 
     until("the gateway has seen the close", || rig.vm().held || !rig.vm().in_use);
     rig.assert_protected();
-    assert!(rig.open_at("g1").unwrap().write(0, &[2]).is_err(), "a second program has written");
+    rig.refusal_at("g1");
 
-    let (is_let_in, _proxy, guest) = open_through_new_proxy(&rig, "second");
+    let (is_let_in, _proxy, guest) = open_through_new_proxy(&rig, "second", "vm/guest");
     assert!(is_let_in);
     write_and_close(guest);
     until("the disk is free", || rig.vm().attached_to.is_none());
 }
 
 #[test]
-fn a_guest_without_a_name_returns_to_its_migration_s_source_although_its_proxy_was_restarted() {
+fn a_guest_returns_to_its_migration_s_source_although_its_proxy_was_restarted() {
     let rig = two_hosts(LONG_HOLD);
-    let (_, proxy, _guest) = open_through_new_proxy(&rig, "first");
+    let (_, proxy, _guest) = open_through_new_proxy(&rig, "first", "vm/guest");
     rig.run("disk migrate vm --to g2");
     let _destination = rig.open_at("g2").unwrap();
     drop(proxy);
     until("the gateway has seen the close", || rig.vm().held);
 
-    let (is_let_in, ..) = open_through_new_proxy(&rig, "second");
+    let (is_let_in, ..) = open_through_new_proxy(&rig, "second", "vm/guest");
 
-    expect_failure("was refused", || assert!(is_let_in, "the guest was refused"));
+    assert!(is_let_in, "the guest was refused");
 }
 
 #[test]
 fn a_guest_whose_proxy_has_ended_is_replaced_by_a_program_on_its_host_once_the_hold_is_over() {
     let rig = two_hosts(SHORT_HOLD);
-    let (_, proxy, _guest) = open_through_new_proxy(&rig, "first");
+    let (_, proxy, _guest) = open_through_new_proxy(&rig, "first", "vm/guest");
     drop(proxy);
 
     until("the hold is over", || !rig.vm().in_use);
     rig.open_at("g1").unwrap().write(0, &[2]).unwrap();
     until("the disk is free", || rig.vm().attached_to.is_none());
-    assert!(!open_through_new_proxy(&rig, "second").0, "the replaced guest was let in");
+    assert!(!open_through_new_proxy(&rig, "second", "vm/guest").0, "the replaced guest was let in");
 }
 
 #[test]
@@ -664,7 +634,7 @@ fn clients_at_one_address_are_told_apart_by_the_names_that_they_give_themselves(
     let mut guest = open("vm/first-boot").unwrap();
     guest.write(0, &[1]).unwrap();
     for export in ["vm/another", "vm"] {
-        assert!(open(export).unwrap().write(0, &[2]).is_err(), "a second program has written");
+        assert!(open(export).is_err(), "a second program was let in");
     }
 
     rig.kill(&["g1"]).unwrap();
@@ -722,6 +692,19 @@ fn open_bitmap(rig: &Rig, export: &str) -> Result<Mapper, nbd::Error> {
 }
 
 #[test]
+fn the_hold_for_a_killed_name_ends_although_its_gateway_has_restarted_since() {
+    let rig = two_hosts(SHORT_HOLD);
+    assert!(open_and_hang_up(&rig, "vm/killed"));
+    until("the hold is over", || !rig.vm().in_use);
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+
+    rig.open_at("g2").unwrap().write(0, &[3]).unwrap();
+
+    assert!(!open_and_hang_up(&rig, "vm/killed"), "the client got a disk that has changed");
+}
+
+#[test]
 fn a_reconnection_that_is_refused_for_its_dirty_bitmap_releases_no_disk() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm nightly");
@@ -753,15 +736,18 @@ fn a_client_that_reconnects_gets_no_dirty_bitmap_of_a_later_snapshot_of_the_same
             }
         };
         rig.run("disk snapshot vm nightly");
-        let _first = open_bitmap(&rig, "vm/backup").unwrap();
+        let first = open_bitmap(&rig, "vm/backup").unwrap();
         lose_connections();
-        let _second = open_bitmap(&rig, "vm/backup").expect("the snapshot is the same");
+        let second = open_bitmap(&rig, "vm/backup").expect("the snapshot is the same");
         lose_connections();
 
         rotate_snapshot(&rig);
 
         let refusal = open_bitmap(&rig, "vm/backup").err().expect("the bitmap has another base");
         assert!(refusal.to_string().contains("start a new client"), "{refusal}");
+        drop((first, second));
+        rig.run("disk take-over vm --yes");
+        rig.run("gateway readmit g1");
         open_bitmap(&rig, "vm/next-backup").unwrap();
     }
 }
@@ -775,10 +761,11 @@ fn a_client_whose_other_connection_is_back_first_gets_no_dirty_bitmap_of_a_later
     rig.start_gateway("g1");
     rotate_snapshot(&rig);
 
-    let _data = rig.open_disk_at("g1", "vm/backup").unwrap();
+    let data = rig.open_disk_at("g1", "vm/backup").unwrap();
 
     let refusal = open_bitmap(&rig, "vm/backup").err().expect("the bitmap has another base");
     assert!(refusal.to_string().contains("start a new client"), "{refusal}");
+    drop(data);
     open_bitmap(&rig, "vm/next-backup").unwrap();
 }
 
@@ -794,13 +781,12 @@ fn a_client_that_has_closed_its_other_connection_gets_no_dirty_bitmap_of_a_later
     drop(rig.open_disk_at("g1", "vm/backup").unwrap());
     until("the disk is released", || !rig.vm().in_use);
 
-    let is_refused = open_bitmap(&rig, "vm/backup").is_err();
-    expect_failure("another base", || assert!(is_refused, "the bitmap has another base"));
+    assert!(open_bitmap(&rig, "vm/backup").is_err(), "the bitmap has another base");
 }
 
 /// The gateway sees just what it sees of a backup that is killed, and of the next night's.
 #[test]
-fn a_reader_without_a_name_gets_no_later_snapshot_after_its_proxy_has_hung_up() {
+fn a_reader_behind_a_relay_that_is_not_recognised_gets_a_later_snapshot_after_that_has_hung_up() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm nightly");
     assert!(open_and_hang_up(&rig, "vm@nightly"));
@@ -808,87 +794,14 @@ fn a_reader_without_a_name_gets_no_later_snapshot_after_its_proxy_has_hung_up() 
 
     rotate_snapshot(&rig);
 
-    let is_let_in = open_and_hang_up(&rig, "vm@nightly");
-    expect_failure("another snapshot", || assert!(!is_let_in, "the reader got another snapshot"));
+    assert!(open_and_hang_up(&rig, "vm@nightly"));
 }
 
 #[test]
-fn a_disk_is_held_for_a_reader_that_has_named_itself_after_its_proxy_has_hung_up() {
-    let rig = two_hosts(LONG_HOLD);
-    rig.run("disk snapshot vm before");
-    let mut writer = rig.open_at("g1").unwrap();
-    writer.write(0, &[1]).unwrap();
-    assert!(open_and_hang_up(&rig, "vm/reader"));
-    drop(writer);
-
-    until("the gateway has seen the close", || rig.vm().held || !rig.vm().in_use);
-    rig.assert_protected();
-}
-
-#[test]
-fn the_hold_for_a_killed_reader_ends_although_its_gateway_has_restarted_since() {
-    let rig = two_hosts(SHORT_HOLD);
-    let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
-    guest.run("write -q -P 1 0 4k");
-    assert!(open_and_hang_up(&rig, "vm/killed"));
-    open_and_close(&rig, "vm/last");
-    rig.kill(&["g1"]).unwrap();
-    rig.start_gateway("g1");
-    guest.run("write -q -P 2 0 4k");
-
-    drop(guest);
-
-    until("the hold is over", || !rig.vm().in_use);
-    rig.open_at("g2").unwrap().write(0, &[3]).unwrap();
-}
-
-#[test]
-fn a_killed_reader_does_not_keep_a_guest_from_migrating_back() {
-    let rig = two_hosts(LONG_HOLD);
-    let mut source = rig.open_at("g1").unwrap();
-    source.write(0, &[1]).unwrap();
-    assert!(open_and_hang_up(&rig, "vm/killed"));
-    rig.run("disk migrate vm --to g2");
-    let mut destination = rig.open_at("g2").unwrap();
-    drop(source);
-    until("the gateway has seen the close", || rig.vm().held);
-    destination.write(0, &[2]).unwrap();
-
-    rig.run("disk migrate vm --to g1");
-
-    assert!(!open_and_hang_up(&rig, "vm/killed"), "the reader got a disk that has changed");
-    rig.open_at("g1").unwrap().write(0, &[3]).unwrap();
-}
-
-#[test]
-fn the_readers_that_have_been_gone_longest_make_room_first() {
+fn readers_that_were_killed_get_no_later_snapshot_and_leave_no_room_until_they_are_forgotten() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm nightly");
-    let exports = |name, count| Vec::from_iter((0..count).map(|it| format!("vm@nightly/{name}-{it}")));
-    let all_are_let_in = |exports: &[String]| exports.iter().all(|export| open_and_hang_up(&rig, export));
-    let (idle, cut_off) = (exports("idle", 8), exports("cut-off", 8));
-    let open = |export: &String| {
-        let mut client = UnixStream::connect(rig.process("g1").socket).unwrap();
-        client.write_all(&raw::export_name(export)).unwrap();
-        raw::await_export(&mut client);
-        client
-    };
-    let _connections = Vec::from_iter(idle.iter().map(open));
-    assert!(all_are_let_in(&exports("killed", Claim::MAX_CLIENTS)) && all_are_let_in(&cut_off));
-    open_and_close(&rig, "vm@nightly/last");
-    rig.kill(&["g1"]).unwrap();
-    rig.start_gateway("g1");
-
-    assert!(all_are_let_in(&exports("killed-later", 40)));
-
-    assert!(all_are_let_in(&idle) && all_are_let_in(&cut_off), "a running reader was barred");
-}
-
-#[test]
-fn readers_that_were_killed_make_room_for_new_ones_and_get_no_later_snapshot() {
-    let rig = two_hosts(LONG_HOLD);
-    rig.run("disk snapshot vm nightly");
-    let exports = Vec::from_iter((0..Claim::MAX_CLIENTS + 2).map(|it| format!("vm@nightly/reader-{it}")));
+    let exports = Vec::from_iter((0..ExportStatus::MAX_NAMES).map(|it| format!("vm@nightly/reader-{it}")));
     for export in &exports {
         assert!(open_and_hang_up(&rig, export), "{export}");
     }
@@ -901,6 +814,9 @@ fn readers_that_were_killed_make_room_for_new_ones_and_get_no_later_snapshot() {
             scope.spawn(|| assert!(!open_and_hang_up(&rig, export), "the reader got another snapshot"));
         }
     });
+    let refusal = rig.open_disk_at("g1", "vm@nightly/new").err().expect("the names have no bound");
+    rig.open_disk_at("g1", "vm@nightly").unwrap();
+    rig.run(refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal));
     assert!(open_and_hang_up(&rig, "vm@nightly/new"));
 }
 
@@ -916,21 +832,25 @@ fn only_a_forced_readmission_lets_a_process_in_that_still_has_its_old_connection
 }
 
 #[test]
-fn a_cancelled_or_taken_over_migration_keeps_nobody_from_a_disk_that_only_its_destination_has_open() {
+fn a_destination_gets_the_disk_when_its_source_closes_or_is_taken_over_and_can_then_be_taken_over_itself() {
     let rig = two_hosts(LONG_HOLD);
-    for (command, next_host) in [("disk migrate vm --cancel", "g1"), ("disk take-over vm --yes", "n1")] {
+    for is_taken in [false, true] {
         let source = rig.open_at("g1").unwrap();
         rig.run("disk migrate vm --to g2");
         let mut destination = QemuIo::open(&rig, "g2", "vm", SHORT_RECONNECT);
-        if next_host == "g1" {
+        if is_taken {
+            rig.run("disk take-over vm --yes");
+        } else {
             drop(source);
-            until("the source has closed", || rig.vm().attached_to.is_none());
         }
-        rig.run(command);
+        until("the disk has moved", || rig.vm().attached_to.as_deref() == Some("g2"));
+        assert_eq!(rig.attempt("disk migrate vm --cancel").status.code(), Some(6));
         destination.run("read -q 0 4k");
 
-        rig.open_at(next_host).unwrap().write(0, &[1]).unwrap();
+        rig.run("disk take-over vm --yes");
+        rig.open_at("n1").unwrap().write(0, &[1]).unwrap();
         assert_fails(&mut destination, "write -q 0 4k");
+        rig.run("gateway readmit g2");
     }
 }
 
@@ -1065,12 +985,11 @@ fn a_migration_s_source_cannot_reconnect_and_write_but_the_guest_can_come_back()
     let mut back = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     back.run("read -q -P 2 0 4k");
 
-    // The guest has written nothing since it came back, so only an admin can say that it has moved.
+    // The guest has written nothing since it came back, so only the end of its last source shows that it has moved.
     assert_eq!(rig.attempt("disk migrate vm --finish").status.code(), Some(6));
     drop(destination);
-    until("the second source has closed", || rig.vm().attached_to.is_none());
-    assert!(rig.vm().in_use && rig.refusal_at("g2").contains("in use on gateway g1"));
     assert_eq!(rig.json::<Disk>("disk migrate vm --finish").attached_to.as_deref(), Some("g1"));
+    assert!(rig.vm().in_use && rig.refusal_at("g2").contains("in use on gateway g1"));
     back.run("write -q -P 3 0 4k");
 }
 
@@ -1092,18 +1011,14 @@ fn a_tcp_connection_that_is_reset_holds_its_disk_and_one_that_is_closed_releases
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm before");
     let address = listen(&rig);
-    let uri: Uri = format!("nbd://{address}/vm").parse().unwrap();
+    let uri: Uri = format!("nbd://{address}/vm/guest").parse().unwrap();
 
     let mut connection = TcpStream::connect(&address).unwrap();
-    connection.write_all(&raw::export_name("vm")).unwrap();
+    connection.write_all(&raw::export_name("vm/guest")).unwrap();
     raw::await_export(&mut connection);
     rustix::net::sockopt::set_socket_linger(&connection, Some(Duration::ZERO)).unwrap();
     drop(connection);
     until("the disk is held", || rig.vm().held);
-
-    // A client from the same address may be another, until it writes.
-    Client::open(&uri, WAIT_TIMEOUT).unwrap().read(0, 1).unwrap();
-    until("the look has closed", || rig.vm().held);
     rig.assert_protected();
 
     Client::open(&uri, WAIT_TIMEOUT).unwrap().write(0, &[1]).unwrap();
@@ -1131,7 +1046,7 @@ fn a_tcp_connection_that_ends_without_a_word_from_its_client_holds_its_disk() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm before");
     let mut tunnel = TcpStream::connect(listen(&rig)).unwrap();
-    tunnel.write_all(&raw::export_name("vm")).unwrap();
+    tunnel.write_all(&raw::export_name("vm/guest")).unwrap();
     raw::await_export(&mut tunnel);
 
     drop(tunnel);

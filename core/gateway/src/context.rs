@@ -33,7 +33,7 @@ pub(crate) struct Context {
     /// The sequence number of the latest stamp. It is shared by all disks and never reset, so that no order
     /// of attaching and detaching can give two writes the same stamp.
     sequence: u64,
-    /// Counts connections. See [`paddock_membership::ClientList::serial`].
+    /// Counts connections. See [`paddock_membership::KeyReport::serial`].
     serial: u64,
 }
 

@@ -1,7 +1,7 @@
 //! What a front end asks of the gateway, and what it gets back.
 
 use bytes::Bytes;
-use paddock_membership::{ClientIdentity, State, Unfinished};
+use paddock_membership::{State, Unfinished};
 use paddock_types::{BLOCK_BYTES, Generation};
 use smallvec::SmallVec;
 
@@ -17,38 +17,20 @@ pub enum Ending {
     /// The gateway hung up. The client may reconnect, so its host keeps the disk for it.
     Lost,
     /// The network or a relay ended the connection, or a client that may reconnect all the same. The host keeps the
-    /// disk for as long as its hold, or for a process until that ends.
+    /// disk for a name until its hold ends, and for a process until that ends.
     Broken,
 }
 
-/// What sort of program a client is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ClientKind {
-    /// A virtual machine's own process. If it lost a disk and opens it again, then the old guest still runs,
-    /// whatever an operator has said.
-    Hypervisor,
-    /// A client over the network, or one that may be behind a proxy. It may be a hypervisor too, and the gateway
-    /// may never hear that it has given a connection up.
-    Relayed,
-    /// A relayed client whose proxy is a process that was seen to hold a connection that it has accepted. The end
-    /// of that process is not the client's.
-    Proxy,
-    /// Another program. It may outlive one guest and open the disk again for the next.
-    Other,
-    /// One of several jobs of a program such as fio. They may overwrite each other's data, and never repeat a
-    /// write on another connection.
-    SharedWriter,
-}
-
-impl ClientKind {
-    pub fn is_relayed(self) -> bool {
-        matches!(self, Self::Relayed | Self::Proxy)
-    }
-
-    /// Whether a client of this kind is a hypervisor whose process the gateway can see end.
-    pub fn is_local_hypervisor(self, identity: ClientIdentity) -> bool {
-        self == Self::Hypervisor && identity.is_process()
-    }
+/// What a gateway's host can tell of a client that has no connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fate {
+    /// It runs, or may run.
+    #[default]
+    Unknown,
+    /// Its process has ended.
+    Ended,
+    /// Its process is of another boot. This machine has rebooted, or has been given another's name.
+    OfAnotherBoot,
 }
 
 /// A disk or snapshot, as a client sees it.
@@ -166,7 +148,7 @@ pub enum IoError {
     OutOfRange,
     #[error("the cluster is full")]
     NoSpace,
-    #[error("this is a snapshot, or another client was writing the disk when this one opened it")]
+    #[error("this is a snapshot, or the token is read-only")]
     ReadOnly,
     #[error("every copy of a block is damaged")]
     Damaged,
@@ -193,12 +175,35 @@ pub enum OpenError {
     )]
     HostBarred { name: String, host: String },
     #[error(
-        "{name} has moved to another host or was removed since this client opened it, so it may not reconnect; \
-         start a new client, which over TCP or a proxy must ask for `{name}/NEW-CLIENT-NAME`, or if this one is no \
-         VM that had the disk, have an admin let it back in with `paddock gateway readmit {host} --disk {name}`, and \
-         `--force` if that is not enough"
+        "{name} was changed, taken or removed since this client had it, so it may not reconnect; start a new client \
+         or ask for `{name}/NEW-CLIENT-NAME`, or if this one is no VM that had the disk, have an admin let it back in \
+         with `paddock gateway readmit {host} --disk {name}`, and `--force` if that is not enough"
     )]
-    ClientBarred { name: String, host: String },
+    Revoked { name: String, host: String },
+    #[error(
+        "disk {name} is in use on gateway {owner} by another client; close that first, read a snapshot, or see \
+         `paddock attachment create --read-only`"
+    )]
+    InUseHere { name: String, owner: String },
+    #[error(
+        "disk {name} is in use on gateway {owner}, and admits only its tokens; open `{name}~TOKEN`, and see \
+         `paddock attachment list {name}`"
+    )]
+    HasToken { name: String, owner: String },
+    #[error(
+        "disk {name} is in use on gateway {owner}, and a read-only token works only there; read a snapshot instead"
+    )]
+    ReadElsewhere { name: String, owner: String },
+    #[error(
+        "{name} has no such token for gateway {host}; it was removed or is for another host, as \
+         `paddock attachment list` shows"
+    )]
+    UnknownToken { name: String, host: String },
+    #[error(
+        "{name} has too many former clients on gateway {host} that may still run; use a token, or once they have \
+         stopped, have an admin run `paddock gateway readmit {host} --disk {name} --force`"
+    )]
+    TooManyKeys { name: String, host: String },
     #[error("this gateway has too many clients to open {name}; close some")]
     TooManyClients { name: String },
     #[error(
@@ -215,7 +220,7 @@ pub enum OpenError {
     NoAncestor { name: String, since: String },
     #[error(
         "this client may have had the dirty bitmap of {name} for an earlier snapshot named {since}, so it may not \
-         reconnect; start a new client, which over TCP or a proxy must ask for `{name}/NEW-CLIENT-NAME`"
+         reconnect; start a new client, or ask for `{name}/NEW-CLIENT-NAME`"
     )]
     NewerBase { name: String, since: String },
 }

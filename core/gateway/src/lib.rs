@@ -11,15 +11,15 @@
 //! | `qos` | Decides when each piece starts: within its disk's limits, and fairly among disks. |
 //! | `operation` | Takes one piece from its block lock to its result. |
 //! | `quorum` | Reads from and writes to the replicas of one slot. `quorum::read` explains the read path. |
-//! | `claimant` | Keeps the host's claim on a disk in step with its clients, and admits or refuses them. |
+//! | `admission` | Admits or refuses each connection by its key, and reports what becomes of the keys. |
 //! | `attachment` | Makes this process a disk's only writer, and quiesces the disk for snapshots and migrations. |
 //! | `jobs` | Background work: consistency checks, and transfers between layers. |
 //!
 //! Comments cite the rules in `docs/design.md` by name. This crate does not know how blocks are stored or
 //! resynced, nor which protocol the guest speaks.
 
+mod admission;
 mod attachment;
-mod claimant;
 mod context;
 mod gateway;
 mod io;
@@ -32,7 +32,7 @@ mod tuning;
 mod wait;
 
 pub use gateway::{Gateway, Output};
-pub use io::{ClientId, ClientKind, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
+pub use io::{ClientId, Ending, Export, Extent, Fate, Io, IoError, OpenError, Outcome};
 pub use qos::Fairness;
 pub use tuning::Tuning;
 pub use wait::{CallStatus, Need, Wait, WaitReason};

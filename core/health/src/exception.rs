@@ -236,7 +236,7 @@ impl ExceptionList<'_> {
         let state = self.state;
         let held = BTreeSet::from_iter(state.held_disks().map(|disk| disk.name.clone()));
         self.names(Code::DisksHeld, "held for a client that may reconnect", held.into_iter().collect());
-        let barred = BTreeSet::from_iter(state.host_bars().map(|(_, host)| host));
+        let barred = BTreeSet::from_iter(state.owners().bars().map(|(_, host)| host));
         let names = barred.into_iter().map(|host| state.host_name(host)).collect();
         self.names(Code::HostsBarred, "barred from disks that were taken from them", names);
     }

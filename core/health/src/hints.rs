@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use paddock_membership::{Claim, GatewayMember, ReceivedReport, Reports, State, store_of};
+use paddock_membership::{GatewayMember, KeyState, ReceivedReport, Reports, State, store_of};
 use paddock_types::{GatewayId, Peer};
 
 /// The gateways that say that they owe a hint, or have just sent one to a present node that is behind or may be.
@@ -94,7 +94,8 @@ pub(crate) fn dated_for_a_wait(state: &State, reports: &Reports, waited: Duratio
 }
 
 fn hosts_with_disks(state: &State) -> impl Iterator<Item = GatewayId> {
-    state.disks().flat_map(|disk| disk.ownership.claims()).map(Claim::host)
+    let attachments = state.disks().flat_map(|disk| disk.ownership.attachments());
+    attachments.filter(|it| it.state != KeyState::Idle).map(|it| it.host)
 }
 
 /// Whether a wait that has lasted this long may disregard what those gateways say, and the `unaccounted` ones.

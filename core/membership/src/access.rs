@@ -8,7 +8,7 @@ use std::iter;
 use paddock_types::{DiskId, GatewayId, LayerId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, Disk, State};
+use crate::{Disk, State};
 
 // Restricted access is off by default, because opening a disk is all that one VM on one host needs. With it a broken
 // hypervisor cannot read other hosts' disks, and a second VM is refused before it starts. Attach disks wherever a
@@ -48,7 +48,7 @@ impl Disk {
     pub fn attached_to(&self) -> Option<GatewayId> {
         match self.access {
             Access::Only(gateway) => Some(gateway),
-            _ => self.ownership.owner().map(Claim::host),
+            _ => self.ownership.owner().map(|owner| owner.host),
         }
     }
 

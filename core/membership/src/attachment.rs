@@ -1,7 +1,7 @@
 //! Which process may attach a disk, and so become the only one that assigns its stamps.
 //!
-//! There are three cases: the owner's gateway; a migration's destination, at its first write or in order
-//! to settle what it reads; and a node's own gateway, which makes a *background attachment* to run jobs on a
+//! There are three cases: the owner's gateway; a migration's destination, at its first write;
+//! and a node's own gateway, which makes a *background attachment* to run jobs on a
 //! disk that has no guest.
 //! [`Ownership`](crate::Ownership) decides which host has the right, and this module which process exercises
 //! it.
@@ -10,22 +10,21 @@ use std::collections::BTreeSet;
 
 use paddock_types::{GatewayId, NodeId, ObjectIndex};
 
-use crate::{Disk, GatewayMember, GatewayProcess, Hold, State, SwitchOverRequest};
+use crate::{Disk, GatewayMember, GatewayProcess, Hold, Role, State, SwitchOverRequest};
 
 impl Disk {
     /// The request that a migration's destination has made, or would make now.
     pub fn switch_over_request(&self) -> Option<SwitchOverRequest> {
-        let migration = self.ownership.migration()?;
-        let (claim, withdrawals) = (migration.destination.as_ref()?, migration.withdrawals);
-        Some(SwitchOverRequest { disk: self.id, by: claim.by, since: claim.since, withdrawals })
+        let (standby, withdrawals) = (self.ownership.standby()?, self.ownership.migration()?.withdrawals);
+        Some(SwitchOverRequest { disk: self.id, by: standby.process()?, since: standby.since, withdrawals })
     }
 }
 
 impl State {
     /// The owner's gateway, if it is thought to be running and has a client connected.
     pub fn connected_owner(&self, disk: &Disk) -> Option<&GatewayMember> {
-        let owner = disk.ownership.owner().filter(|owner| owner.hold == Hold::Unneeded)?;
-        self.gateway(owner.host())
+        let mut served = disk.ownership.attachments().filter(|it| it.role != Role::Standby);
+        self.gateway(served.find(|it| it.hold == Hold::Unneeded)?.host)
     }
 
     /// Whether a migration's destination has a write waiting, so that the source must quiesce and detach the
@@ -33,9 +32,9 @@ impl State {
     /// and has a client connected. Otherwise a destination that died would keep the source from its disk.
     pub fn is_switching_over(&self, disk: &Disk) -> bool {
         let Some(migration) = disk.ownership.migration() else { return false };
-        migration.destination.as_ref().is_some_and(|destination| {
-            migration.switch_over == Some(destination.by.session) && destination.hold == Hold::Unneeded
-        })
+        disk.ownership
+            .standby()
+            .is_some_and(|it| it.hold == Hold::Unneeded && migration.switch_over == it.session)
     }
 
     /// Whether attaching this process would complete a migration. While the source's gateway is running and
@@ -44,9 +43,7 @@ impl State {
         let source_is_attached = disk.attachment.is_some_and(|attachment| {
             disk.ownership.is_owned_by(attachment) && self.live_process(attachment).is_some()
         });
-        disk.ownership.destination().is_some_and(|destination| destination.by == to)
-            && self.is_switching_over(disk)
-            && !source_is_attached
+        disk.ownership.is_standby(to) && self.is_switching_over(disk) && !source_is_attached
     }
 
     /// Whether the process may attach the disk for a guest. A process may always replace its own attachment,
@@ -55,12 +52,11 @@ impl State {
         disk.attachment == Some(to)
             || (disk.ownership.is_owned_by(to) && !self.is_switching_over(disk))
             || self.may_switch_over(disk, to)
-            || disk.may_attach_to_read(to)
     }
 
     /// Whether the disk has background work, and no running gateway that would do it.
     ///
-    /// An owner that was reported gone may be only cut off. A background attachment leaves its claim alone,
+    /// An owner that was reported gone may be only cut off. A background attachment leaves its clients alone,
     /// so the owner attaches the disk again when it is back.
     pub fn needs_background_attachment(&self, disk: &Disk) -> bool {
         let abandoned = |attachment: GatewayProcess| self.live_process(attachment).is_none();
@@ -81,15 +77,15 @@ impl State {
     ///
     /// An orphan write that is damaged has no good copy from which to repair it. Only a consistency check
     /// undoes it. Without one, the damage would be reported for as long as no guest opens the disk.
-    /// And the reads of a migration's destination wait for the check while the source has a claim.
+    /// And the reads of a migration's destination wait for the check.
     fn needs_to_be_clean(&self, disk: &Disk) -> bool {
-        self.has_damaged_top(disk) || disk.ownership.has_two_claims()
+        self.has_damaged_top(disk) || disk.ownership.standby().is_some()
     }
 
     /// The disks that this node's own gateway should attach in the background now.
     pub fn disks_to_attach_at(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
         let mut to_check = BTreeSet::from_iter(self.damaged_disks().map(|disk| disk.id));
-        to_check.extend(self.claims.disks_with_two());
+        to_check.extend(self.owners.index().disks_with_standby());
         to_check.retain(|disk| !self.background_jobs.contains(disk));
         let disks = self.background_jobs.iter().copied().chain(to_check).filter_map(|disk| self.disk(disk));
         disks.filter(move |disk| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, GatewayId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, CopyId, Enrolment, Era, Intent, Limits};
+use crate::{Access, CopyId, Enrolment, Era, Intent, Limits, Role, Token};
 
 /// Who gave a command, and what they knew then (command rule).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub enum Command {
         name: String,
         size: u64,
     },
-    /// Refused while a claim protects the disk, unless forced.
+    /// Refused while an attachment protects the disk, unless forced.
     RemoveDisk {
         disk: DiskId,
         force: bool,
@@ -103,7 +103,7 @@ pub enum Command {
         name: String,
     },
     /// Rolls the disk back to a snapshot, which discards what was written since. Later snapshots stay.
-    /// Refused while a claim protects the disk.
+    /// Refused while an attachment protects the disk.
     RollBack {
         disk: DiskId,
         snapshot: String,
@@ -130,7 +130,7 @@ pub enum Command {
         disk: DiskId,
         limits: Limits,
     },
-    /// Says who may open the disk. It ends no claim that protects the disk: that needs `TakeOver`.
+    /// Says who may open the disk. It ends no attachment that protects the disk: that needs `TakeOver`.
     /// Attaching the disk to a host readmits that host.
     SetAccess {
         disk: DiskId,
@@ -165,15 +165,15 @@ pub enum Command {
         force: bool,
     },
     /// Lifts the host's bar on the disk of this name, or all its bars. The operator thereby says that the
-    /// old guests have stopped. A client that lost one of those disks, and may be such a guest, stays barred
-    /// until it has closed or ended, unless `force` is set.
+    /// old guests have stopped. A key that lost one of those disks, and may be such a guest's, stays revoked
+    /// until its client has closed or ended, unless `force` is set.
     Readmit {
         host: GatewayId,
         disk: Option<String>,
         force: bool,
     },
     SetHold(Duration),
-    /// Gives the disk to its migration's destination. Refused while the source's claim protects the disk.
+    /// Gives the disk to its migration's destination. Refused while the writer protects the disk.
     FinishMigration {
         disk: DiskId,
     },
@@ -214,6 +214,24 @@ pub enum Command {
         force: bool,
         clock: u64,
     },
+    /// Attaches a new token, unless the export has one for that host and label.
+    CreateToken {
+        disk: DiskId,
+        token: Box<NewToken>,
+    },
+    /// Ends the token's attachment, even under a running client. It may be repeated, and is never out of date.
+    RemoveToken(Token),
+}
+
+/// What an admin asks of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewToken {
+    /// The token reads this snapshot, whatever its role.
+    pub snapshot: Option<String>,
+    pub host: GatewayId,
+    pub role: Role,
+    pub label: String,
+    pub random: [u8; 12],
 }
 
 impl Command {
@@ -223,6 +241,7 @@ impl Command {
             Self::RemoveDisk { disk, .. }
             | Self::GrowDisk { disk, .. }
             | Self::TakeOver { disk }
+            | Self::CreateToken { disk, .. }
             | Self::Snapshot { disk, .. }
             | Self::RemoveSnapshot { disk, .. }
             | Self::RollBack { disk, .. }

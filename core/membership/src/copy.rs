@@ -4,7 +4,7 @@
 //! on the disk that it began with, whatever has that disk's name by then.
 //!
 //! - A copy is the only client of its disk for as long as it is connected. It never reconnects, so no disk is
-//!   held for it and it needs no bar.
+//!   held for it and its key is never revoked.
 //! - A copy that writes first marks the disk as [`Unfinished`]. The mark outlasts the copy's process, and keeps
 //!   every other client and every snapshot from the disk.
 //!
@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, ClientIdentity, Disk, Refusal};
+use crate::{Disk, Key, Refusal};
 
 /// Drawn at random for each run of a command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,27 +66,10 @@ impl Unfinished {
     }
 }
 
-impl ClientIdentity {
-    pub fn is_copy(self) -> bool {
-        matches!(self, Self::Copy(_))
-    }
-
-    /// Whether the two cannot have one disk open together.
-    pub fn excludes(self, other: Self) -> bool {
-        self != other && (self.is_copy() || other.is_copy())
-    }
-}
-
-impl Claim {
-    pub(crate) fn is_of_copy(&self) -> bool {
-        self.clients.iter().all(|client| client.is_copy())
-    }
-}
-
 impl Disk {
     /// The disk's mark, unless it is this client that is writing the disk.
-    pub fn unfinished_for(&self, client: ClientIdentity) -> Option<Unfinished> {
-        self.unfinished.filter(|unfinished| client != ClientIdentity::Copy(unfinished.copy()))
+    pub fn unfinished_for(&self, key: Key) -> Option<Unfinished> {
+        self.unfinished.filter(|unfinished| key != Key::Copy(unfinished.copy()))
     }
 
     pub(crate) fn check_finished(&self) -> Result<(), Refusal> {

@@ -34,13 +34,13 @@ pub struct Disk {
     /// How many of those probes the owner has answered by confirming that it still has a client.
     pub probes_answered: u64,
     pub ownership: Ownership,
-    /// When the ownership or the access last changed. A [`ClientList`](crate::ClientList) must name this
+    /// When the ownership or the access last changed. A [`KeyReport`](crate::KeyReport) must name this
     /// version.
     pub ownership_changed: Position,
     pub created: Position,
     /// When a client last came or came back, or the disk last went to another host (command rule).
     pub opened: Position,
-    /// When a claim on the disk last ended, or last ceased to protect it (command rule).
+    /// When an attachment of the disk last ended, or last ceased to protect it (command rule).
     pub closed: Position,
     /// Set only during a migration.
     pub drain: Option<Box<WriteDrain>>,

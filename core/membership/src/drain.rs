@@ -1,8 +1,8 @@
 //! What makes the reads of a migration's destination agree with each other, before it has the disk.
 //!
 //! The destination cannot see the source's writes in flight, and cannot tell when the source has died with
-//! one on its way. If a read passed over such a write, a later read could find it. So for as long as the
-//! source has a claim, the destination first has the source *drain* the writes that it has begun. A source
+//! one on its way. If a read passed over such a write, a later read could find it. So the
+//! destination first has the source *drain* the writes that it has begun. A source
 //! that is gone cannot answer. A node fences it instead, by attaching the disk in the background, and checks
 //! the disk. The destination must not do that: replicas cannot tell its repairs from new writes, and the
 //! source's guest may come back.
@@ -38,15 +38,7 @@ impl Disk {
 
     /// The attachment, if it is that of any process of the owner's host.
     fn attachment_of_owner(&self) -> Option<GatewayProcess> {
-        let host = self.ownership.owner()?.host();
+        let host = self.ownership.owner()?.host;
         self.attachment.filter(|attachment| attachment.gateway == host)
-    }
-
-    /// Whether a migration's destination may attach the disk without taking it, in order to settle the orphan
-    /// writes that it may read (unclean-disk rule). It may only if the source has no client that could come back.
-    pub(crate) fn may_attach_to_read(&self, to: GatewayProcess) -> bool {
-        self.ownership.destination().is_some_and(|destination| destination.by == to)
-            && self.ownership.owner().is_none()
-            && self.unclean
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::words::span;
-use crate::{Format, TokenRefusal, Unfinished};
+use crate::{Format, Token, TokenRefusal, Unfinished};
 
 /// Why an event changed nothing. Every process that applies the event finds the same reason.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
@@ -174,6 +174,21 @@ pub enum Refusal {
          or else paddock disk migrate {name} --cancel"
     )]
     StillMigrating { name: String, host: String },
+    #[error(
+        "{name} is in use by {host}, which has a token for it\n  next:  paddock attachment remove {token}"
+    )]
+    HasToken { name: String, host: String, token: Token },
+    #[error("{name} is detached, so no gateway may open it\n  next:  paddock disk attach {name} --to {host}")]
+    Detached { name: String, host: String },
+    #[error("that is not a valid label\n  next:  use one line of at most {max} bytes")]
+    BadLabel { max: usize },
+    #[error(
+        "{name} has a token for that host and label, with other rights\n  \
+         next:  choose another --label, or paddock attachment remove {token}"
+    )]
+    LabelTaken { name: String, token: Token },
+    #[error("{name} has {max} tokens, which is the limit\n  next:  paddock attachment list {name}")]
+    TooManyTokens { name: String, max: usize },
 }
 
 /// Why nodes may not stop now.

@@ -68,8 +68,8 @@ fn a_disk_in_use_is_refused_by_its_owner_s_name_until_its_hold_has_expired_or_it
         let Disk { id: disk, generation, .. } = *cluster.disk("d1");
         let in_use = Err(Refusal::InUse { name: "d1".into(), owner: "g1".into() });
         assert!(cluster.open(second).is_err() && cluster.attach(second).is_err());
-        let obstacle = cluster.state.obstacle(cluster.disk("d1"), second.gateway);
-        assert!(matches!(obstacle, Some(Obstacle::Claimed(claim)) if claim.by == first));
+        let admission = cluster.state.export_status("d1", second.gateway).unwrap().admission(vm_on(second));
+        assert!(matches!(admission, Err(Obstacle::InUse(writer)) if writer.process() == Some(first)));
         assert_eq!(cluster.command(Command::RemoveDisk { disk, force: false }), in_use);
 
         release(&mut cluster, first);
@@ -108,11 +108,13 @@ fn a_switch_over_counts_only_for_its_own_migration_and_process() {
     let mut cluster = Cluster::new(3, 3);
     cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
     let (by, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
+    let source = cluster.hello("g2", 1);
+    cluster.connect(source, vm_on(source)).unwrap();
     let migrate = |cluster: &mut Cluster| {
+        cluster.close(by).unwrap();
         cluster.command(Command::Migrate { disk, to: None }).unwrap();
-        cluster.list_clients(by, &[]).unwrap();
         cluster.command(Command::Migrate { disk, to: Some(by.gateway) }).unwrap();
-        cluster.list_clients(by, &[1]).unwrap();
+        cluster.connect(by, vm_on(by)).unwrap();
         cluster.switch_over(by)
     };
     let (earlier, claim) = (migrate(&mut cluster), migrate(&mut cluster));
@@ -127,8 +129,10 @@ fn a_switch_over_counts_only_for_its_own_migration_and_process() {
 fn a_late_event_neither_brings_a_withdrawn_switch_over_back_nor_withdraws_the_next() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (by, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
+    let source = cluster.hello("g2", 1);
+    cluster.connect(source, vm_on(source)).unwrap();
     cluster.command(Command::Migrate { disk, to: Some(by.gateway) }).unwrap();
-    cluster.list_clients(by, &[1]).unwrap();
+    cluster.connect(by, vm_on(by)).unwrap();
     let first = cluster.disk("d1").switch_over_request().unwrap();
     cluster.order(Event::SwitchOver(first)).unwrap();
     cluster.order(Event::WithdrawSwitchOver(first)).unwrap();
@@ -143,20 +147,17 @@ fn a_late_event_neither_brings_a_withdrawn_switch_over_back_nor_withdraws_the_ne
 }
 
 #[test]
-fn a_switch_over_ends_with_a_claim_that_is_taken_although_the_migration_goes_on() {
+fn a_switch_over_ends_with_its_standby_although_the_migration_goes_on() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let [source, destination] = ["g1", "g2"].map(|name| cluster.hello(name, 1));
-    let disk = cluster.disk("d1").id;
-    cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
-    cluster.list_clients(destination, &[1]).unwrap();
-    cluster.order(cluster.switch_over(destination)).unwrap();
-    cluster.report_gone(destination);
-    cluster.run_for(cluster.state.settings().hold * 2);
     cluster.open(source).unwrap();
+    cluster.command(Command::Migrate { disk: cluster.disk("d1").id, to: Some(destination.gateway) }).unwrap();
+    cluster.connect(destination, name(1)).unwrap();
+    cluster.order(cluster.switch_over(destination)).unwrap();
+    cluster.order(cluster.step(destination, name(1), Step::Break)).unwrap();
+    cluster.run_for(cluster.state.settings().hold * 2);
 
-    cluster.hello("g2", 1);
-    cluster.command(Command::Readmit { host: destination.gateway, disk: None, force: false }).unwrap();
-    cluster.list_clients(destination, &[2]).unwrap();
+    cluster.connect(destination, name(2)).unwrap();
     assert!(!cluster.state.is_switching_over(cluster.disk("d1")));
 }
 
@@ -225,12 +226,16 @@ fn a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_
     set_access(&mut cluster, Access::Only(source.gateway)).unwrap();
     cluster.open(source).unwrap();
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
-    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.connect(destination, vm_on(destination)).unwrap();
     let claim = cluster.switch_over(destination);
     set_access(&mut cluster, Access::Only(source.gateway)).unwrap();
     assert!(cluster.disk("d1").is_open_to(destination.gateway), "repeating a command changes nothing");
 
-    cluster.command(Command::TakeOver { disk }).unwrap();
+    // The first promotes the standby.
+    for _ in 0..2 {
+        assert!(set_access(&mut cluster, Access::Only(next.gateway)).is_err());
+        cluster.command(Command::TakeOver { disk }).unwrap();
+    }
     set_access(&mut cluster, Access::Only(next.gateway)).unwrap();
     cluster.open(next).unwrap();
     assert_eq!(cluster.order(claim), Err(Refusal::Stale));
@@ -251,8 +256,8 @@ fn a_node_that_replaces_its_background_attachment_gets_no_disk_that_was_detached
 
     set_access(&mut cluster, Access::Nobody).unwrap();
     cluster.attach(background).unwrap();
-    assert!(cluster.list_clients(background, &[1]).is_err());
-    assert_eq!(cluster.disk("d1").ownership, Ownership::Free);
+    assert!(cluster.connect(background, vm_on(background)).is_err());
+    assert_eq!(cluster.disk("d1").ownership, Ownership::default());
 }
 
 #[test]

@@ -2,10 +2,9 @@
 
 mod cluster;
 
-use cluster::{Cluster, GIB, id, seconds};
-use paddock_known_issue::expect_failure;
+use cluster::{Cluster, GIB, id, name, seconds, vm_on};
 use paddock_membership::{
-    Access, Caller, Command, Entry, Event, Intent, Outcome, Proposal, Provenance, Refusal,
+    Access, Caller, Command, Entry, Event, Intent, Outcome, Proposal, Provenance, Refusal, Step,
 };
 
 impl Cluster {
@@ -80,12 +79,12 @@ fn a_late_roll_back_or_removal_spares_what_a_guest_wrote_since_even_one_that_was
         let (mut cluster, roll_back) = with_snapshot();
         let (disk, g1) = (cluster.disk("d1").id, cluster.hello("g1", 1));
         if was_running {
-            cluster.list_clients(g1, &[1]).unwrap();
+            cluster.connect(g1, vm_on(g1)).unwrap();
         }
         let late = [roll_back.clone(), Command::RemoveDisk { disk, force: false }].map(|it| cluster.give(it));
 
-        cluster.list_clients(g1, &[1]).unwrap();
-        cluster.list_clients(g1, &[]).unwrap();
+        cluster.connect(g1, vm_on(g1)).unwrap();
+        cluster.close(g1).unwrap();
 
         for command in &late {
             assert_eq!(cluster.deliver(command), Err(Refusal::Overtaken));
@@ -111,7 +110,7 @@ fn a_late_take_over_eviction_or_forced_removal_spares_a_guest_that_came_or_came_
         let late = commands.map(|it| cluster.give(it));
 
         let g1 = cluster.hello("g1", 2);
-        cluster.list_clients(g1, &[1]).unwrap();
+        cluster.connect(g1, vm_on(g1)).unwrap();
 
         for command in &late {
             assert_eq!(cluster.deliver(command), Err(Refusal::Overtaken));
@@ -127,7 +126,7 @@ fn a_guest_cannot_keep_its_disk_by_listing_the_same_clients_again() {
     cluster.open(g1).unwrap();
     let take_over = cluster.give(Command::TakeOver { disk: cluster.disk("d1").id });
 
-    cluster.list_clients(g1, &[1]).unwrap();
+    cluster.connect(g1, vm_on(g1)).unwrap();
 
     cluster.deliver(&take_over).unwrap();
 }
@@ -148,7 +147,7 @@ fn a_late_readmission_does_not_lift_a_bar_that_was_set_since() {
     for command in &late {
         assert_eq!(cluster.deliver(command), Err(Refusal::Overtaken));
     }
-    assert!(cluster.state.barred_hosts("d1").eq([g1.gateway]));
+    assert!(cluster.state.owners().barred_hosts("d1").eq([g1.gateway]));
 }
 
 #[test]
@@ -263,43 +262,44 @@ fn a_late_copy_of_a_revocation_or_withdrawal_spares_the_token_that_was_made_afte
     }
 }
 
-/// A plain eviction is given, the host lists a new client in place of its old one, and the eviction arrives.
-fn evict_late_after_a_change_of_clients() -> Result<(), Refusal> {
-    let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let g1 = cluster.hello("g1", 1);
-    cluster.list_clients(g1, &[1]).unwrap();
-    let eviction = cluster.give(Command::Evict { host: g1.gateway, force: false });
-
-    cluster.list_clients(g1, &[2]).unwrap();
-
-    cluster.deliver(&eviction)
-}
-
+/// A host that keeps opening its disks for new clients looks just the same, so the refusal says what always works.
 #[test]
-fn a_late_eviction_spares_a_guest_that_was_started_in_place_of_the_one_that_its_caller_saw() {
-    assert_eq!(evict_late_after_a_change_of_clients(), Err(Refusal::Overtaken));
-}
+fn a_late_eviction_or_take_over_spares_a_guest_that_its_caller_did_not_see_and_names_force() {
+    for evicts in [false, true] {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        let (g1, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
+        cluster.connect(g1, vm_on(g1)).unwrap();
+        let command = if evicts {
+            Command::Evict { host: g1.gateway, force: false }
+        } else {
+            Command::TakeOver { disk }
+        };
+        let late = cluster.give(command);
 
-/// The log is the same as in the test above, so no rule passes both.
-#[test]
-fn a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted() {
-    let outcome = evict_late_after_a_change_of_clients();
-    expect_failure("the eviction is refused", || assert!(outcome.is_ok(), "the eviction is refused"));
+        cluster.close(g1).unwrap();
+        cluster.connect(g1, name(2)).unwrap();
+
+        let refusal = cluster.deliver(&late).unwrap_err();
+        assert_eq!(refusal, Refusal::Overtaken);
+        assert!(refusal.to_string().contains("paddock gateway evict HOST --force"), "{refusal}");
+    }
 }
 
 #[test]
 fn a_gateway_that_keeps_opening_a_disk_for_new_clients_can_be_evicted_by_force() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let g1 = cluster.hello("g1", 1);
-    cluster.list_clients(g1, &[1]).unwrap();
+    cluster.connect(g1, vm_on(g1)).unwrap();
     let eviction = cluster.give(Command::Evict { host: g1.gateway, force: true });
 
-    cluster.list_clients(g1, &[2]).unwrap();
+    cluster.close(g1).unwrap();
+    cluster.connect(g1, name(2)).unwrap();
     let g1 = cluster.hello("g1", 2);
-    cluster.list_clients(g1, &[3]).unwrap();
+    cluster.order(cluster.step(g1, name(2), Step::End)).unwrap();
+    cluster.connect(g1, name(3)).unwrap();
 
     assert!(cluster.deliver(&eviction).is_ok(), "the eviction is refused");
-    assert!(cluster.list_clients(g1, &[4]).is_err());
+    assert!(cluster.connect(g1, name(4)).is_err());
 }
 
 #[test]

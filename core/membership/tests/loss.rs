@@ -190,9 +190,7 @@ fn a_snapshot_that_is_pending_when_a_loss_is_accepted_is_withdrawn() {
 fn a_diff_that_was_written_before_a_loss_was_accepted_gets_no_snapshot_after_it() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (gateway, copy) = (cluster.hello("g1", 1), CopyId(7));
-    let Event::Clients(mut list) = cluster.client_list(gateway, &[]) else { unreachable!() };
-    list.clients = [ClientIdentity::Copy(copy)].into();
-    cluster.order(Event::Clients(list)).unwrap();
+    cluster.connect(gateway, Key::Copy(copy)).unwrap();
     let Disk { id: disk, size, .. } = *cluster.disk("d1");
     cluster.command(Command::BeginApply { disk, size, copy }).unwrap();
 
@@ -208,9 +206,7 @@ fn an_import_that_was_written_before_a_loss_was_accepted_is_not_finished_after_i
     let mut cluster = Cluster::new(3, 3);
     let (gateway, copy) = (cluster.hello("g1", 1), CopyId(7));
     cluster.command(Command::BeginImport { name: "d1".into(), size: 1 << 20, copy }).unwrap();
-    let Event::Clients(mut list) = cluster.client_list(gateway, &[]) else { unreachable!() };
-    list.clients = [ClientIdentity::Copy(copy)].into();
-    cluster.order(Event::Clients(list)).unwrap();
+    cluster.connect(gateway, Key::Copy(copy)).unwrap();
 
     accept_a_loss_of_two_drives(&mut cluster);
 

@@ -1,4 +1,4 @@
-//! A disk belongs to a host: claims, holds, bars and migration.
+//! A disk admits only the keys of its attachments: holds, revocations, bars, migration and tokens.
 
 mod cluster;
 
@@ -27,25 +27,184 @@ fn remove(cluster: &mut Cluster, force: bool) -> Outcome {
 }
 
 fn is_barred(cluster: &Cluster, host: GatewayProcess) -> bool {
-    cluster.state.is_barred("d1", host.gateway)
+    cluster.state.owners().is_barred("d1", host.gateway)
+}
+
+fn is_revoked(cluster: &Cluster, key: Key) -> bool {
+    cluster.state.owners().revocations("d1").iter().any(|it| it.key == key)
+}
+
+/// What a gateway says before its first write.
+fn write(cluster: &mut Cluster, by: GatewayProcess) -> Outcome {
+    let Disk { id: disk, ownership_changed: version, .. } = *cluster.disk("d1");
+    cluster.order(OwnerEvent::Writing { disk, by, version }.into())
+}
+
+fn issue(cluster: &mut Cluster, at: GatewayProcess, role: Role, label: &str) -> Result<Token, Refusal> {
+    let token =
+        Box::new(NewToken { snapshot: None, host: at.gateway, role, label: label.into(), random: [7; 12] });
+    cluster.command(Command::CreateToken { disk: cluster.disk("d1").id, token })?;
+    Ok(cluster.state.token_for("d1", at.gateway, label).unwrap().0)
 }
 
 fn owner(cluster: &Cluster) -> Option<GatewayId> {
-    cluster.disk("d1").ownership.owner().map(Claim::host)
+    cluster.disk("d1").ownership.owner().map(|owner| owner.host)
 }
 
 #[test]
-fn the_last_client_to_close_releases_the_disk_and_no_late_list_claims_it_again() {
+fn a_disk_admits_no_second_key_until_its_client_has_closed_and_no_late_report_attaches_that_again() {
     let (mut cluster, _, [first, second, _]) = running_guest();
-    let late = cluster.client_list(first, &[1, 2]);
-    cluster.order(late.clone()).unwrap();
-    cluster.list_clients(first, &[2]).unwrap();
-    assert!(cluster.open(second).is_err());
+    let late = cluster.step(first, vm_on(first), Step::Connect);
+    assert!(cluster.connect(first, name(1)).is_err() && cluster.open(second).is_err());
 
-    cluster.list_clients(first, &[]).unwrap();
+    cluster.close(first).unwrap();
     assert_eq!(cluster.order(late), Err(Refusal::Stale));
     cluster.open(second).unwrap();
-    assert!(!is_barred(&cluster, first));
+    assert!(!is_barred(&cluster, first) && !is_revoked(&cluster, vm_on(first)));
+}
+
+#[test]
+fn a_lapsed_key_keeps_nobody_out_and_resumes_until_the_disk_is_changed() {
+    let changes: [fn(&mut Cluster, GatewayProcess); 4] = [
+        |cluster, other| {
+            cluster.open(other).unwrap();
+            write(cluster, other).unwrap();
+            cluster.close(other).unwrap();
+        },
+        |cluster, _| roll_back(cluster).unwrap(),
+        |cluster, _| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
+        |cluster, _| {
+            remove(cluster, false).unwrap();
+            cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
+        },
+    ];
+    for change in changes {
+        let (mut cluster, _, [first, second, third]) = running_guest();
+        let lapse =
+            |cluster: &mut Cluster| cluster.order(cluster.step(first, vm_on(first), Step::Lapse)).unwrap();
+        lapse(&mut cluster);
+        cluster.open(second).unwrap();
+        assert!(cluster.open(first).is_err() && write(&mut cluster, third).is_err());
+        cluster.close(second).unwrap();
+        cluster.open(first).unwrap();
+
+        lapse(&mut cluster);
+        change(&mut cluster, second);
+
+        assert!([first, third].into_iter().all(|at| cluster.connect(at, vm_on(first)).is_err()));
+        assert!(!is_barred(&cluster, first));
+        cluster.command(Command::Readmit { host: first.gateway, disk: None, force: true }).unwrap();
+        cluster.open(first).unwrap();
+    }
+}
+
+#[test]
+fn a_host_with_64_revoked_names_admits_no_new_name_until_it_is_readmitted_by_force() {
+    let (mut cluster, _, [host, ..]) = running_guest();
+    cluster.close(host).unwrap();
+    for number in 0..64 {
+        cluster.connect(host, name(number)).unwrap();
+        cluster.order(cluster.step(host, name(number), Step::Lapse)).unwrap();
+        roll_back(&mut cluster).unwrap();
+    }
+    let admission = |cluster: &Cluster, key| {
+        cluster.state.export_status("d1", host.gateway).unwrap().admission(key).is_ok()
+    };
+    assert!(!admission(&cluster, name(64)) && admission(&cluster, vm_on(host)));
+    let token = issue(&mut cluster, host, Role::Writer, "").unwrap();
+    cluster.connect(host, Key::Token(token)).unwrap();
+    cluster.command(Command::RemoveToken(token)).unwrap();
+
+    for force in [false, true] {
+        cluster.command(Command::Readmit { host: host.gateway, disk: None, force }).unwrap();
+        assert_eq!(admission(&cluster, name(64)), force);
+    }
+}
+
+#[test]
+fn a_token_keeps_its_disk_whatever_its_client_and_its_gateway_do_until_it_is_removed() {
+    let (mut cluster, _, [first, second, _]) = running_guest();
+    assert!(matches!(issue(&mut cluster, first, Role::Writer, ""), Err(Refusal::InUse { .. })));
+    cluster.close(first).unwrap();
+    let token = issue(&mut cluster, first, Role::Writer, "").unwrap();
+    assert_eq!(issue(&mut cluster, first, Role::Writer, ""), Ok(token));
+    assert!(matches!(issue(&mut cluster, first, Role::Reader, ""), Err(Refusal::LabelTaken { .. })));
+    assert!(matches!(issue(&mut cluster, first, Role::Writer, "a\nb"), Err(Refusal::BadLabel { .. })));
+    assert!(cluster.connect(second, Key::Token(token)).is_err(), "it works on another host");
+
+    cluster.connect(first, Key::Token(token)).unwrap();
+    cluster.attach(first).unwrap();
+    cluster.order(cluster.step(first, Key::Token(token), Step::End)).unwrap();
+    cluster.report_gone(first);
+    cluster.run_for(seconds(3600));
+    assert!(cluster.open(first).is_err() && cluster.open(second).is_err());
+    for refused in [roll_back(&mut cluster), issue(&mut cluster, second, Role::Writer, "").map(drop)] {
+        assert!(matches!(refused, Err(Refusal::HasToken { .. })), "{refused:?}");
+    }
+
+    for _ in 0..2 {
+        cluster.command(Command::RemoveToken(token)).unwrap();
+    }
+    assert_eq!(cluster.disk("d1").attachment, None, "a host that is only cut off could still write");
+    assert!(cluster.connect(first, Key::Token(token)).is_err() && !is_barred(&cluster, first));
+    assert_ne!(issue(&mut cluster, first, Role::Writer, ""), Ok(token));
+}
+
+#[test]
+fn a_take_over_ends_a_token_and_a_new_one_works_on_the_host_that_it_has_barred() {
+    let (mut cluster, disk, [host, ..]) = running_guest();
+    cluster.close(host).unwrap();
+    for command in [Command::TakeOver { disk }, Command::Evict { host: host.gateway, force: false }] {
+        let tokens = [(Role::Writer, "vm"), (Role::Reader, "backup")]
+            .map(|(role, label)| Key::Token(issue(&mut cluster, host, role, label).unwrap()));
+        assert!(tokens.iter().all(|&key| cluster.connect(host, key).is_ok()));
+
+        cluster.command(command).unwrap();
+
+        assert!(tokens.into_iter().chain([name(1)]).all(|key| cluster.connect(host, key).is_err()));
+    }
+}
+
+#[test]
+fn removing_a_writer_s_token_finishes_its_migration_and_removing_the_standby_s_cancels_it() {
+    for removes_writer in [false, true] {
+        let (mut cluster, _, [source, destination, third]) = running_guest();
+        cluster.close(source).unwrap();
+        let writer = issue(&mut cluster, source, Role::Standby, "").unwrap();
+        let standby = issue(&mut cluster, destination, Role::Standby, "").unwrap();
+        assert!(
+            issue(&mut cluster, third, Role::Standby, "").is_err()
+                && cluster.connect(destination, name(1)).is_err()
+        );
+
+        let (removed, kept) = if removes_writer { (writer, standby) } else { (standby, writer) };
+        cluster.command(Command::RemoveToken(removed)).unwrap();
+
+        let ownership = &cluster.disk("d1").ownership;
+        assert_eq!(
+            Vec::from_iter(ownership.attachments().map(|it| (it.key, it.role))),
+            [(Key::Token(kept), Role::Writer)]
+        );
+        assert_eq!(ownership.migration(), None);
+    }
+}
+
+#[test]
+fn a_read_only_token_works_only_where_the_disk_is_served_and_gives_way_to_a_writer() {
+    let (mut cluster, _, [first, second, third]) = running_guest();
+    let [near, far] =
+        [first, second].map(|host| Key::Token(issue(&mut cluster, host, Role::Reader, "").unwrap()));
+    cluster.connect(first, near).unwrap();
+    assert!(cluster.connect(second, far).is_err());
+    cluster.close(first).unwrap();
+    assert!(cluster.connect(second, far).is_err(), "two hosts serve the disk");
+
+    cluster.connect(third, vm_on(third)).unwrap();
+
+    assert_eq!(cluster.disk("d1").attachment, None, "the reader's host can still write");
+    assert!(!cluster.disk("d1").ownership.is_used_by(first));
+    cluster.close(third).unwrap();
+    cluster.connect(second, far).unwrap();
 }
 
 #[test]
@@ -65,33 +224,27 @@ fn an_absent_gateway_keeps_its_disk_for_the_whole_hold_whoever_leads() {
     cluster.open(second).unwrap();
 }
 
-/// A gateway whose view is behind may not know of the bar.
+/// A gateway whose view is behind may not know of the revocation.
 #[test]
-fn no_host_lists_a_name_that_read_a_removed_snapshot_at_another() {
+fn no_host_attaches_a_name_that_read_a_removed_snapshot_at_another() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, [first, second]) = (cluster.disk("d1").id, ["g1", "g2"].map(|name| cluster.hello(name, 1)));
     cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
-    let read = |cluster: &mut Cluster, by: GatewayProcess, name| {
-        let status = cluster.state.export_status("d1@monday", by.gateway).unwrap();
-        cluster.order(Event::Clients(Box::new(ClientList {
-            disk,
-            snapshot: status.snapshot,
-            by,
-            replaces: status.version,
-            serial: 1,
-            clients: [ClientIdentity::Named(name)].into(),
-            unreachable: 0,
-            writer: None,
-            presence: Presence::Connected,
-            replaced: Box::default(),
-        })))
+    let reads = |cluster: &mut Cluster, by: GatewayProcess, key| {
+        let ExportStatus { snapshot, version: replaces, .. } =
+            cluster.state.export_status("d1@monday", by.gateway).unwrap();
+        let steps = vec![KeyStep { key, step: Step::Connect, bases: Vec::new() }];
+        cluster
+            .order(OwnerEvent::Report(KeyReport { disk, snapshot, by, replaces, serial: 1, steps }).into())
+            .unwrap();
+        cluster.state.export_status("d1@monday", by.gateway).unwrap().record(key).is_some()
     };
-    read(&mut cluster, first, 1).unwrap();
+    assert!(reads(&mut cluster, first, name(1)));
     cluster.command(Command::RemoveSnapshot { disk, name: "monday".into() }).unwrap();
     cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
 
-    assert_eq!(read(&mut cluster, second, 1), Err(Refusal::Stale));
-    read(&mut cluster, second, 2).unwrap();
+    assert!(!reads(&mut cluster, second, name(1)));
+    assert!(reads(&mut cluster, second, name(2)));
 }
 
 #[test]
@@ -130,7 +283,8 @@ fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
         |cluster, [_, second, _]| {
             cluster.run_for(seconds(122));
             cluster.open(second).unwrap();
-            cluster.list_clients(second, &[]).unwrap();
+            write(cluster, second).unwrap();
+            cluster.close(second).unwrap();
         },
         |cluster, _| {
             cluster.run_for(seconds(122));
@@ -166,12 +320,13 @@ fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
             .unwrap();
         assert!(is_barred(&cluster, first));
         cluster.command(Command::Readmit { host: first.gateway, disk: None, force: false }).unwrap();
-        cluster.open(restarted).unwrap();
+        assert!(cluster.open(restarted).is_err(), "the old guest was let in");
+        cluster.connect(restarted, name(1)).unwrap();
     }
 }
 
 #[test]
-fn a_guest_that_has_lost_its_disk_cannot_be_migrated_past_its_bar() {
+fn a_guest_that_has_lost_its_disk_cannot_be_migrated_to_a_new_key() {
     let (mut cluster, disk, [_, second, third]) = running_guest();
     let migrate = Command::Migrate { disk, to: Some(second.gateway) };
     cluster.command(migrate.clone()).unwrap();
@@ -188,36 +343,37 @@ fn a_destination_that_only_opens_never_gets_the_disk_even_while_the_source_is_ab
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
     cluster.report_gone(source);
     cluster.run_for(seconds(122));
-    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.connect(destination, vm_on(destination)).unwrap();
     assert!(cluster.attach(destination).is_err());
     assert_eq!(owner(&cluster), Some(source.gateway));
 
     cluster.command(Command::Migrate { disk, to: None }).unwrap();
     assert_eq!(cluster.disk("d1").attachment, Some(source));
     assert_eq!(owner(&cluster), Some(source.gateway));
-    assert!(matches!(cluster.state.bar("d1", destination.gateway), Some(Bar { covers_host: false, .. })));
+    assert!(is_revoked(&cluster, vm_on(destination)) && !is_barred(&cluster, destination));
     let restarted = cluster.hello("g1", 2);
     cluster.open(restarted).unwrap();
 }
 
 #[test]
-fn a_destination_that_has_attached_a_disk_to_read_it_is_fenced_when_its_migration_ends() {
+fn a_take_over_promotes_a_standby_and_the_next_one_fences_that() {
     let (mut cluster, disk, [_, destination, third]) = running_guest();
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
-    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.connect(destination, vm_on(destination)).unwrap();
     cluster.command(Command::TakeOver { disk }).unwrap();
     cluster.attach(destination).unwrap();
-    assert_eq!(owner(&cluster), None);
+    assert!(cluster.open(third).is_err());
 
-    cluster.list_clients(third, &[1]).unwrap();
+    cluster.command(Command::TakeOver { disk }).unwrap();
     assert_eq!(cluster.disk("d1").attachment, None, "the destination can still write");
+    cluster.open(third).unwrap();
 }
 
 #[test]
-fn the_first_write_moves_the_disk_for_good_and_bars_the_source_s_clients_until_they_close() {
+fn the_first_write_moves_the_disk_for_good_and_revokes_the_source_s_key_until_its_client_is_done() {
     let (mut cluster, disk, [source, destination, _]) = running_guest();
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
-    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.connect(destination, vm_on(destination)).unwrap();
     cluster.order(cluster.switch_over(destination)).unwrap();
     assert!(cluster.attach(destination).is_err(), "the source has not drained");
 
@@ -230,23 +386,21 @@ fn the_first_write_moves_the_disk_for_good_and_bars_the_source_s_clients_until_t
     let cancelled = cluster.command(Command::Migrate { disk, to: None });
     assert!(matches!(cancelled, Err(Refusal::AlreadyMigrated { .. })));
 
-    let Some(&Bar { since, ref clients, covers_host: false, .. }) = cluster.state.bar("d1", source.gateway)
-    else {
-        panic!()
-    };
-    let closed =
-        Event::BarredClientClosed { name: "d1".into(), host: source.gateway, since, client: clients[0] };
-    cluster.order(closed).unwrap();
-    assert_eq!(cluster.state.bar("d1", source.gateway), None);
+    let [Revocation { key, host, since, .. }] = *cluster.state.owners().revocations("d1") else { panic!() };
+    assert!(key == vm_on(source) && !is_barred(&cluster, source));
+    let ended = |since| OwnerEvent::RevokedEnded { export: "d1".into(), host, key, since }.into();
+    assert_eq!(cluster.order(ended(Position(since.0 - 1))), Err(Refusal::Stale));
+    cluster.order(ended(since)).unwrap();
+    assert!(!is_revoked(&cluster, key));
 }
 
 #[test]
 fn a_guest_that_has_moved_and_not_written_yet_is_protected_and_can_move_on() {
     let (mut cluster, disk, [source, destination, third]) = running_guest();
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
-    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.connect(destination, vm_on(destination)).unwrap();
     assert!(matches!(cluster.command(Command::FinishMigration { disk }), Err(Refusal::InUse { .. })));
-    cluster.list_clients(source, &[]).unwrap();
+    cluster.close(source).unwrap();
     assert!(cluster.open(source).is_err() && cluster.open(third).is_err());
     assert!(matches!(roll_back(&mut cluster), Err(Refusal::InUse { .. })));
 
@@ -256,16 +410,15 @@ fn a_guest_that_has_moved_and_not_written_yet_is_protected_and_can_move_on() {
 }
 
 #[test]
-fn a_source_gets_no_new_writer_while_the_destination_s_claim_protects_the_disk() {
+fn a_source_gets_no_new_writer_while_a_standby_protects_the_disk() {
     let (mut cluster, disk, [source, destination, _]) = running_guest();
-    cluster.list_clients(source, &[1, 2]).unwrap();
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
-    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.connect(destination, vm_on(destination)).unwrap();
+    cluster.order(cluster.step(source, vm_on(source), Step::Break)).unwrap();
+    cluster.run_for(seconds(122));
 
-    let Event::Clients(mut list) = cluster.client_list(source, &[2]) else { panic!() };
-    list.writer = Some(list.clients[0]);
-    assert_eq!(cluster.order(Event::Clients(list)), Err(Refusal::Stale));
-    cluster.list_clients(source, &[2]).unwrap();
+    assert!(cluster.connect(source, name(2)).is_err());
+    cluster.connect(source, vm_on(source)).unwrap();
 }
 
 /// The guest would learn the new size at the source, and could bring it to a gateway that has not heard of it.
@@ -276,12 +429,12 @@ fn a_disk_does_not_grow_while_both_sides_of_its_migration_have_it_open() {
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
     cluster.command(Command::GrowDisk { disk, size: 2 * size }).unwrap();
 
-    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.connect(destination, vm_on(destination)).unwrap();
     let refused = cluster.command(Command::GrowDisk { disk, size: 3 * size });
     assert!(matches!(refused, Err(Refusal::StillMigrating { .. })), "{refused:?}");
     cluster.command(Command::GrowDisk { disk, size: 2 * size }).unwrap();
 
-    cluster.list_clients(source, &[]).unwrap();
+    cluster.close(source).unwrap();
     cluster.command(Command::GrowDisk { disk, size: 3 * size }).unwrap();
 }
 
@@ -290,7 +443,7 @@ fn naming_the_next_destination_takes_the_disk_from_no_guest_that_may_have_moved(
     for is_source_dead in [false, true] {
         let (mut cluster, disk, [source, destination, third]) = running_guest();
         cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
-        cluster.list_clients(destination, &[1]).unwrap();
+        cluster.connect(destination, vm_on(destination)).unwrap();
         if is_source_dead {
             cluster.report_gone(source);
             cluster.run_for(seconds(122));
@@ -314,10 +467,11 @@ fn naming_the_next_destination_takes_the_disk_from_no_guest_that_may_have_moved(
 }
 
 #[test]
-fn claims_holds_and_bars_survive_the_state_s_encoding() {
+fn attachments_holds_and_revocations_survive_the_state_s_encoding() {
     let (mut cluster, disk, [_, second, _]) = running_guest();
     cluster.command(Command::TakeOver { disk }).unwrap();
     cluster.open(second).unwrap();
+    issue(&mut cluster, second, Role::Reader, "backup").unwrap();
     cluster.report_gone(second);
     cluster.run_for(seconds(30));
 
@@ -331,7 +485,7 @@ fn a_gateway_that_never_said_hello_is_fenced_when_the_disk_is_attached_to_anothe
     let (disk, rightful) = (cluster.disk("d1").id, cluster.hello("g1", 1));
     let stranger = GatewayProcess { gateway: GatewayId::of("stranger"), session: Session(1) };
     cluster.open(stranger).unwrap();
-    cluster.list_clients(stranger, &[]).unwrap();
+    cluster.close(stranger).unwrap();
 
     cluster.command(Command::SetAccess { disk, access: Access::Only(rightful.gateway) }).unwrap();
     assert_eq!(cluster.disk("d1").attachment, None, "the stranger can still write");

@@ -1,7 +1,9 @@
 //! Requests that decide which host may use a disk.
 
 use http::Method;
-use paddock_admin_types::{Attachment, Connection, Disk, Gateway};
+use paddock_admin_types::{
+    Attachment, Connection, Disk, DiskAttachment, Gateway, IssuedAttachment, NewAttachment, RemovedAttachment,
+};
 
 use crate::transport::Request;
 use crate::{Client, Result, escaped};
@@ -31,6 +33,23 @@ impl Client {
     /// Takes the disk from its host, so that another can have it, and bars that host from it.
     pub fn take_over_disk(&self, name: &str) -> Result<Disk> {
         self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))
+    }
+
+    /// The attachments of one disk and its snapshots, of one host, or of all.
+    pub fn attachments(&self, disk: Option<&str>, host: Option<&str>) -> Result<Vec<DiskAttachment>> {
+        let filters = [("disk", disk), ("host", host)].into_iter();
+        let query =
+            Vec::from_iter(filters.filter_map(|(name, value)| Some(format!("{name}={}", escaped(value?)))));
+        self.send(&Request::get(format!("/attachments?{}", query.join("&"))))
+    }
+
+    pub fn create_attachment(&self, wanted: &NewAttachment) -> Result<IssuedAttachment> {
+        self.send(&Request::new(Method::POST, "/attachments").with(wanted))
+    }
+
+    /// Returns once the token's client can write nothing more.
+    pub fn remove_attachment(&self, token: &str) -> Result<RemovedAttachment> {
+        self.send(&Request::new(Method::DELETE, format!("/attachments/{}", escaped(token))))
     }
 
     /// Takes over every disk of the host, and with `force` even those that it opens meanwhile.

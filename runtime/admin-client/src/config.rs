@@ -1,5 +1,6 @@
 //! `admin.toml`: the nodes to which an operator's commands go, and the credential that they present.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -26,6 +27,9 @@ pub struct AdminConfig {
     /// Where gateways serve NBD, for the URIs that commands print.
     #[serde(default = "default_socket")]
     pub socket: PathBuf,
+    /// The gateways that serve NBD elsewhere, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sockets: BTreeMap<String, PathBuf>,
 }
 
 impl AdminConfig {
@@ -33,7 +37,14 @@ impl AdminConfig {
 
     pub fn new(nodes: Vec<String>, socket: PathBuf) -> Self {
         let (node_credential, remember) = (default_node_credential(), Some("admin.nodes".into()));
-        Self { credential: "admin.pem".into(), node_credential, nodes, remember, socket }
+        Self {
+            credential: "admin.pem".into(),
+            node_credential,
+            nodes,
+            remember,
+            socket,
+            sockets: BTreeMap::new(),
+        }
     }
 
     pub fn path_in(folder: &Path) -> PathBuf {

@@ -14,6 +14,7 @@ mod page;
 mod snapshots;
 mod transport;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -54,6 +55,7 @@ pub struct Client {
     transport: Arc<Transport>,
     contacts: Arc<Contacts>,
     socket: PathBuf,
+    sockets: Arc<BTreeMap<String, PathBuf>>,
     credential: Arc<Credential>,
     /// The position by which changes are judged. `None` for the one at which each is asked for.
     seen: Option<u64>,
@@ -104,6 +106,7 @@ impl Client {
             )),
             contacts,
             socket: config.socket,
+            sockets: Arc::new(config.sockets),
             credential,
             seen: None,
         })
@@ -118,6 +121,10 @@ impl Client {
     /// The path at which this cluster's gateways serve NBD by default.
     pub fn socket(&self) -> &Path {
         &self.socket
+    }
+
+    pub fn socket_of(&self, gateway: &str) -> &Path {
+        self.sockets.get(gateway).unwrap_or(&self.socket)
     }
 
     pub fn cluster(&self) -> ClusterId {

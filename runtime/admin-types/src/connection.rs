@@ -41,29 +41,34 @@ super::json! {
 }
 
 impl Connection {
-    /// The QEMU and libvirt forms both set a reconnect delay. Without one, a restart of the gateway would be
-    /// an I/O error in the guest.
     pub fn new(disk: Disk, socket: &str) -> Self {
-        let name = &disk.name;
-        let option_path = socket.replace(',', ",,");
-        let blockdev = format!(
-            "driver=nbd,node-name=d0,server.type=unix,server.path={option_path},export={name},\
-             discard=unmap,reconnect-delay=600"
-        );
-        let qemu = format!("-blockdev {} -device virtio-blk,drive=d0", shell_words::quote(&blockdev));
-        let xml_path = socket.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;");
-        let libvirt = format!(
-            "<disk type='network' device='disk'>
+        let (qemu, libvirt) = hypervisor_settings(socket, &disk.name, false);
+        Self { uri: nbd_uri(socket, &disk.name), qemu, libvirt, disk }
+    }
+}
+
+/// QEMU's arguments, and libvirt's element. Both set a reconnect delay. Without one, a restart of the gateway would be
+/// an I/O error in the guest.
+pub(crate) fn hypervisor_settings(socket: &str, name: &str, is_read_only: bool) -> (String, String) {
+    let (option, element) = if is_read_only { (",read-only=on", "\n  <readonly/>") } else { ("", "") };
+    let option_path = socket.replace(',', ",,");
+    let blockdev = format!(
+        "driver=nbd,node-name=d0,server.type=unix,server.path={option_path},export={name},\
+             discard=unmap,reconnect-delay=600{option}"
+    );
+    let qemu = format!("-blockdev {} -device virtio-blk,drive=d0", shell_words::quote(&blockdev));
+    let xml_path = socket.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;");
+    let libvirt = format!(
+        "<disk type='network' device='disk'>
   <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
   <source protocol='nbd' name='{name}'>
     <host transport='unix' socket='{xml_path}'/>
     <reconnect delay='600'/> <!-- libvirt 9.2 or later; else resume the guest after a gateway restart -->
   </source>
-  <target dev='vda' bus='virtio'/>
+  <target dev='vda' bus='virtio'/>{element}
 </disk>"
-        );
-        Self { uri: nbd_uri(socket, name), qemu, libvirt, disk }
-    }
+    );
+    (qemu, libvirt)
 }
 
 /// Where an NBD client opens a disk or a snapshot, through the gateway that has this socket.

@@ -4,6 +4,7 @@
 //! text such as "50 GiB". The doc comments here are also the descriptions in the OpenAPI document.
 //! A request's type refuses unknown fields, since a mistyped one would otherwise count as left out.
 
+mod attachment;
 mod connection;
 mod credential;
 mod disk;
@@ -13,6 +14,9 @@ mod node;
 mod problem;
 mod status;
 
+pub use attachment::{
+    AttachmentRole, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment, RemovedAttachment,
+};
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{KnownCredentials, NewToken, Revocation, Revoked, Role, Token};
 pub use disk::{

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use paddock_gateway::{ClientId, Gateway};
+use paddock_gateway::{ClientId, Fate, Gateway};
 use paddock_membership::State;
 use slab::Slab;
 
@@ -20,8 +20,8 @@ use crate::run_queue::RunQueue;
 use crate::stats::WorkerStats;
 use crate::traffic::DiskActivity;
 use crate::{
-    ClientContext, ClientIdentity, ClientKind, Disconnect, Ending, Export, Frontend, IoError, OpenError,
-    Outcome, PendingClient, ReceiveStatus, Time, identity,
+    ClientContext, Disconnect, Ending, Export, Frontend, IoError, Key, OpenError, Outcome, PendingClient,
+    ReceiveStatus, Time, keys,
 };
 
 /// Well above the number of connections that any client opens, and far below the limit on open files.
@@ -57,8 +57,7 @@ pub(crate) struct Clients {
 
 struct Client {
     stage: Stage,
-    identity: ClientIdentity,
-    kind: ClientKind,
+    shown: Key,
     usage: ClientUsage,
     /// The disk's size, as the client was last told it.
     size: u64,
@@ -117,7 +116,7 @@ impl Clients {
                 client.size = export.size;
                 let was_told = frontend.announce_growth(export);
                 // A copy never reconnects, and would fail.
-                if !was_told && self.reconnect_on_growth && !client.identity.is_copy() {
+                if !was_told && self.reconnect_on_growth && !client.shown.is_copy() {
                     to_reconnect.push(key);
                 }
             }
@@ -133,9 +132,11 @@ impl Clients {
         now: Time,
         core: &mut Gateway,
         name: String,
+        shown: Key,
         mut pending: Box<dyn PendingClient>,
     ) {
         self.disconnect_dead_clients(now, core, &name);
+        core.note_fates(now, &name, keys::fate_of);
         let key = self.clients.vacant_key();
         if self.disks.clients_of(&name).len() >= MAX_CLIENTS_PER_DISK {
             tracing::warn!(disk = name, "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already");
@@ -146,12 +147,10 @@ impl Clients {
         }
         self.arrivals += 1;
         let id = ClientId((self.arrivals << u32::BITS) | key as u64);
-        core.open(now, id, &name, pending.identity(), pending.kind(), pending.base());
-        core.forget_exited(now, id, identity::has_exited);
+        core.open(now, id, &name, shown, pending.base());
         let usage = ClientUsage::new(id, self.disks.add_client(name, key));
         self.clients.insert(Client {
-            identity: pending.identity(),
-            kind: pending.kind(),
+            shown,
             stage: Stage::Opening(pending),
             usage,
             size: u64::MAX,
@@ -166,14 +165,25 @@ impl Clients {
             if matches!(&self.clients[key].stage, Stage::Open(frontend) if frontend.has_hung_up()) {
                 self.disconnect(now, core, key, &Disconnect::Left);
             }
-            // The requests that a killed VM has left must not keep the next from being the disk's writer.
+            // The requests that a killed VM has left must not keep the next from its disk.
             if let Some(client @ Client { stage: Stage::Disconnected(_), .. }) = self.clients.get_mut(key)
-                && client.is_ended_vm()
+                && client.has_ended()
             {
                 client.stage = Stage::Disconnected(Ending::Closed);
                 core.begin_closing(now, client.usage.id);
             }
         }
+    }
+
+    /// Ends the attachments of the export's clients that have ended, and hangs up on any socket that they have left.
+    pub(crate) fn review_fates(&mut self, now: Time, core: &mut Gateway, name: &str) {
+        for key in self.disks.clients_of(name).to_vec() {
+            let client = &self.clients[key];
+            if matches!(&client.stage, Stage::Open(it) if !it.has_hung_up()) && client.has_ended() {
+                self.disconnect(now, core, key, &Disconnect::Orphaned);
+            }
+        }
+        core.note_fates(now, name, keys::fate_of);
     }
 
     /// Takes the core's answer to [`open`](Self::open).
@@ -204,14 +214,14 @@ impl Clients {
                 }
                 Err(reason) => {
                     // If the fault is the gateway's, this may be a guest that has the disk and will try again.
-                    if !matches!(reason, Disconnect::Left | Disconnect::NotWriter) {
+                    if !matches!(reason, Disconnect::Left) {
                         client.stage = Stage::Disconnected(Ending::Lost);
                     }
                     self.disconnect(now, core, key, &reason);
                 }
             },
             Err(error) => {
-                if matches!(error, OpenError::HostBarred { .. } | OpenError::ClientBarred { .. }) {
+                if matches!(error, OpenError::HostBarred { .. } | OpenError::Revoked { .. }) {
                     tracing::warn!(disk = name, "refused a client: {error}");
                 } else {
                     tracing::info!(disk = name, "refused a client: {error}");
@@ -340,7 +350,6 @@ impl Clients {
     pub(crate) fn stop(&mut self, now: Time, core: &mut Gateway) {
         self.stopping = true;
         core.prepare_to_stop();
-        core.forget_all_exited(now, identity::has_exited);
         for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
             self.dismiss(now, core, key);
         }
@@ -418,9 +427,9 @@ impl Clients {
     fn disconnect(&mut self, now: Time, core: &mut Gateway, key: usize, reason: &Disconnect) {
         let client = &mut self.clients[key];
         reason.log(&self.disks.by_key[client.usage.disk].name);
-        let is_ended_vm = client.is_ended_vm();
+        let has_ended = client.has_ended();
         let ending = match &mut client.stage {
-            Stage::Open(_) if is_ended_vm => Ending::Closed,
+            Stage::Open(_) if has_ended => Ending::Closed,
             Stage::Open(frontend) => frontend.ending(),
             Stage::Opening(_) => Ending::Lost,
             Stage::Disconnected(ending) => *ending,
@@ -440,8 +449,8 @@ impl Clients {
             return;
         }
         context.budgets().release_all();
-        context.core.forget_exited(now, context.usage.id, identity::has_exited);
         context.core.close(now, context.usage.id, ending);
+        context.core.note_fates(now, &context.disk.name, keys::fate_of);
         self.disks.remove_client(self.clients.remove(key).usage.disk, key);
         self.to_receive.remove(key);
         self.to_send.remove(key);
@@ -466,9 +475,9 @@ impl Clients {
 }
 
 impl Client {
-    /// Whether the client was a hypervisor's process that has ended, and so has closed, whatever its socket shows.
-    fn is_ended_vm(&self) -> bool {
-        self.kind.is_local_hypervisor(self.identity) && identity::has_exited(self.identity)
+    /// Whether the client was a process that has ended, and so has closed, whatever its socket shows.
+    fn has_ended(&self) -> bool {
+        keys::fate_of(self.shown) == Fate::Ended
     }
 
     /// Whether the client has tied up memory for too long.

@@ -1,38 +1,74 @@
-//! Notices when a client's process ends while the client has no connection.
+//! Notices when a client's process ends, which no socket may show.
 //!
-//! After a gateway's restart, QEMU reconnects only at its guest's next request. So a VM can be shut down without
-//! ever having reconnected to an idle disk. No socket then reports the close, and the host would keep the disk
-//! for a client that will never come back. The same goes for one that ended while no gateway was running.
+//! After a gateway's restart, QEMU reconnects only at its guest's next request. So a VM can be shut down without ever
+//! having reconnected to an idle disk, and the host would keep the disk for a client that will never come back. A
+//! socket can also outlive its process, whose key then stands for nobody.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use paddock_membership::{AbsentClient, GatewayProcess};
+use paddock_gateway::Fate;
+use paddock_membership::{GatewayProcess, WatchedKey};
 use paddock_types::Position;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::task::{AbortHandle, JoinSet};
 
-use crate::WorkerPool;
-use crate::identity::has_exited;
+use crate::{Process, WorkerPool, keys};
 
-/// Shorter than another host waits before it refuses an open, so that a VM can be stopped here and started
-/// there at once.
-const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// How soon a new client's process is watched, and a fate that the state does not show yet is reported again.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Never returns.
 pub(crate) async fn watch(pool: &WorkerPool, me: GatewayProcess) {
     let (mut watched, mut watched_as_of) = (Vec::new(), Position(0));
+    let (mut waits, mut awaited) = (JoinSet::new(), BTreeMap::<Process, AbortHandle>::new());
     loop {
         let view = pool.view();
         if view.position() != watched_as_of {
-            (watched, watched_as_of) = (view.perhaps_absent_clients(me), view.position());
+            (watched, watched_as_of) = (view.watched_keys(me), view.position());
         }
         drop(view);
-        report(pool, &watched);
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        let processes = watched.iter().filter_map(|it| it.key.process());
+        let processes = BTreeSet::from_iter(processes.filter(|&it| keys::is_of_this_boot(it)));
+        for (_, wait) in awaited.extract_if(.., |it, wait| wait.is_finished() || !processes.contains(it)) {
+            wait.abort();
+        }
+        report(pool, watched.iter().filter(|it| it.key.process().is_none_or(|it| !processes.contains(&it))));
+        for process in processes {
+            awaited.entry(process).or_insert_with(|| waits.spawn(await_end(process)));
+        }
+        let review_at = tokio::time::Instant::now() + REVIEW_INTERVAL;
+        while let Ok(Some(ended)) = tokio::time::timeout_at(review_at, waits.join_next()).await {
+            report(
+                pool,
+                watched
+                    .iter()
+                    .filter(|it| ended.as_ref().is_ok_and(|&ended| it.key.process() == Some(ended))),
+            );
+        }
+        tokio::time::sleep_until(review_at).await;
     }
 }
 
-/// Tells the workers of those clients that have ended.
-pub(crate) fn report(pool: &WorkerPool, watched: &[AbsentClient]) {
-    for absent in watched.iter().filter(|absent| has_exited(absent.client)) {
-        pool.report_exit(absent.export.clone(), absent.client);
+/// Returns at once if the process cannot be watched now.
+async fn await_end(process: Process) -> Process {
+    let Ok(Some(descriptor)) = keys::open(process) else { return process };
+    // SAFETY: an owned descriptor stays open, and the same, until the registration drops it.
+    #[expect(unsafe_code, reason = "Tokio has no safe way to wait for a process that is no child")]
+    let registered = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) };
+    if let Ok(descriptor) = registered {
+        _ = descriptor.readable().await;
+    }
+    process
+}
+
+/// Tells the workers of those keys whose fate the state has yet to show.
+pub(crate) fn report<'a>(pool: &WorkerPool, watched: impl IntoIterator<Item = &'a WatchedKey>) {
+    for WatchedKey { export, key, is_attached } in watched {
+        let fate = keys::fate_of(*key);
+        if !key.may_reconnect() || fate == Fate::Ended || (fate == Fate::OfAnotherBoot && *is_attached) {
+            pool.review_fates(export.clone());
+        }
     }
 }

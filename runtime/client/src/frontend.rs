@@ -11,10 +11,7 @@ use mio::event::Event;
 use mio::{Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use crate::{
-    ClientContext, ClientIdentity, ClientKind, Ending, Export, Generation, Io, IoError, OpenError, Outcome,
-    Time,
-};
+use crate::{ClientContext, Ending, Export, Generation, Io, IoError, OpenError, Outcome, Time};
 
 /// Distinguishes a client's secondary token from its primary one.
 const SECONDARY_TOKEN_BIT: usize = 1 << 32;
@@ -31,14 +28,6 @@ pub trait PendingClient: Send {
     /// See [`Frontend::has_hung_up`].
     fn has_hung_up(&self) -> bool;
 
-    /// Must be the same whenever the same client reconnects. See [`identity`](crate::identity).
-    fn identity(&self) -> ClientIdentity;
-
-    /// The default suits a protocol that only hypervisors speak.
-    fn kind(&self) -> ClientKind {
-        ClientKind::Hypervisor
-    }
-
     /// The snapshot since which the client wants to know the changes, if it has asked for a dirty bitmap.
     fn base(&self) -> Option<&str> {
         None
@@ -49,8 +38,7 @@ pub trait PendingClient: Send {
 
     /// The disk is open. The worker next calls [`Frontend::receive`], without waiting for an event.
     ///
-    /// After an error the host keeps the disk for the client, unless that has [left](Disconnect::Left) or is
-    /// [not the writer](Disconnect::NotWriter).
+    /// After an error the host keeps the disk for the client, unless that has [left](Disconnect::Left).
     fn accept(self: Box<Self>, name: &str, export: Export) -> Result<Box<dyn Frontend>, Disconnect>;
 
     /// The disk cannot be opened. A client that lives on must deregister from `registry`.
@@ -123,8 +111,8 @@ pub enum Disconnect {
     Protocol(Box<dyn Error + Send + Sync>),
     #[error("it stalled while holding memory that others need")]
     Stalled,
-    #[error("another client of this host is the disk's writer")]
-    NotWriter,
+    #[error("its socket has outlived its process; give such a client a token")]
+    Orphaned,
 }
 
 impl Disconnect {

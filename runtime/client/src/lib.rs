@@ -3,7 +3,7 @@
 //! A *client* is one connection to one disk, such as a socket from QEMU. A *front end* speaks the client's
 //! protocol (NBD, vhost-user, or plain function calls) and implements two traits:
 //!
-//! 1. When a client has named its disk, the front end passes a [`PendingClient`] to [`WorkerPool::open`].
+//! 1. When a client has named its disk, the front end passes its [`Key`] and a [`PendingClient`] to [`WorkerPool::open`].
 //! 2. Once the disk is attached, [`PendingClient::accept`] turns the pending client into a [`Frontend`].
 //! 3. The disk's worker then calls the [`Frontend`] to receive requests, complete them and send the replies.
 //!
@@ -20,7 +20,7 @@ mod context;
 mod environment;
 mod exits;
 mod frontend;
-pub mod identity;
+pub mod keys;
 mod open_disks;
 mod polling;
 mod pool;
@@ -34,8 +34,8 @@ mod worker;
 pub use context::ClientContext;
 pub use environment::{Environment, Ordered};
 pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready, secondary_token};
-pub use paddock_gateway::{ClientKind, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
-pub use paddock_membership::{ClientIdentity, CopyId, View};
+pub use paddock_gateway::{Ending, Export, Extent, Io, IoError, OpenError, Outcome};
+pub use paddock_membership::{BadToken, CopyId, Key, Process, View};
 pub use paddock_types::{ClusterId, Generation, MAX_REQUEST_BYTES, RequestCost, Time};
 pub use pool::{Settings, WorkerPool};
 pub use read_barrier::ReadBarrier;

@@ -17,7 +17,7 @@ use prometheus_client::collector::Collector;
 use crate::quiet_times::QuietTimes;
 use crate::stats::Stats;
 use crate::worker::{Command, Worker, latest_view};
-use crate::{ClientIdentity, Environment, PendingClient, ReadBarrier, View, exits};
+use crate::{Environment, Key, PendingClient, ReadBarrier, View, exits};
 
 const MAX_DEFAULT_WORKERS: usize = 8;
 
@@ -66,7 +66,7 @@ impl Settings {
 
 impl WorkerPool {
     pub fn new(environment: Arc<dyn Environment>, settings: Settings) -> Self {
-        crate::identity::read_boot_id();
+        crate::keys::read_boot_id();
         let max_workers = settings.max_workers();
         let table = WorkerTable {
             workers: (0..max_workers).map(|_| None).collect(),
@@ -81,18 +81,23 @@ impl WorkerPool {
         }
     }
 
-    /// Hands a client to the worker of `name`, which is `DISK` or, read-only, `DISK@SNAPSHOT`.
+    /// Hands a client to the worker of `name`, which is `DISK` or, read-only, `DISK@SNAPSHOT`. The
+    /// client must have the same `key` whenever it reconnects: see [`keys`](crate::keys).
     ///
     /// The worker accepts or refuses the client. It drops the client instead if the disk has too many, or the
     /// pool is stopping. A name that the latest [view](Self::view) lacks may have been created a moment ago;
     /// a [`ReadBarrier`] settles that.
-    pub fn open(&self, name: String, client: Box<dyn PendingClient>) {
-        self.post(name, |name| Command::Open { name, client });
+    pub fn open(&self, name: String, key: Key, client: Box<dyn PendingClient>) {
+        self.post(name, |name| Command::Open { name, key, client });
     }
 
     /// The cluster's state, as far as this process has followed it.
     pub fn view(&self) -> Arc<View> {
         latest_view(&*self.environment)
+    }
+
+    pub fn environment(&self) -> &Arc<dyn Environment> {
+        &self.environment
     }
 
     pub fn read_barrier(&self) -> ReadBarrier {
@@ -105,7 +110,7 @@ impl WorkerPool {
     }
 
     /// Releases the disks of clients whose process ends while it has no connection. Never returns, and needs a
-    /// Tokio runtime with a timer. Without it, the disks that an earlier process left open stay held while this
+    /// Tokio runtime with a timer and I/O. Without it, the disks that an earlier process left open stay held while this
     /// one runs, until it has opened them.
     pub async fn watch_client_exits(&self) {
         exits::watch(self, self.environment.attachment()).await;
@@ -127,7 +132,7 @@ impl WorkerPool {
     /// workers had finished by the deadline. Stop the front ends first, so that they open no further disk.
     pub fn stop(&self, deadline: Instant) -> bool {
         // A host that shuts down ends its VMs just before its gateway, and their disks must not stay held.
-        exits::report(self, &self.view().perhaps_absent_clients(self.environment.attachment()));
+        exits::report(self, &self.view().watched_keys(self.environment.attachment()));
         let table = self.table.lock().expect("nothing panics under this lock");
         let running = || table.workers.iter().flatten();
         for worker in running() {
@@ -137,8 +142,8 @@ impl WorkerPool {
         running().all(|worker| worker.ended.recv_timeout(left()) == Err(RecvTimeoutError::Disconnected))
     }
 
-    pub(crate) fn report_exit(&self, name: String, client: ClientIdentity) {
-        self.post(name, |name| Command::ClientExited { name, client });
+    pub(crate) fn review_fates(&self, name: String) {
+        self.post(name, Command::ReviewFates);
     }
 
     fn post(&self, name: String, command: impl FnOnce(String) -> Command) {

@@ -20,7 +20,7 @@ use crate::polling::Polling;
 use crate::quiet_times::QuietTimes;
 use crate::stats::WorkerStats;
 use crate::traffic::TrafficWindow;
-use crate::{ClientIdentity, Environment, PendingClient, Settings, Time, View};
+use crate::{Environment, Key, PendingClient, Settings, Time, View};
 
 /// Clients have the tokens below this one, and links those above it.
 const MAILBOX: Token = Token(Links::FIRST_TOKEN.0 - 1);
@@ -49,14 +49,12 @@ pub(crate) struct Worker {
 pub(crate) enum Command {
     Open {
         name: String,
+        key: Key,
         client: Box<dyn PendingClient>,
     },
     Job(BackgroundJob),
-    /// The process of one of this export's clients has ended, and had no connection whose close would say so.
-    ClientExited {
-        name: String,
-        client: ClientIdentity,
-    },
+    /// One of this export's clients may have ended, with no connection whose close would say so.
+    ReviewFates(String),
     Stop,
 }
 
@@ -157,9 +155,11 @@ impl Worker {
         }
         for command in commands {
             match command {
-                Command::Open { name, client } => self.clients.open(now, &mut self.core, name, client),
+                Command::Open { name, key, client } => {
+                    self.clients.open(now, &mut self.core, name, key, client)
+                }
                 Command::Job(job) => job.start(now, &mut self.core),
-                Command::ClientExited { name, client } => self.core.client_exited(now, &name, client),
+                Command::ReviewFates(name) => self.clients.review_fates(now, &mut self.core, &name),
                 Command::Stop => self.clients.stop(now, &mut self.core),
             }
         }

@@ -14,10 +14,10 @@ use crate::{Error, Findings, cores};
 /// Load any NBD exports and check every answer. This destroys their data
 #[derive(Debug, clap::Parser)]
 #[command(
-    after_help = "Example:\n  paddock-bench load nbd://localhost/vm-{1..64} --fill --rate 20000 --out results"
+    after_help = "Example:\n  paddock-bench load nbd://localhost/vm-{1..64}/$(uuidgen) --fill --rate 20000 --out results"
 )]
 pub(crate) struct Args {
-    /// nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH, each a different disk
+    /// nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH, each a different disk; Paddock needs DISK/NAME over TCP
     #[arg(required = true, value_name = "URI")]
     uris: Vec<Uri>,
     // Off by default, because the load destroys what the exports hold. It lets the load run unattended. Use it in

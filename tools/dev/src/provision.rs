@@ -149,7 +149,13 @@ fn admin_config(manifest: &Manifest) -> AdminConfig {
         |number: usize| SocketAddr::from((manifest.nodes[number - 1].process.address, PORT)).to_string();
     let nodes = manifest.options.across_zones(manifest.nodes.len()).into_iter().map(address).collect();
     let node_credential = Path::new(&manifest.nodes[0].process.name).join("node.pem");
-    AdminConfig { node_credential, ..AdminConfig::new(nodes, manifest.first_gateway().socket.clone()) }
+    let sockets =
+        manifest.processes().map(|process| (process.name.clone(), process.socket.clone())).collect();
+    AdminConfig {
+        node_credential,
+        sockets,
+        ..AdminConfig::new(nodes, manifest.first_gateway().socket.clone())
+    }
 }
 
 struct Provisioner<'a> {

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_gateway::{self as gateway, ClientId, ClientKind, Gateway, Io, IoError, Outcome};
+use paddock_gateway::{self as gateway, ClientId, Gateway, Io, IoError, Outcome};
 use paddock_membership::{
-    self as membership, Access, Arrival, ClientIdentity, Command, Entry, Event, GatewayProcess, MachineBoot,
-    Proposal, ProposalId, Session, State, View,
+    self as membership, Access, Arrival, Command, Entry, Event, GatewayProcess, Key, Process, Proposal,
+    ProposalId, Session, State, View,
 };
 use paddock_replica::{self as replica, Caller, Replica};
 use paddock_store::Store;
@@ -225,8 +225,7 @@ impl Cluster {
             self.now,
             id,
             name,
-            ClientIdentity::Process { boot: MachineBoot(1), pid: 1 },
-            ClientKind::Hypervisor,
+            Key::Vm(Process { boot: gateway as u64, pid: 1, started: 1 }),
             None,
         );
         self.run_until(WAIT_TIMEOUT, |it| it.opened.contains_key(&id));

@@ -16,7 +16,7 @@ use crate::{Area, Disks, Load, Mix, Options, Pace, Report, StartError, Uri, Work
     after_help = "Example:\n  paddock verify 'nbd+unix:///scratch?socket=/run/paddock/nbd.sock' --duration 5m"
 )]
 pub struct Args {
-    /// nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH, each a different disk
+    /// nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH, each a different disk; Paddock needs DISK/NAME over TCP
     #[arg(required = true, value_name = "URI")]
     pub uris: Vec<Uri>,
     // Off by default, because the load destroys what the exports hold. It lets the load run unattended. Use it in

@@ -62,7 +62,8 @@ fn migrate_promptly(rig: &Rig, mut vm: Vm) -> Vm {
 /// Moves the guest to the other gateway. Returns the time of its slowest write there, if QEMU can tell.
 fn migrate(rig: &Rig, mut source: Vm) -> (Vm, Option<Duration>) {
     let to = if source.gateway == "g1" { "g2" } else { "g1" };
-    let old_side = Uri::unix(rig.process(source.gateway).socket, "root");
+    let token = rig.issue(&format!("root --host {} --read-only", source.gateway));
+    let old_side: Uri = token.uri.parse().unwrap();
     let mut straggler = Client::open(&old_side, WAIT_TIMEOUT).unwrap();
     for (disk, _) in DISKS {
         rig.run(&format!("disk migrate {disk} --to {to}"));
@@ -105,6 +106,7 @@ fn migrate(rig: &Rig, mut source: Vm) -> (Vm, Option<Duration>) {
     // Were this to land, it would destroy the superblock.
     assert!(matches!(straggler.write(0, &[0xff; 4096]), Err(Error::Failed(_))));
     assert!(matches!(Client::open(&old_side, WAIT_TIMEOUT), Err(Error::Refused { .. })));
+    rig.withdraw(&token);
 
     // The guest never writes to its boot disk, which can be told to follow once the old QEMU has gone.
     drop(source);

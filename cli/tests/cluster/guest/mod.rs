@@ -6,6 +6,7 @@ mod migration;
 mod monitor;
 pub(crate) mod reader;
 mod reverted_node;
+mod tokens;
 mod vhost_faults;
 
 use std::fs;
@@ -80,7 +81,10 @@ fn vhost_disks(rig: &Rig, gateway: &str) -> String {
 }
 
 fn vhost_disk(rig: &Rig, gateway: &str, disk: &str) -> String {
-    let socket = rig.vhost_socket(gateway, disk);
+    vhost_device(disk, &rig.vhost_socket(gateway, disk))
+}
+
+fn vhost_device(disk: &str, socket: &Path) -> String {
     let chardev = format!("-chardev socket,id={disk},path={},reconnect=1", socket.display());
     format!("{chardev} -device vhost-user-blk-pci,chardev={disk},num-queues=2")
 }

@@ -65,7 +65,8 @@ fn a_reader_that_stalls_on_several_connections_does_not_hang_its_disk_s_guest() 
     reconfigure(&rig, "workers = 1");
     rig.run("disk create vm 64M");
     let mut guest = raw::open(&rig, "vm");
-    let mut readers = Vec::from_iter((0..4).map(|_| raw::open(&rig, "vm/backup")));
+    let backup = rig.issue("vm --host g1 --read-only");
+    let mut readers = Vec::from_iter((0..4).map(|_| raw::open(&rig, &backup.export)));
     for reader in &mut readers {
         reader.write_all(&request(READ, 0, MIB).repeat(40)).unwrap();
     }
@@ -126,7 +127,7 @@ fn a_write_left_over_in_tcp_never_lands_on_newer_data_though_the_close_is_stuck_
     rig.run("disk create vm 64M");
     let mut old = TcpStream::connect(&address).unwrap();
     old.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
-    old.write_all(&raw::export_name("vm")).unwrap();
+    old.write_all(&raw::export_name("vm/guest")).unwrap();
     raw::await_export(&mut old);
     old.write_all(
         &[request(READ, MIB.into(), MIB).repeat(40), request(WRITE, 0, 3), b"old".to_vec()].concat(),
@@ -141,7 +142,8 @@ fn a_write_left_over_in_tcp_never_lands_on_newer_data_though_the_close_is_stuck_
     old.shutdown(Shutdown::Write).unwrap();
 
     let mut new =
-        paddock_load::Client::open(&format!("nbd://{address}/vm").parse().unwrap(), WAIT_TIMEOUT).unwrap();
+        paddock_load::Client::open(&format!("nbd://{address}/vm/guest").parse().unwrap(), WAIT_TIMEOUT)
+            .unwrap();
     new.write(0, b"new").unwrap();
     raw::await_hang_up(&mut old);
     assert_eq!(new.read(0, 3).unwrap(), b"new");

@@ -79,9 +79,26 @@ fn a_client_over_tcp_is_not_hung_up_on_for_a_write_that_its_predecessor_has_left
     assert_eq!(first_byte(&mut next), 0xbb);
 }
 
-/// The bytes are those of a failover from the newer connection to the older.
 #[test]
 fn a_client_over_tcp_is_not_hung_up_on_for_a_write_that_its_predecessor_delivers_long_before_its_close() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1M");
+    let address = listen(&rig);
+    let (mut ended, mut next) = (open(&address), TcpStream::connect(&address).unwrap());
+    next.write_all(&raw::export_name("vm/next")).unwrap();
+    send_write(&mut ended, 0xaa);
+    ended.write_all(&raw::request(raw::DISCONNECT, 0, 0)).unwrap();
+    raw::await_export(&mut next);
+
+    write(&mut next, 0xbb);
+
+    assert_eq!(first_byte(&mut next), 0xbb);
+}
+
+/// The bytes are those of a failover from the newer connection to the older.
+#[test]
+fn a_client_is_not_hung_up_on_for_a_write_that_a_predecessor_of_the_same_name_delivers_long_before_its_close()
+{
     let rig = small_cluster(1);
     rig.run("disk create vm 1M");
     let address = listen(&rig);
@@ -190,7 +207,7 @@ fn first_byte(stream: &mut (impl Read + Write)) -> u8 {
 fn open(address: &str) -> TcpStream {
     let mut stream = TcpStream::connect(address).unwrap();
     stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
-    stream.write_all(&raw::export_name("vm")).unwrap();
+    stream.write_all(&raw::export_name("vm/guest")).unwrap();
     raw::await_export(&mut stream);
     stream
 }

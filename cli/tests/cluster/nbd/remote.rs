@@ -36,22 +36,23 @@ fn a_write_left_over_from_another_host_never_lands_on_newer_data_though_the_clos
 
     succeed(&mut host.tool("nft delete table ip lossy"));
     until("the old connection is dropped", || rig.metric("g1", CLIENTS) == 0);
-    assert_eq!(rig.client("vm").read(0, 4096).unwrap(), [2; 4096]);
+    assert_eq!(rig.client("vm/guest").read(0, 4096).unwrap(), [2; 4096]);
 }
 
 #[test]
 fn clients_on_another_host_go_on_writing_however_often_their_disk_is_opened() {
     let (rig, host) = (small_cluster(1), OtherHost::new());
     let disk = host.qemu_options(&rig);
-    let uri = format!("nbds://{}/vm?tls-certificates={}", host.gateway, certificates(&rig).display());
+    let uri = format!("nbds://{}/vm/guest?tls-certificates={}", host.gateway, certificates(&rig).display());
     rig.run("disk create vm 48M");
+    let reader = rig.issue("vm --host g1 --read-only");
     thread::scope(|scope| {
         let writers = scope.spawn(|| {
             round_trip_with(&rig, &uri, |line| host.tool(line));
             succeed(host.tool(&format!("qemu-io {disk}")).args(["-c", "write 0 4k"].repeat(30)));
         });
         while !writers.is_finished() {
-            rig.client("vm").read(0, 512).unwrap();
+            rig.client(&reader.export).read(0, 512).unwrap();
         }
     });
 }
@@ -60,7 +61,7 @@ fn clients_on_another_host_go_on_writing_however_often_their_disk_is_opened() {
 fn a_client_on_another_host_that_would_use_many_connections_is_not_hung_up_on() {
     let (rig, host) = (small_cluster(1), OtherHost::new());
     host.qemu_options(&rig);
-    let uri = format!("nbds://{}/vm?tls-certificates={}", host.gateway, certificates(&rig).display());
+    let uri = format!("nbds://{}/vm/guest?tls-certificates={}", host.gateway, certificates(&rig).display());
     rig.run("disk create vm 2G");
     // nbdcopy gives each connection 128 MiB at a time.
     let path = rig.dir().join("image.raw");
@@ -108,7 +109,7 @@ impl OtherHost {
         serve_tls(rig, &self.gateway, &authority);
         certify(&folder, "client", "friend", &authority, &authority);
         format!(
-            "--object tls-creds-x509,id=tls,endpoint=client,dir={} --image-opts driver=nbd,host={},export=vm,tls-creds=tls",
+            "--object tls-creds-x509,id=tls,endpoint=client,dir={} --image-opts driver=nbd,host={},export=vm/guest,tls-creds=tls",
             folder.display(),
             self.gateway
         )

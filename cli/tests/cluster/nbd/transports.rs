@@ -15,12 +15,12 @@ fn a_disk_is_served_over_tcp_on_a_loopback_address() {
     let rig = small_cluster(1);
     let host = rig.process("g1").address;
     reconfigure(&rig, &format!("listen = '{host}:10809'"));
-    round_trip(&rig, &format!("nbd://{host}/vm"));
+    round_trip(&rig, &format!("nbd://{host}/vm/copy"));
 
     // Connections that keep to their own parts of the disk need not be known as fio's.
     let job = "--rw=randwrite --iodepth=8 --verify=crc32c --verify_state_save=0";
     let spread = "--numjobs=3 --size=16M --offset_increment=16M";
-    succeed(&mut tool(&format!("fio --name=check --ioengine=nbd --uri=nbd://{host}/vm {job} {spread}")));
+    succeed(&mut tool(&format!("fio --name=check --ioengine=nbd --uri=nbd://{host}/vm/fio {job} {spread}")));
 }
 
 #[test]
@@ -33,16 +33,16 @@ fn with_tls_only_a_client_with_the_right_certificate_gets_in() {
     let stranger = certify(&rig.dir().join("stranger"), "client", "stranger", &theirs, &ours);
     let [server, friend, stranger] = [&server, &friend, &stranger].map(|folder| folder.display());
 
-    round_trip(&rig, &format!("nbds://{host}/vm?tls-certificates={friend}"));
+    round_trip(&rig, &format!("nbds://{host}/vm/copy?tls-certificates={friend}"));
     let qemu_img_as = |client| {
         let credentials = format!("--object tls-creds-x509,id=tls,endpoint=client,dir={client}");
         tool(&format!(
-            "qemu-img map {credentials} --image-opts driver=nbd,host={host},export=vm,tls-creds=tls"
+            "qemu-img map {credentials} --image-opts driver=nbd,host={host},export=vm/map,tls-creds=tls"
         ))
     };
     succeed(&mut qemu_img_as(&friend));
 
-    complaint_of(&mut tool(&format!("nbdinfo nbds://{host}/vm?tls-certificates={stranger}")));
+    complaint_of(&mut tool(&format!("nbdinfo nbds://{host}/vm/copy?tls-certificates={stranger}")));
     // The server's folder has the authority, but no client certificate.
     complaint_of(&mut qemu_img_as(&server));
     assert!(complaint_of(&mut tool(&format!("qemu-img info nbd://{host}/vm"))).contains("needs TLS"));

@@ -211,7 +211,7 @@ fn a_large_request_is_served_in_parts_and_keeps_every_byte() {
         guest.memory.write_all_at(&vec![0; data.len()], DATA).unwrap();
     }
 
-    assert!(rig.client("vm").read(3 * 512, data.len().try_into().unwrap()).unwrap() == data);
+    assert!(rig.reader("vm").read(3 * 512, data.len().try_into().unwrap()).unwrap() == data);
     assert_eq!(rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="write"}"#), 5);
 }
 
@@ -250,7 +250,7 @@ fn writes_that_are_half_done_when_their_memory_is_lost_store_nothing_that_the_gu
     rig.resume(&["g1"]).unwrap();
     await_hang_up(&mut guest.stream);
 
-    let found = rig.client("vm").read(0, old.len().try_into().unwrap()).unwrap();
+    let found = rig.reader("vm").read(0, old.len().try_into().unwrap()).unwrap();
     assert!(!found.contains(&0), "the disk has zeroes that nobody wrote");
 }
 

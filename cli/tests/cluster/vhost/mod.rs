@@ -109,7 +109,7 @@ fn a_replaced_hypervisor_that_has_shut_its_socket_stays_out_when_its_host_is_rea
 
 /// To that gateway, a VM that has ended looks just like one that has shut its socket and will reconnect.
 #[test]
-fn a_vm_migrates_back_to_a_gateway_that_cannot_see_its_process_only_once_it_is_readmitted() {
+fn a_gateway_that_sees_no_process_demands_a_token_with_which_a_vm_migrates_back() {
     let rig = small_cluster(2);
     rig.offer_vhost("g1", "");
     rig.run("disk create vm 64M");
@@ -121,21 +121,24 @@ fn a_vm_migrates_back_to_a_gateway_that_cannot_see_its_process_only_once_it_is_r
         Background::spawn(command.stderr(File::options().append(true).open(&process.log).unwrap()));
     rig.run("disk create witness 4M");
     until("the gateway serves", || {
-        Client::open(&Uri::unix(&process.socket, "witness"), WAIT_TIMEOUT).is_ok()
+        Client::open(&Uri::unix(&process.socket, "witness/test"), WAIT_TIMEOUT).is_ok()
     });
     let witness = rig.vhost_socket("g1", "witness");
     until("the gateway has its sockets", || UnixStream::connect(&witness).is_ok());
-    let mut hypervisor = Hypervisor::connect(&socket);
+    await_hang_up(&mut UnixStream::connect(&socket).unwrap());
+    let refusal = Client::open(&Uri::unix(&process.socket, "vm"), WAIT_TIMEOUT).err().expect("it was let in");
+    assert!(refusal.to_string().contains("cannot see its process"), "{refusal}");
+    let first = rig.token_socket("g1", &rig.issue("vm --host g1").export);
+    let mut hypervisor = Hypervisor::connect(&first);
     rig.run("disk migrate vm --to g2");
     let mut moved = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT).unwrap();
     moved.write(0, &[1]).unwrap();
     shut_socket(&mut hypervisor);
 
-    rig.run("disk migrate vm --to g1");
+    let second = rig.token_socket("g1", &rig.issue("vm --host g1 --standby").export);
 
-    assert!(hypervisor.reconnect(&socket).is_err(), "what may be the old VM was let in");
-    rig.run("gateway readmit g1 --disk vm --force");
-    until("the VM is let in", || hypervisor.reconnect(&socket).is_ok());
+    until("the old VM's socket has gone", || !first.exists());
+    hypervisor.reconnect(&second).unwrap();
 }
 
 #[test]
@@ -215,7 +218,7 @@ fn harms_nobody<T>(abuse: impl FnOnce(&Path) -> T) {
 
     keeps_writing(&load);
     load.stop().assert_clean();
-    assert_eq!(rig.client("evil").read(0, 512).unwrap(), [7; 512]);
+    assert_eq!(rig.reader("evil").read(0, 512).unwrap(), [7; 512]);
 }
 
 impl Rig {
@@ -223,6 +226,13 @@ impl Rig {
     pub(crate) fn offer_vhost(&self, gateway: &str, lines: &str) {
         let folder = self.dir().join(format!("{gateway}.vhost"));
         reconfigure_gateway(self, gateway, &format!("vhost_folder = '{}'\n{lines}", folder.display()));
+    }
+
+    /// The socket that the gateway makes for a token's export.
+    pub(crate) fn token_socket(&self, gateway: &str, export: &str) -> PathBuf {
+        let socket = self.dir().join(format!("{gateway}.vhost/{export}"));
+        until("the token has a socket", || socket.exists());
+        socket
     }
 
     pub(crate) fn vhost_socket(&self, gateway: &str, disk: &str) -> PathBuf {

@@ -1,7 +1,7 @@
 //! What grows with the years and with the number of nodes, and what must not.
 
 use paddock_consensus::Tuning;
-use paddock_membership::{ClientIdentity, ClientList, Event, GatewayProcess, MachineBoot};
+use paddock_membership::{Event, GatewayProcess, Key, KeyReport, Process, Step};
 use paddock_types::GatewayId;
 
 use crate::cluster::Cluster;
@@ -46,23 +46,11 @@ fn attach_every_disk(cluster: &mut Cluster, host: usize) {
         GatewayProcess { gateway, session: cluster.newest.gateway(gateway).expect("a node is one").session };
     let view = cluster.newest.clone();
     for disk in view.disks() {
-        let clients = Box::new([ClientIdentity::Process { boot: MachineBoot(u32::MAX), pid: 1 << 20 }]);
-        let (disk, replaces) = (disk.id, disk.ownership_changed);
-        let list = ClientList {
-            disk,
-            snapshot: None,
-            by: to,
-            replaces,
-            serial: 1,
-            clients,
-            unreachable: 0,
-            writer: None,
-            presence: paddock_membership::Presence::Connected,
-            replaced: Box::default(),
-        };
-        cluster.tell(host, |process, now| process.control.propose(now, Event::Clients(Box::new(list))));
+        let key = Key::Vm(Process { boot: u64::MAX, pid: 1 << 20, started: 1 << 32 });
+        let report = KeyReport::of_one(disk, to, key, Step::Connect);
+        cluster.tell(host, |process, now| process.control.propose(now, report));
     }
-    cluster.wait(seconds(1), "all are claimed", |cluster| {
+    cluster.wait(seconds(1), "all have a writer", |cluster| {
         cluster.newest.disks().all(|disk| disk.ownership.is_owned_by(to))
     });
     for disk in view.disks() {

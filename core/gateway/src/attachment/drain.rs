@@ -42,9 +42,9 @@ impl Drain {
         self.has_ended = self.pending.is_some_and(|(_, last)| !has_writes_through(last));
     }
 
-    /// Whether the destination may start a read of this request. A source with no claim can write nothing.
-    pub(crate) fn allows(&self, disk: &Disk, request: u64) -> bool {
-        disk.ownership.owner().is_none() || request <= self.drained_through
+    /// Whether the destination may start a read of this request.
+    pub(crate) fn allows(&self, request: u64) -> bool {
+        request <= self.drained_through
     }
 
     /// The destination's event, if its request `latest` has to wait. One drain ends before the next is asked
@@ -56,7 +56,7 @@ impl Drain {
         disk: &Disk,
         latest: u64,
     ) -> Option<Event> {
-        if self.allows(disk, latest) {
+        if self.allows(latest) {
             return None;
         }
         if self.requested_through <= self.drained_through {

@@ -12,7 +12,7 @@ mod stage;
 
 use std::mem;
 
-use paddock_membership::{Disk, Event, GatewayProcess};
+use paddock_membership::{Disk, Event, GatewayProcess, OwnerEvent};
 use paddock_types::{DiskId, Time};
 use paddock_wire::FencingToken;
 
@@ -20,8 +20,8 @@ use self::backoff::Backoff;
 use self::drain::Drain;
 use self::stage::{Role, Stage};
 use crate::WaitReason;
+use crate::admission::Demand;
 use crate::attachment::proposals::Proposals;
-use crate::claimant::Demand;
 use crate::context::Context;
 use crate::jobs::BackgroundJobs;
 use crate::operation::piece::Piece;
@@ -53,8 +53,6 @@ pub(crate) struct DiskAttachment {
     owes_hints: bool,
     /// Guest I/O that may not start yet, in order. [`Self::wait_reason`] says why.
     pub deferred: Vec<(Piece, Requester)>,
-    /// Requests up to this number came from clients that have been fenced, and must never start again.
-    fenced_through: u64,
     pub background_jobs: BackgroundJobs,
     pub drain: Drain,
     proposals: Proposals,
@@ -75,7 +73,6 @@ impl DiskAttachment {
             is_quiesce_postponed: false,
             owes_hints: false,
             deferred,
-            fenced_through: 0,
             background_jobs,
             drain,
             proposals,
@@ -132,24 +129,16 @@ impl DiskAttachment {
         }
     }
 
-    pub(crate) fn fence_requests_through(&mut self, request: u64) {
-        self.fenced_through = request;
-    }
-
-    /// Takes out the deferred I/O that may never start: its client was fenced, its request `is_abandoned`, or
-    /// the host has lost the disk.
+    /// Takes out the deferred I/O that may never start: its request `must_fail`, or the host has lost the disk.
     pub(crate) fn take_fenced(
         &mut self,
         me: GatewayProcess,
         disk: Option<&Disk>,
-        is_abandoned: impl Fn(u64) -> bool,
+        must_fail: impl Fn(u64) -> bool,
     ) -> Vec<Requester> {
-        let has_claim = disk.is_some_and(|disk| disk.ownership.claims().any(|claim| claim.by == me));
+        let has_disk = disk.is_some_and(|disk| disk.ownership.is_used_by(me));
         let is_fenced = |(_, requester): &mut (Piece, Requester)| {
-            !has_claim
-                || requester
-                    .guest_request()
-                    .is_some_and(|request| request <= self.fenced_through || is_abandoned(request))
+            !has_disk || requester.guest_request().is_some_and(&must_fail)
         };
         self.deferred.extract_if(.., is_fenced).map(|(_, requester)| requester).collect()
     }
@@ -165,11 +154,12 @@ impl DiskAttachment {
         let awaits_seal = may_seal(disk) && !self.is_quiesce_postponed;
         let is_writable = self.stage.may_write() && !cx.view.is_switching_over(disk) && !awaits_seal;
         if disk.ownership.is_owned_by(cx.me) {
-            return is_writable;
+            // A client that has lapsed may resume until the disk is changed.
+            return is_writable && !(piece.purpose.writes() && disk.ownership.has_lapsed());
         }
         // A migration's target reads under whatever generation the disk has, and writes nothing before the
         // switch-over.
-        let awaits_drain = requester.guest_request().is_some_and(|request| !self.drain.allows(disk, request));
+        let awaits_drain = requester.guest_request().is_some_and(|request| !self.drain.allows(request));
         let may_read = is_writable || matches!(self.stage.role(), Some(Role::Destination(_)));
         !piece.purpose.writes() && may_read && !awaits_drain
     }
@@ -210,15 +200,14 @@ impl DiskAttachment {
     /// Whether this is or was a migration's source, and has lost its attachment or has only just got it back. The
     /// destination does not wait for its writes meanwhile. Ask before [`observe`](Self::observe).
     pub(crate) fn is_bypassed(&self, me: GatewayProcess, disk: &Disk) -> bool {
-        let was_source = disk.ownership.owner().is_some_and(|owner| owner.by == me && owner.was_shared);
+        let was_source = disk.ownership.writer().is_some_and(|it| it.process() == Some(me) && it.was_shared);
         was_source && (disk.attachment != Some(me) || self.stage.role().is_some())
     }
 
     /// Whether this is a migration's destination, or has only just ceased to be. The source does not wait for its
     /// writes. Ask before [`observe`](Self::observe).
     pub(crate) fn is_destination(&self, me: GatewayProcess, disk: &Disk) -> bool {
-        disk.ownership.destination().is_some_and(|claim| claim.by == me)
-            || matches!(self.stage.role(), Some(Role::Destination(_)))
+        disk.ownership.is_standby(me) || matches!(self.stage.role(), Some(Role::Destination(_)))
     }
 
     /// Takes in what the view says of the disk. Returns whether the [`IoTarget`] has changed, in which case
@@ -243,7 +232,7 @@ impl DiskAttachment {
         if has_changed {
             tracing::debug!(disk = self.name, stage = ?self.stage, "the attachment has changed");
             self.probed = None;
-            // An attachment that was logged before the host's claim was refused. It can succeed now, and need
+            // An attachment that was logged before the client's key was refused. It can succeed now, and need
             // not wait for its timer.
             self.proposals.forget();
         }
@@ -279,8 +268,9 @@ impl DiskAttachment {
             _ => event,
         };
         let switch_over = self.switch_over(cx, disk);
+        let writing = self.writing(cx, disk);
         let drain = self.request_drain(cx, disk).or_else(|| self.drain.confirmation(disk));
-        self.proposals.want(cx, event.into_iter().chain(switch_over).chain(drain));
+        self.proposals.want(cx, event.into_iter().chain(switch_over).chain(drain).chain(writing));
         let answer_at = self.probed.map(|(_, at)| at).filter(|&at| at > cx.now);
         let backoff_at = self.backoff.map(|it| it.deadline(cx.now));
         [self.proposals.deadline(), answer_at, backoff_at, self.drain.deadline(cx.now)]
@@ -292,7 +282,7 @@ impl DiskAttachment {
     fn acquire(&mut self, cx: &Context, disk: &Disk, role: Role) -> Option<Event> {
         let (to, replaces) = (cx.me, disk.generation);
         let is_for_clients = match role {
-            // The host's claim has just been proposed. The attachment follows it without waiting, which saves
+            // The client's key has just been proposed. The attachment follows it without waiting, which saves
             // a round trip to the voters.
             Role::Outsider => self.demand == Demand::Opening && !disk.ownership.is_destination(to.gateway),
             // Attaching would complete the migration, for a write that has been given up.
@@ -325,9 +315,17 @@ impl DiskAttachment {
         }
     }
 
+    /// The event that revokes the keys that have lapsed, once a write waits for that.
+    fn writing(&self, cx: &Context, disk: &Disk) -> Option<Event> {
+        let is_due =
+            disk.ownership.has_lapsed() && disk.ownership.is_owned_by(cx.me) && self.has_deferred_write();
+        is_due
+            .then(|| OwnerEvent::Writing { disk: disk.id, by: cx.me, version: disk.ownership_changed }.into())
+    }
+
     /// The event by which a migration's target asks whether it may start the reads that wait.
     fn request_drain(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {
-        disk.ownership.destination().filter(|claim| claim.by == cx.me)?;
+        disk.ownership.standby().filter(|it| it.process() == Some(cx.me))?;
         let reads = self.deferred.iter().take_while(|(piece, _)| !piece.purpose.writes());
         let latest = reads.filter_map(|(_, requester)| requester.guest_request()).max()?;
         self.drain.request(cx.now, cx.me, disk, latest)
@@ -358,9 +356,7 @@ impl DiskAttachment {
 
     /// Whether nothing here needs the disk any more, or a migration's destination waits for it.
     pub(crate) fn must_detach(&self, cx: &Context, disk: &Disk) -> bool {
-        // A migration's target keeps the disk only while its reads may have to settle orphan writes.
-        let is_for_clients =
-            self.has_guests() && (disk.unclean || !disk.ownership.is_destination(cx.me.gateway));
+        let is_for_clients = self.has_guests() && !disk.ownership.is_standby(cx.me);
         let is_needed = is_for_clients || (self.is_background && cx.view.has_background_work(disk));
         !is_needed || cx.view.is_switching_over(disk)
     }

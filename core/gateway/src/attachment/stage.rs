@@ -44,7 +44,7 @@ pub(super) enum Role {
 }
 
 impl Stage {
-    /// What the clients' I/O is aimed at. `None` if the host has no claim on the disk, and so no clients.
+    /// What the clients' I/O is aimed at. `None` if this process has no client of the disk.
     pub(super) fn io_target(self) -> Option<IoTarget> {
         match self {
             Self::Detached(role) | Self::Attaching(role, _) => match role {
@@ -76,7 +76,7 @@ impl Stage {
         let is_mine = disk.attachment == Some(me);
         let role = if disk.ownership.is_owned_by(me) {
             Role::Owner(token)
-        } else if disk.ownership.destination().is_some_and(|claim| claim.by == me) {
+        } else if disk.ownership.is_standby(me) {
             Role::Destination(token)
         } else {
             Role::Outsider

@@ -30,6 +30,8 @@ pub(crate) struct GuestRequest {
     pub is_abandoned: bool,
     /// The client no longer waits for the answer, although its connection lives on.
     pub is_given_up: bool,
+    /// Its client has lost the disk, so no further piece may start.
+    pub is_fenced: bool,
     pub submitted_at: Time,
     parts: SmallVec<[Part; 1]>,
     remaining: usize,
@@ -61,6 +63,7 @@ impl GuestRequest {
             writes,
             is_abandoned: false,
             is_given_up: false,
+            is_fenced: false,
             submitted_at: now,
             parts,
             remaining: 0,

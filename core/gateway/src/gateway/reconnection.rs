@@ -26,7 +26,7 @@ use super::Gateway;
 use super::byte_ranges::ByteRanges;
 use super::opening::Client;
 use crate::attachment::Seal;
-use crate::{ClientId, ClientKind, Ending, Io};
+use crate::{ClientId, Io};
 
 /// What is known of one connection that may write, for the rule above.
 #[derive(Debug, Default)]
@@ -40,13 +40,6 @@ pub(super) struct ReconnectGuard {
     forbidden: ByteRanges,
     has_written: bool,
     is_superseded: bool,
-    /// A newer connection has written since this one's last request.
-    is_replaced: bool,
-    /// The newest connection has broken or been hung up on, and none has been opened since. The client may have given
-    /// this one up, so its close does not show that the client is done.
-    has_outlived_newest: bool,
-    /// The claimant has been told of a write since any connection to the disk last ended.
-    has_reported_write: bool,
 }
 
 impl Gateway {
@@ -67,12 +60,11 @@ impl Gateway {
 
     /// Makes the rule above hold between a connection that has just been admitted and the others.
     pub(super) fn begin_guarding(&mut self, client: ClientId) {
-        let claimant = &self.claimants[&self.clients[&client].export];
+        let admissions = &self.admissions[&self.clients[&client].export];
         let mut older = Vec::new();
-        for other in Vec::from_iter(claimant.open_connections()) {
+        for other in Vec::from_iter(admissions.open_connections()) {
             if let Some(guard) = self.guard(other) {
                 guard.newer.push(client);
-                guard.has_outlived_newest = false;
                 guard.has_had_newer = true;
                 older.push(other);
             }
@@ -81,35 +73,15 @@ impl Gateway {
         record.guard = Some(ReconnectGuard { older, ..ReconnectGuard::default() });
     }
 
-    /// Returns how the connection's end counts. One that the client has replaced is not waited for, although
-    /// the gateway may notice its loss only minutes later.
-    pub(super) fn end_guarding(&mut self, client: ClientId, ending: Ending) -> Ending {
-        let Some(record) = self.clients.get_mut(&client) else { return ending };
-        let is_address = record.identity.is_address();
-        let is_hypervisor = record.kind.is_local_hypervisor(record.identity);
-        let Some(ended) = record.guard.take() else { return ending };
-        let loses_newest = ended.newer.is_empty() && ending != Ending::Closed;
-        let others = [ended.older, ended.newer].concat();
-        for &other in &others {
+    pub(super) fn end_guarding(&mut self, client: ClientId) {
+        let Some(ended) = self.clients.get_mut(&client).and_then(|record| record.guard.take()) else {
+            return;
+        };
+        for other in [ended.older, ended.newer].concat() {
             if let Some(guard) = self.guard(other) {
                 guard.older.retain(|&it| it != client);
                 guard.newer.retain(|&it| it != client);
-                guard.has_reported_write = false;
-                guard.has_outlived_newest |= loses_newest;
             }
-        }
-        // The other connections of an address may be another program's, but any other client's are its own.
-        let is_replaced = ended.is_replaced || (ended.is_superseded && !is_address && !others.is_empty());
-        // A hypervisor closes a connection that it replaces. Any other is a further device, which reconnects.
-        let is_replaced = is_replaced && !is_hypervisor;
-        match ending {
-            Ending::Closed if ended.has_outlived_newest => Ending::Broken,
-            _ if self.cx.is_stopping => ending,
-            _ if ended.has_outlived_newest => Ending::Broken,
-            _ if !is_replaced => ending,
-            // The client may have closed its newer connection and gone on with this one, and then comes back.
-            Ending::Lost if others.is_empty() => Ending::Broken,
-            _ => Ending::Closed,
         }
     }
 
@@ -128,21 +100,16 @@ impl Gateway {
         if guard.is_superseded {
             return false;
         }
-        guard.is_replaced = false;
-        guard.has_written |= io.writes();
         let (older, newer) = match io {
             Io::Write { .. } | Io::Zero { .. } => (guard.older.clone(), guard.newer.clone()),
             Io::Read { .. } | Io::Status { .. } | Io::Changes { .. } => (guard.older.clone(), Vec::new()),
         };
-        if io.writes() && !mem::replace(&mut guard.has_reported_write, true) {
-            let export = record.export.clone();
-            self.claimants.get_mut(&export).expect("an open disk is claimed").note_write(&self.cx, client);
-            self.review_claim(&export);
+        if io.writes() && !mem::replace(&mut guard.has_written, true) {
+            self.admissions.get_mut(&record.export).expect("an open disk has admissions").note_write(client);
         }
         for &other in older.iter().chain(&newer) {
             if let Some(guard) = self.guard(other) {
                 guard.forbidden.insert(bytes.clone());
-                guard.is_replaced |= io.writes() && older.contains(&other);
             }
         }
         true
@@ -169,7 +136,7 @@ impl Gateway {
 
     /// Does the same at a migration's source whose destination may have read without waiting for it.
     pub(super) fn abandon_bypassed_writes(&mut self, disk: &Disk) {
-        let is_suspect = |client: &Client| client.kind.is_relayed();
+        let is_suspect = |client: &Client| client.key.may_be_remote();
         self.abandon_writes(&disk.name, |client| client.admitted_in < disk.generation && is_suspect(client));
         self.abandon_left_writes(disk);
     }
@@ -217,18 +184,14 @@ impl Gateway {
 }
 
 impl Client {
-    /// A relayed client can give its connection up unseen. It is taken to have done so if it may have reconnected, or
+    /// A remote client can give its connection up unseen. It is taken to have done so if it may have reconnected, or
     /// if this gateway was gone for long enough to miss a snapshot. Either alone is too little against any other
     /// client, whose close would have arrived.
     fn may_be_given_up(&self, seal: Seal) -> bool {
         let has_had_newer = self.guard.as_ref().is_some_and(|guard| guard.has_had_newer);
         let is_missed = seal == Seal::Missed;
-        let is_suspect = match self.kind {
-            ClientKind::Relayed | ClientKind::Proxy => has_had_newer || is_missed,
-            ClientKind::Hypervisor | ClientKind::Other | ClientKind::SharedWriter => {
-                has_had_newer && is_missed
-            }
-        };
+        let is_suspect =
+            if self.key.may_be_remote() { has_had_newer || is_missed } else { has_had_newer && is_missed };
         self.has_left || is_suspect
     }
 }

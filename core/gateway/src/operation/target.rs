@@ -12,7 +12,7 @@ use crate::context::Context;
 pub(crate) enum IoTarget {
     /// A disk that is attached here.
     Disk(FencingToken),
-    /// A disk that this host has a claim on, and that this process has not attached. A migration's target
+    /// A disk that a key of this host is attached to, and that this process has not attached. A migration's target
     /// reads it under its owner's generation, and does not write it.
     Unattached(FencingToken),
     Snapshot {

@@ -84,7 +84,7 @@ impl Change<'_> {
     /// No client may carry on as if its data were still there.
     fn cut_off_clients(&mut self, plan: &LossPlan) {
         for &disk in &plan.disks {
-            self.end_all_claims(disk);
+            self.revoke_all_keys(disk);
             // The copies that are left may disagree, as after any attachment that did not quiesce (unclean-disk
             // rule).
             self.fence_attachment(disk);
@@ -99,7 +99,7 @@ impl Change<'_> {
             let listed = listed.expect("the plan lists snapshots that exist");
             listed.has_lost_data = true;
             let export = format!("{}@{}", disk.name, listed.name);
-            self.end_reader_claims(&export, snapshot);
+            self.revoke_readers(&export, snapshot);
         }
     }
 }

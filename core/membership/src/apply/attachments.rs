@@ -74,7 +74,8 @@ impl Change<'_> {
         let is_attached = |&id: &DiskId| {
             state.disk(id).and_then(|disk| disk.attachment).is_some_and(|it| it.gateway == host)
         };
-        for id in Vec::from_iter(state.claims.of_host(host).chain(in_background).filter(is_attached)) {
+        for id in Vec::from_iter(state.owners.index().of_host(host).chain(in_background).filter(is_attached))
+        {
             self.give_up_hints(id);
         }
     }

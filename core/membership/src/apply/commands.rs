@@ -5,7 +5,7 @@
 //! repeated it elsewhere or given up. So it names the position that its caller saw, and is refused if what it
 //! acts on has changed since in a way that the caller would have cared about.
 
-use paddock_types::{DiskId, GatewayId, Position};
+use paddock_types::{DiskId, Position};
 
 use super::{Change, Outcome};
 use crate::tables::{Product, Record};
@@ -67,8 +67,11 @@ impl State {
     fn check_remembers(&self, command: &Command, from: &Provenance) -> Outcome {
         let is_of_this_era = from.era.is_none_or(|era| era == self.era());
         let is_safe = match command {
-            // These name their serials, so they are harmless however late or often they come.
-            Command::Revoke { .. } | Command::WithdrawTokens { serial: Some(_) } | Command::Introduce => true,
+            // These name their serials or tokens, so they are harmless however late or often they come.
+            Command::RemoveToken(_)
+            | Command::Revoke { .. }
+            | Command::WithdrawTokens { serial: Some(_) }
+            | Command::Introduce => true,
             // This has a record of its own. An admin could otherwise keep its revocation out with a flood of commands.
             Command::RevokeAll { .. } => is_of_this_era,
             _ => is_of_this_era && self.outcomes.is_complete_after(from.seen),
@@ -112,7 +115,9 @@ impl State {
             }
             Command::SetAccess { disk, access: Access::Only(host) } => {
                 was_opened(disk)
-                    || self.disk(disk).is_some_and(|disk| self.was_barred_after(seen, host, Some(&disk.name)))
+                    || self
+                        .disk(disk)
+                        .is_some_and(|disk| self.owners.has_lost_after(seen, host, Some(&disk.name)))
             }
             Command::RemoveDisk { disk, force: true }
             | Command::TakeOver { disk }
@@ -121,26 +126,24 @@ impl State {
             | Command::FinishMigration { disk } => was_opened(disk),
             Command::RemoveSnapshot { disk, ref name } => {
                 let snapshot = self.disk(disk).and_then(|disk| disk.history.snapshot_named(name));
-                snapshot.is_some_and(|snapshot| {
-                    let mut readers =
-                        self.snapshot_claims.values().filter_map(|it| it.claims.get(&snapshot.id));
-                    readers.any(|reader| reader.claim.since > seen)
-                })
+                snapshot.is_some_and(|it| self.owners.readers_of(it.id).any(|reader| reader.since > seen))
             }
-            Command::Evict { host, force: false } => self.claims.of_host(host).any(was_opened),
-            Command::Readmit { host, ref disk, .. } => self.was_barred_after(seen, host, disk.as_deref()),
+            Command::Evict { host, force: false } => {
+                let is_at_host = |disk: &Disk| disk.ownership.attachments().any(|it| it.host == host);
+                self.owners
+                    .index()
+                    .of_host(host)
+                    .any(|disk| was_opened(disk) && self.disk(disk).is_some_and(is_at_host))
+            }
+            Command::Readmit { host, ref disk, .. } => {
+                self.owners.has_lost_after(seen, host, disk.as_deref())
+            }
             Command::EndMaintenance { ref nodes } => nodes
                 .iter()
                 .filter_map(|&node| self.member(node)?.maintenance)
                 .any(|reservation| reservation.since > seen),
             _ => false,
         }
-    }
-
-    /// Whether the host got a bar after `seen`, on this name or on any.
-    fn was_barred_after(&self, seen: Position, host: GatewayId, name: Option<&str>) -> bool {
-        let bars = self.bars.iter().filter(|&(barred, _)| name.is_none_or(|name| name == barred));
-        bars.filter_map(|(_, bars)| bars.get(&host)).any(|bar| bar.since > seen)
     }
 }
 
@@ -182,6 +185,8 @@ impl Command {
                 Evict { host, .. },
                 Migrate { to: Some(other), .. } | SetAccess { access: Access::Only(other), .. },
             ) => host == other,
+            (Evict { host, .. }, CreateToken { token, .. }) => *host == token.host,
+            (TakeOver { disk }, CreateToken { disk: other, .. }) => disk == other,
             (_, RemoveDisk { disk, .. }) => self.assigned_disk() == Some(*disk),
             _ => self.assigned_disk().is_some_and(|disk| late.assigned_disk() == Some(disk)),
         }

@@ -3,7 +3,7 @@
 use paddock_types::DiskId;
 
 use super::{Change, Outcome};
-use crate::{ClientIdentity, CopyId, Refusal, Unfinished};
+use crate::{CopyId, Key, Refusal, Unfinished};
 
 impl Change<'_> {
     pub(super) fn begin_import(&mut self, name: &str, size: u64, copy: CopyId) -> Outcome {
@@ -56,7 +56,7 @@ impl Change<'_> {
 
     fn check_open(&self, id: DiskId, copy: CopyId) -> Outcome {
         let disk = self.disk(id)?;
-        if disk.ownership.claims().any(|claim| claim.clients.contains(&ClientIdentity::Copy(copy))) {
+        if disk.ownership.attachments().any(|it| it.key == Key::Copy(copy)) {
             Ok(())
         } else {
             Err(Refusal::CopyLostDisk { name: disk.name.clone() })

@@ -1,6 +1,5 @@
 //! The state's larger tables. Each keeps its own indexes and digest up to date.
 
-mod claims;
 mod disks;
 mod doubts;
 mod layers;
@@ -10,7 +9,6 @@ mod rows;
 mod slots;
 mod unheld;
 
-pub(crate) use claims::Claims;
 pub(crate) use disks::Disks;
 pub(crate) use layers::Layers;
 pub(crate) use members::Members;

@@ -223,25 +223,23 @@ impl Cluster {
         self.order(Event::GatewayGone { gateway: process.gateway, since }).unwrap();
     }
 
-    /// The event by which a gateway says that these processes are connected to d1.
-    pub fn client_list(&self, by: GatewayProcess, pids: &[u32]) -> Event {
-        let disk = self.disk("d1");
-        Event::Clients(Box::new(ClientList {
-            disk: disk.id,
-            snapshot: None,
-            by,
-            replaces: disk.ownership_changed,
-            serial: 1,
-            clients: pids.iter().map(|&pid| ClientIdentity::Process { boot: MachineBoot(1), pid }).collect(),
-            unreachable: 0,
-            writer: None,
-            presence: Presence::Connected,
-            replaced: Box::default(),
-        }))
+    /// The event by which a gateway reports a step of a client of d1.
+    pub fn step(&self, by: GatewayProcess, key: Key, step: Step) -> Event {
+        KeyReport::of_one(self.disk("d1"), by, key, step)
     }
 
-    pub fn list_clients(&mut self, by: GatewayProcess, pids: &[u32]) -> Outcome {
-        self.order(self.client_list(by, pids))
+    /// Counts as stale unless the key is then connected.
+    pub fn connect(&mut self, by: GatewayProcess, key: Key) -> Outcome {
+        self.order(self.step(by, key, Step::Connect))?;
+        let mut attachments = self.disk("d1").ownership.attachments();
+        let is_connected =
+            attachments.any(|it| (it.key, it.process(), it.state) == (key, Some(by), KeyState::Connected));
+        if is_connected { Ok(()) } else { Err(Refusal::Stale) }
+    }
+
+    /// The host's VM closes d1, and has never lost a connection.
+    pub fn close(&mut self, by: GatewayProcess) -> Outcome {
+        self.order(self.step(by, vm_on(by), Step::End))
     }
 
     pub fn attach(&mut self, to: GatewayProcess) -> Outcome {
@@ -249,9 +247,9 @@ impl Cluster {
         self.order(Event::Attach { disk: disk.id, to, replaces: disk.generation })
     }
 
-    /// Claims and attaches d1, as a gateway does for a client that opens it.
+    /// Does what a gateway does when its host's VM opens d1.
     pub fn open(&mut self, by: GatewayProcess) -> Outcome {
-        self.list_clients(by, &[1])?;
+        self.connect(by, vm_on(by))?;
         self.attach(by)
     }
 
@@ -302,4 +300,13 @@ impl Cluster {
         let events = self.log.iter().flat_map(|(entry, _)| &entry.proposals).map(|proposal| &proposal.event);
         events.map(|event| if let Event::Rebalance(steps) = event { steps.open.len() } else { 0 }).sum()
     }
+}
+
+/// The key of the one VM on this gateway's host.
+pub fn vm_on(process: GatewayProcess) -> Key {
+    Key::Vm(Process { boot: process.gateway.0, pid: 1, started: 1 })
+}
+
+pub fn name(number: u8) -> Key {
+    Key::Name([number; 16])
 }

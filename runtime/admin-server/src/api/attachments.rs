@@ -102,6 +102,6 @@ pub(super) async fn await_gateway(cluster: &Cluster, is_behind: impl Fn(&View) -
 /// Whether another host may be about to release the disk, or the gateway that is to get it has not registered yet.
 fn awaits_a_gateway(view: &View, name: &str, access: Access) -> Result<bool, ApiError> {
     let owner = find_disk(view, name)?.ownership.owner();
-    Ok(owner.is_some_and(|owner| owner.may_be_released() && !access.allows(owner.host()))
+    Ok(owner.is_some_and(|owner| owner.may_be_released() && !access.allows(owner.host))
         || matches!(access, Access::Only(to) if view.gateway(to).is_none()))
 }

@@ -10,7 +10,7 @@ use paddock_admin_types::MAX_DISKS_PER_BATCH;
 use paddock_admin_types::{
     Disk, DiskSize, Kind, Limits, Location, NewDisk, Problem, Recovered, Snapshot, Unfinished,
 };
-use paddock_membership::{self as membership, Access, Claim, Command, Hold, View};
+use paddock_membership::{self as membership, Access, Command, Hold, View};
 use paddock_types::ObjectIndex;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -200,13 +200,9 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         size: disk.size,
         attached_to: disk.attached_to().and_then(name_of),
         restricted: disk.access != Access::Anyone,
-        in_use: disk.ownership.claims().any(Claim::protects),
-        held: disk
-            .ownership
-            .claims()
-            .find(|claim| claim.protects())
-            .is_some_and(|claim| claim.hold != Hold::Unneeded),
-        barred_hosts: view.barred_hosts(&disk.name).map(|host| view.host_name(host)).collect(),
+        in_use: disk.ownership.protector().is_some(),
+        held: disk.ownership.protector().is_some_and(|it| it.hold != Hold::Unneeded),
+        barred_hosts: view.owners().barred_hosts(&disk.name).map(|host| view.host_name(host)).collect(),
         snapshots: history
             .snapshots
             .iter()
@@ -231,11 +227,7 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
             command: unfinished.command().to_owned(),
             copy: unfinished.copy().0,
         }),
-        migrating_to: disk
-            .ownership
-            .migration()
-            .filter(|it| !it.is_abandoned)
-            .and_then(|migration| name_of(migration.to)),
+        migrating_to: disk.ownership.migration().and_then(|migration| name_of(migration.to)),
         generation: disk.generation.0,
         limits: Limits {
             operations_per_second: disk.limits.operations_per_second.map(NonZeroU64::get),

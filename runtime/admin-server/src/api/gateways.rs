@@ -27,7 +27,7 @@ pub(super) struct Eviction {
 pub(super) struct Readmission {
     /// Lift only the bar on the disk of this name.
     disk: Option<String>,
-    /// Also let in the processes and addresses that lost those disks. An old VM among them would write again.
+    /// Also let in the processes and names that lost those disks. An old VM among them would write again.
     #[serde(default)]
     force: bool,
 }
@@ -66,7 +66,7 @@ pub(super) async fn evict(
     run_blocking(move || gateway_response(&view, &name)).await
 }
 
-/// Let a host open the disks that were taken from it. The VMs that lost them stay barred, and so do their addresses and proxies
+/// Let a host open the disks that were taken from it. The VMs that lost them stay out
 #[utoipa::path(
     post, path = "/gateways/{name}/readmit", operation_id = "readmit_gateway",
     params(("name" = String, Path), Readmission, IdempotencyKeyHeader), responses((status = OK, body = Gateway))
@@ -104,7 +104,7 @@ fn gateways_in(view: &View) -> Vec<Gateway> {
         *disks.entry(host).or_default() += 1;
     }
     let mut bars = BTreeMap::<GatewayId, Vec<String>>::new();
-    for (disk, host) in view.host_bars() {
+    for (disk, host) in view.owners().bars() {
         bars.entry(host).or_default().push(disk.to_owned());
     }
     let mut gateways = Vec::from_iter(view.gateways().map(|(id, gateway)| Gateway {

@@ -17,6 +17,7 @@ mod outages;
 mod snapshots;
 mod status;
 mod strictness;
+mod tokens;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -120,6 +121,8 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(attachments::attach))
         .routes(routes!(attachments::detach))
         .routes(routes!(attachments::take_over))
+        .routes(routes!(tokens::list, tokens::create))
+        .routes(routes!(tokens::remove))
         .routes(routes!(disks::locate))
         .routes(routes!(snapshots::snapshot))
         .routes(routes!(snapshots::remove_snapshot))

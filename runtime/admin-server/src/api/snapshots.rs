@@ -139,8 +139,8 @@ pub(super) async fn finish_migration(
     key: IdempotencyKey,
 ) -> JsonResult<Disk> {
     await_gateway(&cluster, |view| {
-        let migration = find_disk(view, &disk)?.ownership.migration();
-        Ok(migration.and_then(|it| it.source.as_ref()).is_some_and(|source| source.may_be_released()))
+        let ownership = &find_disk(view, &disk)?.ownership;
+        Ok(ownership.migration().and(ownership.writer()).is_some_and(|source| source.may_be_released()))
     })
     .await;
     let committed =

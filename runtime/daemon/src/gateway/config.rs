@@ -44,7 +44,8 @@ pub struct GatewayConfig {
     /// The programs whose processes may write one disk together through `socket`, by their names in `ps`. By
     /// default only fio. Never name one that reconnects, nor a proxy.
     pub shared_writers: Option<Vec<String>>,
-    /// Words in the names of the programs whose process is one VM, and so stays barred when its host is readmitted.
+    /// Words in the names of the programs whose process is one VM, and so is no proxy, and stays out when
+    /// its host is readmitted.
     pub hypervisors: Option<Vec<String>>,
     // Off by default, because it needs certificates, and the unix socket needs none. It gains NBD for other hosts,
     // encrypted and only for those with a certificate. Set it if `listen` is no loopback address. Neither its gain

@@ -10,8 +10,8 @@ use mio::event::Event;
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
 use paddock_client::{
-    ClientContext, ClientIdentity, ClientKind, Disconnect, Export, Frontend, Io, IoError, OpenError, Outcome,
-    PendingClient, ReceiveStatus, RequestCost, Time, identity, is_ready,
+    ClientContext, Disconnect, Export, Frontend, Io, IoError, OpenError, Outcome, PendingClient,
+    ReceiveStatus, RequestCost, Time, is_ready,
 };
 use rustix::event::PollFlags;
 use slab::Slab;
@@ -71,15 +71,6 @@ impl PendingClient for PendingConnection {
 
     fn has_hung_up(&self) -> bool {
         is_ready(&self.wakes, PollFlags::RDHUP)
-    }
-
-    fn identity(&self) -> ClientIdentity {
-        identity::of_this_process()
-    }
-
-    /// The library never reconnects, so each open is one that the program has asked for.
-    fn kind(&self) -> ClientKind {
-        ClientKind::Other
     }
 
     fn accept(self: Box<Self>, _: &str, export: Export) -> Result<Box<dyn Frontend>, Disconnect> {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 
 use bytes::Bytes;
-use paddock_client::{Io, IoError, MAX_REQUEST_BYTES, OpenError, Outcome, WorkerPool};
+use paddock_client::{BadToken, Io, IoError, MAX_REQUEST_BYTES, OpenError, Outcome, WorkerPool, keys};
 
 use crate::connection::{PendingConnection, Request};
 
@@ -31,6 +31,10 @@ pub enum Error {
     Open(#[from] OpenError),
     #[error(transparent)]
     Io(#[from] IoError),
+    #[error(transparent)]
+    Token(#[from] BadToken),
+    #[error("this process cannot find itself in /proc; open `DISK/NAME`, or use a token")]
+    Unseen,
     #[error("a request of {0} bytes is over the limit of {MAX_REQUEST_BYTES}")]
     TooLarge(usize),
     /// A write that fails in this way may still have taken effect.
@@ -41,13 +45,24 @@ pub enum Error {
 }
 
 impl Disk {
-    /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`, and waits until it is attached to this process.
+    /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`, and waits until it is attached to this process. Either
+    /// may be followed by `~TOKEN` or `/NAME`.
     pub fn open(pool: &WorkerPool, name: &str) -> Result<Self, Error> {
+        let (name, key) = keys::split(name)?;
+        // Two gateways in one process are two hosts, as if it had come to two sockets.
+        let gateway = pool.environment().attachment().gateway.0.to_string();
+        let key = match key {
+            Some(key) => key,
+            None => keys::of_program(
+                keys::this_process().map_err(Error::Socket)?.ok_or(Error::Unseen)?,
+                gateway.as_ref(),
+            ),
+        };
         let (waker, wakes) = UnixStream::pair().map_err(Error::Socket)?;
         wakes.set_nonblocking(true).map_err(Error::Socket)?;
         let (requests, incoming) = mpsc::channel();
         let (answer, opened) = mpsc::channel();
-        pool.open(name.to_owned(), Box::new(PendingConnection::new(wakes, incoming, answer)));
+        pool.open(name.to_owned(), key, Box::new(PendingConnection::new(wakes, incoming, answer)));
         let size = opened.recv().map_err(|_| Error::Disconnected)??;
         Ok(Self { requests, waker, size })
     }

@@ -206,13 +206,9 @@ impl Frontend for Connection {
     }
 
     fn ending(&mut self) -> Ending {
-        if self.must_disconnect && (self.input == Input::Ended || self.socket.has_hung_up()) {
-            if self.has_disconnected() { Ending::Closed } else { Ending::Broken }
-        } else if self.input == Input::Ended {
-            Ending::Closed
-        } else if !self.socket.has_hung_up() {
+        if self.input != Input::Ended && !self.socket.has_hung_up() {
             Ending::Lost
-        } else if self.socket.is_broken() {
+        } else if self.must_disconnect && !self.has_disconnected() {
             Ending::Broken
         } else {
             Ending::Closed

@@ -1,10 +1,13 @@
-//! Tells what sort of program a client of the unix socket is. NBD has no way for a client to say so.
+//! Finds the key of a client that asks for a plain name. NBD has no way for a client to say who it is.
 
-use paddock_client::{ClientIdentity, ClientKind, identity};
+use std::io;
+use std::path::PathBuf;
+
+use paddock_client::{Key, Process, keys};
 
 use crate::relays::RelayDetector;
 
-/// The programs that are treated differently from the rest.
+/// The programs that are treated differently from the rest. Neither kind is ever taken for a relay.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Programs {
     /// The names of those whose processes may write one disk together.
@@ -22,25 +25,45 @@ impl Default for Programs {
     }
 }
 
-impl Programs {
-    pub(crate) fn classify(&self, client: ClientIdentity, relays: &mut RelayDetector) -> ClientKind {
-        let ClientIdentity::Process { pid, .. } = client else { return ClientKind::Relayed };
-        self.kind_of(identity::names_of(client), || relays.has_accepted(pid))
+/// Why a client's process does not tell it from other clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Anonymous {
+    #[error("it comes over TCP")]
+    Tcp,
+    #[error("the gateway cannot see its process")]
+    Unseen,
+    #[error("its process holds a connection that it has accepted, and so may be a proxy")]
+    Relay,
+}
+
+pub(crate) struct PlainNames {
+    programs: Programs,
+    relays: RelayDetector,
+    socket: PathBuf,
+}
+
+impl PlainNames {
+    pub(crate) fn new(programs: Programs, socket: PathBuf) -> Self {
+        Self { programs, relays: RelayDetector::default(), socket }
     }
 
-    /// Takes a process's [names](identity::names_of). In case of doubt it is a relay.
-    fn kind_of(&self, names: Option<[String; 2]>, has_accepted: impl FnOnce() -> Option<bool>) -> ClientKind {
-        let Some(names) = names else { return ClientKind::Relayed };
+    /// Ask only once the client has named its disk. Until then a proxy may have had no client.
+    pub(crate) fn key_of(&mut self, peer: Process) -> io::Result<Result<Key, Anonymous>> {
+        if let Some(key) = self.programs.special_key(peer, &keys::names_of(peer)?) {
+            return Ok(Ok(key));
+        }
+        let is_relay = self.relays.has_accepted(peer.pid)?;
+        Ok(if is_relay { Err(Anonymous::Relay) } else { Ok(keys::of_program(peer, &self.socket)) })
+    }
+}
+
+impl Programs {
+    /// Takes a process's [names](keys::names_of).
+    fn special_key(&self, process: Process, names: &[String]) -> Option<Key> {
         if names.iter().any(|name| self.hypervisors.iter().any(|word| name.contains(word))) {
-            ClientKind::Hypervisor
-        } else if self.shared_writers.contains(&names[0]) {
-            ClientKind::SharedWriter
+            Some(Key::Vm(process))
         } else {
-            match has_accepted() {
-                Some(true) => ClientKind::Proxy,
-                Some(false) => ClientKind::Other,
-                None => ClientKind::Relayed,
-            }
+            names.first().filter(|name| self.shared_writers.contains(name)).map(|_| Key::Shared)
         }
     }
 }
@@ -50,16 +73,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_hypervisor_is_recognised_whatever_it_calls_itself_and_a_process_that_cannot_be_seen_is_a_relay() {
-        let kind_of = |names: [&str; 2], has_accepted| {
-            Programs::default().kind_of(Some(names.map(str::to_owned)), || has_accepted)
-        };
-        assert_eq!(kind_of(["web-1", "qemu-system-x86_64"], Some(true)), ClientKind::Hypervisor);
-        assert_eq!(kind_of(["fio", "kvm"], Some(false)), ClientKind::Hypervisor);
-        assert_eq!(Programs::default().kind_of(None, || Some(false)), ClientKind::Relayed);
-        assert_eq!(kind_of(["fio", "fio"], Some(false)), ClientKind::SharedWriter);
-        assert_eq!(kind_of(["socat", "socat"], Some(true)), ClientKind::Proxy);
-        assert_eq!(kind_of(["socat", "socat"], None), ClientKind::Relayed);
-        assert_eq!(kind_of(["nbdcopy", "nbdcopy"], Some(false)), ClientKind::Other);
+    fn a_hypervisor_is_recognised_whatever_it_calls_itself() {
+        let process = Process { boot: 1, pid: 1, started: 1 };
+        let key_of = |names: [&str; 2]| Programs::default().special_key(process, &names.map(str::to_owned));
+        assert_eq!(key_of(["web-1", "qemu-system-x86_64"]), Some(Key::Vm(process)));
+        assert_eq!(key_of(["fio", "kvm"]), Some(Key::Vm(process)));
+        assert_eq!(key_of(["fio", "fio"]), Some(Key::Shared));
+        assert_eq!(key_of(["nbdcopy", "nbdcopy"]), None);
     }
 }

@@ -17,7 +17,7 @@ use rustls::ServerConfig;
 
 use crate::listener::{self, PathListener};
 use crate::negotiation::{Negotiation, Progress};
-use crate::relays::RelayDetector;
+use crate::programs::PlainNames;
 use crate::socket::Socket;
 use crate::{Config, StartError, Tls};
 
@@ -41,8 +41,7 @@ pub struct Server {
     tcp: Option<TcpListener>,
     /// Applies to `tcp` only.
     tls: Option<Arc<ServerConfig>>,
-    programs: crate::Programs,
-    relays: RelayDetector,
+    plain_names: PlainNames,
     pool: Arc<WorkerPool>,
     barrier: ReadBarrier,
     mailbox: Arc<Mailbox<ToServer>>,
@@ -94,8 +93,7 @@ impl Server {
             unix,
             tcp,
             tls,
-            programs: config.programs.clone(),
-            relays: RelayDetector::default(),
+            plain_names: PlainNames::new(config.programs.clone(), config.socket.clone().unwrap_or_default()),
             barrier: pool.read_barrier(),
             pool,
             negotiations: BTreeMap::new(),
@@ -196,10 +194,12 @@ impl Server {
 
     fn step(&mut self, token: Token, now: Instant) {
         let Some(negotiation) = self.negotiations.get_mut(&token) else { return };
-        let progress = negotiation.step(&self.pool, &mut self.barrier, now).and_then(|progress| {
-            negotiation.socket.update_interest(self.poll.registry())?;
-            Ok(progress)
-        });
+        let progress = negotiation.step(&self.pool, &mut self.barrier, &mut self.plain_names, now).and_then(
+            |progress| {
+                negotiation.socket.update_interest(self.poll.registry())?;
+                Ok(progress)
+            },
+        );
         if negotiation.unsent_bytes() < LONG_ANSWER_BYTES {
             self.long_answers.remove(&token);
         } else if self.long_answers.insert(token) && self.long_answers.len() > MAX_LONG_ANSWERS {
@@ -214,14 +214,11 @@ impl Server {
             Ok(Progress::AwaitsBarrier) => {
                 self.to_retry.insert(token);
             }
-            Ok(Progress::Opens(name)) => {
+            Ok(Progress::Opens(name, key)) => {
                 if let Some(mut negotiation) = self.remove(token)
                     && negotiation.socket.deregister(self.poll.registry()).is_ok()
                 {
-                    // Until now a proxy may have had no client.
-                    let socket = &mut negotiation.socket;
-                    socket.kind = self.programs.classify(socket.identity, &mut self.relays);
-                    self.pool.open(name, Box::new(negotiation));
+                    self.pool.open(name, key, Box::new(negotiation));
                 }
             }
             Err(reason) => {

@@ -10,10 +10,12 @@ use std::time::Duration;
 use mio::event::{Event, Source};
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
-use paddock_client::{ClientIdentity, ClientKind, identity, is_ready};
+use paddock_client::{Process, is_ready, keys};
 use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
+
+use crate::programs::Anonymous;
 
 /// With the default size, the reply to a large read would take many wake-ups to send. The kernel may cap this.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
@@ -24,25 +26,23 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const ACK_TIMEOUT_MILLIS: u32 = 120_000;
 
 trait Stream: Read + Write + Source + AsFd + Send {
-    /// Whether the connection ended by a reset or a timeout, and not by an orderly close.
-    fn is_broken(&self) -> bool {
-        false
+    fn peer(&self) -> io::Result<Result<Process, Anonymous>>;
+}
+
+impl Stream for UnixStream {
+    fn peer(&self) -> io::Result<Result<Process, Anonymous>> {
+        Ok(keys::peer_of(self)?.ok_or(Anonymous::Unseen))
     }
 }
 
-impl Stream for UnixStream {}
-
 impl Stream for TcpStream {
-    /// A close shuts one direction. Only a reset or a timeout shuts both.
-    fn is_broken(&self) -> bool {
-        is_ready(self, PollFlags::HUP)
+    fn peer(&self) -> io::Result<Result<Process, Anonymous>> {
+        Ok(Err(Anonymous::Tcp))
     }
 }
 
 pub(crate) struct Socket {
     stream: Box<dyn Stream>,
-    pub(crate) identity: ClientIdentity,
-    pub(crate) kind: ClientKind,
     tls: Option<Box<ServerConnection>>,
     token: Token,
     /// Stays set until a read has emptied the socket, since no further event comes before that.
@@ -58,7 +58,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub(crate) fn unix(stream: UnixStream) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
-        Ok(Self::new(identity::of_unix_peer(&stream), Box::new(stream)))
+        Ok(Self::new(Box::new(stream)))
     }
 
     pub(crate) fn tcp(stream: TcpStream) -> io::Result<Self> {
@@ -67,15 +67,13 @@ impl Socket {
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE_IDLE)?;
         sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
         sockopt::set_tcp_user_timeout(&stream, ACK_TIMEOUT_MILLIS)?;
-        Ok(Self::new(identity::of_address(stream.peer_addr()?.ip()), Box::new(stream)))
+        Ok(Self::new(Box::new(stream)))
     }
 
-    fn new(identity: ClientIdentity, stream: Box<dyn Stream>) -> Self {
+    fn new(stream: Box<dyn Stream>) -> Self {
         let token = Token(0);
         Self {
             stream,
-            identity,
-            kind: ClientKind::Relayed,
             tls: None,
             token,
             readable: true,
@@ -83,6 +81,10 @@ impl Socket {
             congested: false,
             awaits_writable: false,
         }
+    }
+
+    pub(crate) fn peer(&self) -> io::Result<Result<Process, Anonymous>> {
+        self.stream.peer()
     }
 
     pub(crate) fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
@@ -127,11 +129,6 @@ impl Socket {
 
     pub(crate) fn has_hung_up(&self) -> bool {
         is_ready(&self.stream, PollFlags::RDHUP)
-    }
-
-    /// Whether the network ended the connection, or may have. Then the client may be about to reconnect.
-    pub(crate) fn is_broken(&self) -> bool {
-        self.stream.is_broken()
     }
 
     /// Like [`read`](Self::read), but does not rely on the events so far.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use paddock_balancer::{Balancer, Tuning};
 use paddock_health::{Health, Preview};
 use paddock_membership::{
-    Bar, Command, Disk, Entry, Event, Proposal, ProposalId, ReceivedReport, Report, Reports, Session, State,
+    Command, Disk, Entry, Event, Proposal, ProposalId, ReceivedReport, Report, Reports, Role, Session, State,
     StoreReport, Traffic,
 };
 use paddock_types::{DriveProof, GatewayId, Losses, Peer, StoreId, Time, Watermark};
@@ -162,12 +162,22 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
     let attacker = GatewayId::of(ATTACKER);
     for disk in before.disks() {
         for (host, _) in before.gateways() {
-            let bar = before.bar(&disk.name, host).filter(|&bar| host != attacker || bar.covers_host);
             let stays =
-                |bar: &Bar| after.bar(&disk.name, host).is_some_and(|it| it.covers_host || !bar.covers_host);
-            assert!(bar.is_none_or(stays), "a gateway lifted a bar");
+                after.owners().is_barred(&disk.name, host) || !before.owners().is_barred(&disk.name, host);
+            assert!(stays, "a gateway lifted a bar");
+        }
+        for revoked in before.owners().revocations(&disk.name).iter().filter(|it| it.host != attacker) {
+            let mut later = after.owners().revocations(&disk.name).iter();
+            assert!(
+                later.any(|it| (it.host, it.key) == (revoked.host, revoked.key)),
+                "a gateway let a key back in"
+            );
         }
     }
+    assert!(
+        after.owners().tokens().all(|(it, _)| before.owners().token(it).is_some()),
+        "a gateway made a token"
+    );
     for (old, new) in before.disks().zip(after.disks()).filter(|(old, new)| old != new) {
         let is_attached = old.attachment.is_some_and(|owner| owner.gateway == attacker);
         if is_attached || may_use(before, old, attacker) {
@@ -187,7 +197,8 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
 /// machine's own version cannot excuse itself.
 fn may_use(state: &State, disk: &Disk, host: GatewayId) -> bool {
     let ownership = &disk.ownership;
-    let is_free = ownership.claims().all(|claim| !claim.protects());
-    let is_let_in = disk.is_open_to(host) && !state.is_barred(&disk.name, host);
-    ownership.claim_of(host).is_some() || (is_let_in && (is_free || ownership.is_destination(host)))
+    let is_free = ownership.attachments().all(|it| it.role == Role::Reader || !it.protects());
+    let is_let_in = disk.is_open_to(host) && !state.owners().is_barred(&disk.name, host);
+    ownership.records().iter().any(|it| it.host == host)
+        || (is_let_in && (is_free || ownership.is_destination(host)))
 }

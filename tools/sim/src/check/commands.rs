@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{Claim, Command, Entry, Event, State, View};
+use paddock_membership::{Command, Entry, Event, State, View};
 use paddock_types::{DiskId, Position};
 
 use super::Violation;
@@ -18,7 +18,7 @@ impl CommandCheck {
         let mut state = earlier.clone();
         for entry in later.entries_after(earlier.position()) {
             let before = state.clone();
-            for disk in before.disks().filter(|disk| disk.ownership.claims().any(Claim::protects)) {
+            for disk in before.disks().filter(|disk| disk.ownership.protector().is_some()) {
                 self.last_used.insert(disk.id, before.position());
             }
             let outcomes = state.apply(&entry).outcomes;
@@ -36,24 +36,24 @@ impl CommandCheck {
     }
 
     fn hits_unseen_guest(&self, command: &Command, seen: Position, before: &State) -> bool {
-        let mut claims =
-            before.disks().flat_map(|disk| disk.ownership.claims().map(|claim| (disk.id, claim)));
+        let mut attachments =
+            before.disks().flat_map(|disk| disk.ownership.attachments().map(|it| (disk.id, it)));
         match *command {
             Command::RollBack { disk, .. } | Command::RemoveDisk { disk, force: false } => {
                 self.last_used.get(&disk).is_some_and(|&used| used >= seen)
             }
             Command::TakeOver { disk } | Command::RemoveDisk { disk, force: true } => {
-                claims.any(|(id, claim)| id == disk && claim.since > seen)
+                attachments.any(|(id, it)| id == disk && it.since > seen)
             }
             Command::Evict { host, force: false } => {
-                claims.any(|(_, claim)| claim.host() == host && claim.since > seen)
+                attachments.any(|(_, it)| it.host == host && it.since > seen)
             }
             _ => false,
         }
     }
 }
 
-/// The state after the entry's first `count` proposals, which may have begun or ended claims.
+/// The state after the entry's first `count` proposals, which may have begun or ended attachments.
 fn part_way(before: &State, entry: &Entry, count: usize) -> State {
     let mut state = before.clone();
     state.apply(&Entry { proposals: entry.proposals[..count].to_vec(), ..entry.clone() });

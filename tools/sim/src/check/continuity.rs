@@ -1,9 +1,10 @@
 //! What the guests of one disk name may see, however often they reconnect.
 //!
 //! A guest is identified by the log position at which it first opened the name, and keeps that identity through
-//! reconnections and migrations. A request of its may fail. One that succeeds must not show the guest a later guest's
-//! data, an older state or another disk, and a write must not succeed once the guest has been replaced.
+//! reconnections and migrations. A request of its may fail. One that succeeds must not show the guest what another
+//! guest has written since, an older state or another disk. A write must not succeed once another guest has written.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_types::{Generation, Position};
@@ -14,11 +15,11 @@ use crate::guest::Value;
 /// A way in which a disk changed under a guest that only reconnected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Discontinuity {
-    #[error("a running guest read write {0}, which a later guest made")]
+    #[error("a running guest read write {0}, which another guest has made since")]
     ChangedByAnother(u64),
     #[error("a running guest read {0:?} from a disk that had been rolled back or replaced under it")]
     ResetUnderGuest(Value),
-    #[error("a guest's write was acknowledged after another guest had opened the disk")]
+    #[error("a guest's write was acknowledged after another guest had written the disk")]
     WroteAfterAnotherGuest,
     #[error("a guest's write was acknowledged after its disk had been rolled back or replaced")]
     WroteAfterReset,
@@ -32,14 +33,12 @@ pub(crate) struct Continuity {
     /// The log positions at which the name began to mean an empty disk again, because the disk was rolled back to
     /// an empty snapshot or removed.
     resets: BTreeSet<Position>,
-    /// The log position at which each guest first opened the name.
-    guests: BTreeSet<Position>,
+    /// Each connection on which a write has taken effect, by its position, and its guest.
+    changes: BTreeSet<(Position, Position)>,
     /// The history of each block since each reset, keyed by the position of the reset and the block's number.
     histories: BTreeMap<(Position, u64), History>,
-    /// The guest that made each write, by the write's tag.
-    writers: BTreeMap<u64, Position>,
-    /// The latest guest that has had a request succeed.
-    served: Position,
+    /// The connection on which each write was first sent, and its guest, by the write's tag.
+    writers: BTreeMap<u64, (Position, Position)>,
 }
 
 /// One sending of a request. A write that is sent again keeps its tag, and so its data.
@@ -52,7 +51,8 @@ pub(crate) struct Attempt {
     connected: Position,
     /// The block's [`History::floor`] when the request was sent.
     floor: Rank,
-    served: Position,
+    /// Another guest had changed the disk by then.
+    is_replaced: bool,
 }
 
 impl Attempt {
@@ -66,10 +66,6 @@ impl Continuity {
         self.resets.insert(at);
     }
 
-    pub(crate) fn start_guest(&mut self, at: Position) {
-        self.guests.insert(at);
-    }
-
     pub(crate) fn send(&mut self, guest: Position, connected: Position, tag: u64, block: u64) -> Attempt {
         Attempt {
             guest,
@@ -77,12 +73,13 @@ impl Continuity {
             block,
             connected,
             floor: self.history(guest, block).floor(),
-            served: self.served,
+            is_replaced: self.was_changed(guest, Position(u64::MAX)),
         }
     }
 
     pub(crate) fn begin_write(&mut self, write: Attempt) {
-        if self.writers.insert(write.tag, write.guest).is_none() {
+        if let Entry::Vacant(first) = self.writers.entry(write.tag) {
+            first.insert((write.connected, write.guest));
             self.history(write.guest, write.block).begin_write(write.rank(), Value::Tagged(write.tag));
         }
     }
@@ -91,10 +88,10 @@ impl Continuity {
         if came_between(&self.resets, write) {
             return Err(Discontinuity::WroteAfterReset);
         }
-        if came_between(&self.guests, write) || write.served > write.guest {
+        if write.is_replaced || self.was_changed(write.guest, write.connected) {
             return Err(Discontinuity::WroteAfterAnotherGuest);
         }
-        self.served = self.served.max(write.guest);
+        self.changes.insert((write.connected, write.guest));
         Ok(self.history(write.guest, write.block).acknowledge(write.rank())?)
     }
 
@@ -104,7 +101,9 @@ impl Continuity {
 
     pub(crate) fn read(&mut self, read: Attempt, value: Value) -> Result<(), Discontinuity> {
         self.judge(read, value, |history| history.read(read.rank(), read.floor, value))?;
-        self.served = self.served.max(read.guest);
+        if let Value::Tagged(tag) = value {
+            self.changes.extend(self.writers.get(&tag));
+        }
         Ok(())
     }
 
@@ -123,7 +122,9 @@ impl Continuity {
         by_history: impl FnOnce(&mut History) -> Result<(), Anomaly>,
     ) -> Result<(), Discontinuity> {
         let verdict = match value {
-            Value::Tagged(tag) if self.writers.get(&tag).is_some_and(|&writer| writer > read.guest) => {
+            Value::Tagged(tag)
+                if self.writers.get(&tag).is_some_and(|&(at, by)| by != read.guest && at > read.guest) =>
+            {
                 Err(Discontinuity::ChangedByAnother(tag))
             }
             _ => by_history(self.history(read.guest, read.block)).map_err(Discontinuity::from),
@@ -132,6 +133,11 @@ impl Continuity {
             Err(_) if came_between(&self.resets, read) => Err(Discontinuity::ResetUnderGuest(value)),
             verdict => verdict,
         }
+    }
+
+    /// Whether another guest has written, on a connection from between this guest's first open and `until`.
+    fn was_changed(&self, guest: Position, until: Position) -> bool {
+        self.changes.iter().any(|&(connected, by)| by != guest && guest < connected && connected <= until)
     }
 
     fn history(&mut self, guest: Position, block: u64) -> &mut History {
@@ -154,7 +160,6 @@ mod tests {
     /// The guest that started at `FIRST` has had write 1 acknowledged.
     fn one_guest() -> Continuity {
         let mut disk = Continuity::default();
-        disk.start_guest(FIRST);
         assert_eq!(write(&mut disk, FIRST, FIRST, 1), Ok(()));
         disk
     }
@@ -185,10 +190,21 @@ mod tests {
     #[test]
     fn a_guest_that_reconnects_after_another_may_neither_write_nor_see_its_data() {
         let mut disk = one_guest();
-        disk.start_guest(Position(20));
-        assert_eq!(write(&mut disk, FIRST, Position(30), 2), Err(Discontinuity::WroteAfterAnotherGuest));
         assert_eq!(write(&mut disk, Position(20), Position(20), 3), Ok(()));
+        for connected in [FIRST, Position(30)] {
+            assert_eq!(write(&mut disk, FIRST, connected, 4), Err(Discontinuity::WroteAfterAnotherGuest));
+        }
         assert_eq!(read(&mut disk, Position(30), Value::Tagged(3)), Err(Discontinuity::ChangedByAnother(3)));
+    }
+
+    #[test]
+    fn a_guest_that_resumes_after_another_has_only_opened_replaces_that_one() {
+        let mut disk = one_guest();
+        assert_eq!(write(&mut disk, FIRST, Position(30), 2), Ok(()));
+        assert_eq!(
+            write(&mut disk, Position(20), Position(40), 3),
+            Err(Discontinuity::WroteAfterAnotherGuest)
+        );
     }
 
     #[test]

@@ -36,10 +36,10 @@ impl Meters {
             ToGateway::Close(client, _) => self.close(client),
             ToGateway::Install(_) => self.install(state),
             ToGateway::Submit(client, tag, ref io) => self.submit(now, client, tag, io),
-            ToGateway::ClientExited(..)
+            ToGateway::Fates(..)
             | ToGateway::HangUp(_)
             | ToGateway::PrepareToStop
-            | ToGateway::ForgetExited { .. }
+            | ToGateway::BeginClosing(_)
             | ToGateway::Reply { .. }
             | ToGateway::Disconnected(_) => {}
         }

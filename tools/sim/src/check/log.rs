@@ -182,7 +182,7 @@ impl World {
 /// Checks that no disk is owned by a host that its access setting excludes.
 fn check_access(state: &State) -> Result<(), Violation> {
     let has_forbidden_owner =
-        |disk: &&Disk| disk.ownership.owner().is_some_and(|owner| !disk.access.allows(owner.host()));
+        |disk: &&Disk| disk.ownership.owner().is_some_and(|owner| !disk.access.allows(owner.host));
     state
         .disks()
         .find(has_forbidden_owner)

@@ -1,21 +1,24 @@
-//! Checks every change of a disk's owner.
+//! Checks every change of a disk's attachments.
 //!
-//! A host loses a disk only by releasing it, by an admin's command, by a migration, or after its hold has expired.
-//! Unless the host released the disk it must then be barred, so that its guest cannot reconnect and write over a
-//! successor's data. No host may be barred for any other reason.
+//! A key loses a disk only by its own gateway's word, by an admin's command, by a migration, or after its hold has
+//! expired. Unless its gateway has said that its client is done, the key must then stay on record, so that the client
+//! cannot reconnect and write over a successor's data. No host may be barred unless it has lost a disk.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_membership::{Access, Claim, Command, Disk, Event, Hold, State, View};
+use paddock_membership::{
+    Access, Attachment, Command, Disk, Event, Hold, Key, KeyState, OwnerEvent, Role, State, Step as KeyStep,
+    View,
+};
 use paddock_types::{DiskId, GatewayId, Position, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OwnershipError {
     #[error("lost the disk, although no admin took it and its hold had not ended")]
     Dispossessed,
-    #[error("lost the disk, and its clients were not barred")]
-    NotBarred,
+    #[error("had a key forgotten, whose client may still run")]
+    Forgotten,
     #[error("was barred, although the disk was not taken from it")]
     BarredWithoutCause,
     #[error("was let back in, although no admin had said so")]
@@ -49,8 +52,8 @@ impl OwnershipCheck {
         later: &View,
         clocks_are_true: bool,
     ) -> Result<(), Finding> {
-        for claim in later.held_disks().flat_map(|disk| disk.ownership.claims()) {
-            if let Hold::Running(since) = claim.hold {
+        for attachment in later.held_disks().flat_map(|disk| disk.ownership.attachments()) {
+            if let Hold::Running(since) = attachment.hold {
                 self.holds.entry(since).or_insert(now);
             }
         }
@@ -63,64 +66,89 @@ impl OwnershipCheck {
             entries.iter().flat_map(|entry| &entry.proposals).map(|proposal| &proposal.event).collect();
         let step = Step { earlier, later, events };
         for disk in earlier.disks() {
-            for claim in disk.ownership.claims() {
-                let held = step.held_for(disk.id, claim, |since| now - self.holds[&since]);
+            for attachment in disk.ownership.attachments() {
+                let held = step.held_for(disk.id, attachment, |since| now - self.holds[&since]);
                 let verdict = match held.filter(|&held| clocks_are_true && held < earlier.settings().hold) {
                     Some(held) => Err(OwnershipError::HoldCutShort(held)),
-                    None => step.check_claim(disk, claim),
+                    None => step.check_attachment(disk, attachment),
                 };
-                verdict.map_err(|error| (disk.name.clone(), claim.host(), error))?;
+                verdict.map_err(|error| (disk.name.clone(), attachment.host, error))?;
             }
         }
+        step.check_former_keys()?;
         step.check_bars()?;
         Ok(())
     }
 }
 
 impl Step<'_> {
-    /// The same claim in the later state, if it has survived.
-    fn successor(&self, disk: DiskId, claim: &Claim) -> Option<&Claim> {
-        self.later.disk(disk)?.ownership.claim_of(claim.host()).filter(|later| later.since == claim.since)
+    /// The same attachment in the later state, if it has survived.
+    fn successor(&self, disk: DiskId, attachment: &Attachment) -> Option<&Attachment> {
+        let mut later = self.later.disk(disk)?.ownership.attachments();
+        later.find(|it| {
+            (it.host, it.key) == (attachment.host, attachment.key)
+                && (it.since == attachment.since || it.key.is_token())
+        })
     }
 
-    /// For how long the claim's hold had run, if it has just expired.
-    fn held_for(&self, disk: DiskId, claim: &Claim, age: impl Fn(Position) -> Duration) -> Option<Duration> {
-        let Hold::Running(since) = claim.hold else { return None };
-        (self.successor(disk, claim)?.hold == Hold::Expired).then(|| age(since))
+    /// For how long the attachment's hold had run, if it has just expired.
+    fn held_for(
+        &self,
+        disk: DiskId,
+        attachment: &Attachment,
+        age: impl Fn(Position) -> Duration,
+    ) -> Option<Duration> {
+        let Hold::Running(since) = attachment.hold else { return None };
+        (self.successor(disk, attachment)?.hold == Hold::Expired).then(|| age(since))
     }
 
-    /// Checks that a claim which has disappeared was released, or was taken for a valid reason and left a bar.
-    fn check_claim(&self, disk: &Disk, claim: &Claim) -> Result<(), OwnershipError> {
-        if self.successor(disk.id, claim).is_some() || self.has_released(disk.id, claim.host()) {
-            return Ok(());
-        }
-        if !self.may_take(disk, claim) {
-            return Err(OwnershipError::Dispossessed);
-        }
-        // The host may have dropped some of its clients from its list earlier in the same step.
-        let is_barred = self.later.bar(&disk.name, claim.host()).is_some_and(|bar| {
-            self.has_listed(disk.id, claim.host()) || claim.clients.iter().all(|it| bar.clients.contains(it))
-        });
-        if is_barred || self.readmits(&disk.name, claim.host()) || self.reports_closing(claim.host()) {
-            Ok(())
-        } else {
-            Err(OwnershipError::NotBarred)
-        }
+    /// Checks that an attachment which has disappeared was released, or was taken for a valid reason.
+    fn check_attachment(&self, disk: &Disk, attachment: &Attachment) -> Result<(), OwnershipError> {
+        let is_released = !attachment.key.is_token()
+            && [KeyStep::Lapse, KeyStep::End]
+                .into_iter()
+                .any(|step| self.reports(attachment.host, attachment.key, step));
+        let is_sound =
+            is_released || self.successor(disk.id, attachment).is_some() || self.may_take(disk, attachment);
+        if is_sound { Ok(()) } else { Err(OwnershipError::Dispossessed) }
     }
 
-    /// Whether the claim no longer protected the disk, or some event of this step is entitled to end it.
-    fn may_take(&self, disk: &Disk, claim: &Claim) -> bool {
-        let is_destination = disk.ownership.is_destination(claim.host());
-        // A migration that was cancelled, or whose source was taken over, no longer protects its destination.
-        let is_abandoned = disk.ownership.migration().is_some_and(|migration| migration.is_abandoned);
-        !claim.protects()
-            || (is_destination && is_abandoned)
+    /// Checks that a key leaves the state only on proof or by force, and that a revoked one stays so.
+    fn check_former_keys(&self) -> Result<(), Finding> {
+        for disk @ Disk { name, .. } in self.earlier.disks() {
+            let recorded = disk.ownership.records().iter().map(|it| (it.host, it.key, it.state));
+            let revoked =
+                self.earlier.owners().revocations(name).iter().map(|it| (it.host, it.key, it.state));
+            for (host, key, state) in recorded.chain(revoked).filter(|(_, key, _)| !key.is_token()) {
+                let mut later =
+                    self.later.disk(disk.id).into_iter().flat_map(|disk| disk.ownership.records());
+                let stays =
+                    self.later.owners().revocations(name).iter().any(|it| (it.host, it.key) == (host, key))
+                        || ((state != KeyState::Revoked || key.is_name())
+                            && later.any(|it| (it.host, it.key) == (host, key)));
+                let has_ended = self.reports(host, key, KeyStep::End)
+                    || self
+                        .owner_events()
+                        .any(|it| matches!(*it, OwnerEvent::RevokedEnded { key: it, .. } if it == key));
+                if !stays && !has_ended && !self.readmits(name, host) {
+                    return Err((name.clone(), host, OwnershipError::Forgotten));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the attachment no longer protected the disk, or some event of this step is entitled to end it.
+    fn may_take(&self, disk: &Disk, attachment: &Attachment) -> bool {
+        let is_destination = attachment.role == Role::Standby;
+        !attachment.protects()
             || self.any(|event| match *event {
                 Event::Command(
                     Command::TakeOver { disk: id } | Command::RemoveDisk { disk: id, force: true },
                     _,
                 ) => id == disk.id,
-                Event::Command(Command::Evict { host, .. }, _) => host == claim.host(),
+                Event::Command(Command::Evict { host, .. }, _) => host == attachment.host,
+                Event::Command(Command::RemoveToken(token), _) => attachment.key == Key::Token(token),
                 Event::Command(Command::AcceptLoss { .. }, _) => {
                     let mut slots = self.later.losses_accepted_since(self.earlier);
                     // No client is cut off where nothing is known to be lost.
@@ -128,7 +156,7 @@ impl Step<'_> {
                     self.earlier.disks_using(&slots).iter().any(|it| it.id == disk.id)
                 }
                 Event::HoldsElapsed(ref holds) => holds.iter().any(|reading| {
-                    claim.hold == Hold::Running(reading.since)
+                    attachment.hold == Hold::Running(reading.since)
                         && reading.elapsed >= self.later.settings().hold
                 }),
                 Event::Command(Command::Migrate { disk: id, to: None }, _) => id == disk.id && is_destination,
@@ -146,18 +174,18 @@ impl Step<'_> {
 
     /// Checks that only an admin lifts a host's bar, and that every new bar has a cause.
     fn check_bars(&self) -> Result<(), Finding> {
-        for (name, host) in self.earlier.host_bars() {
-            if !self.later.is_barred(name, host) && !self.readmits(name, host) {
+        for (name, host) in self.earlier.owners().bars() {
+            if !self.later.owners().is_barred(name, host) && !self.readmits(name, host) {
                 return Err((name.into(), host, OwnershipError::BarLifted));
             }
         }
-        for (name, host) in self.later.host_bars() {
+        for (name, host) in self.later.owners().bars() {
             let Some(disk) = self.earlier.disk_named(name) else { continue };
-            let has_lost =
-                disk.ownership.claim_of(host).is_some_and(|it| self.successor(disk.id, it).is_none());
+            let mut at_host = disk.ownership.attachments().filter(|it| it.host == host);
+            let has_lost = at_host.any(|it| self.successor(disk.id, it).is_none());
             let has_cause = has_lost
-                || self.earlier.is_barred(name, host)
-                || (self.has_listed(disk.id, host) && self.any(|event| matches!(event, Event::Command(..))))
+                || self.earlier.owners().is_barred(name, host)
+                || (self.has_reported(disk.id, host) && self.any(|event| matches!(event, Event::Command(..))))
                 || self.any(
                     |event| matches!(*event, Event::Command(Command::Evict { host: it, .. }, _) if it == host),
                 );
@@ -168,22 +196,24 @@ impl Step<'_> {
         Ok(())
     }
 
-    fn has_released(&self, disk: DiskId, host: GatewayId) -> bool {
-        self.any(|event| {
-            matches!(event, Event::Clients(list) if (list.disk, list.by.gateway) == (disk, host) && list.clients.is_empty())
+    fn owner_events(&self) -> impl Iterator<Item = &OwnerEvent> {
+        self.events.iter().filter_map(|event| match event {
+            Event::Owner(event) => Some(&**event),
+            _ => None,
         })
     }
 
-    fn has_listed(&self, disk: DiskId, host: GatewayId) -> bool {
-        self.any(
-            |event| matches!(event, Event::Clients(list) if (list.disk, list.by.gateway) == (disk, host)),
-        )
+    /// Whether the host may have got the disk during this step.
+    fn has_reported(&self, disk: DiskId, host: GatewayId) -> bool {
+        self.owner_events().any(|it| matches!(it, OwnerEvent::Report(it) if (it.disk, it.by.gateway) == (disk, host)))
+            || self.any(|it| matches!(it, Event::Command(Command::CreateToken { token, .. }, _) if token.host == host))
     }
 
-    fn reports_closing(&self, host: GatewayId) -> bool {
-        self.any(
-            |event| matches!(*event, Event::BarredClientClosed { host: reporter, .. } if reporter == host),
-        )
+    fn reports(&self, host: GatewayId, key: Key, step: KeyStep) -> bool {
+        self.owner_events().any(|event| {
+            matches!(event, OwnerEvent::Report(report)
+                if report.by.gateway == host && report.steps.iter().any(|it| (it.key, it.step) == (key, step)))
+        })
     }
 
     fn readmits(&self, name: &str, host: GatewayId) -> bool {

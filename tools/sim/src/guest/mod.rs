@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use paddock_gateway::{ClientId, Extent, Io, IoError, Outcome};
-use paddock_membership::ClientIdentity;
+use paddock_membership::Key;
 use paddock_types::{DiskId, Epoch, Time};
 
 pub(crate) use self::sector::Sectors;
 pub use self::sector::Value;
 use crate::check::{History, Rank, Violation};
 use crate::host::{Admission, HostId};
-use crate::world::process_identity;
+use crate::world::process_key;
 
 pub(crate) struct Guests {
     pub(crate) sectors: Sectors,
@@ -31,7 +31,7 @@ pub(crate) struct Guests {
 pub(crate) struct Client {
     pub(crate) host: HostId,
     pub(crate) disk: DiskId,
-    pub(crate) identity: ClientIdentity,
+    pub(crate) key: Key,
     /// `None` until the disk is open.
     pub(crate) admission: Option<Admission>,
 }
@@ -71,10 +71,10 @@ impl Guests {
         }
     }
 
-    pub(crate) fn open(&mut self, host: HostId, disk: DiskId, identity: Option<ClientIdentity>) -> ClientId {
+    pub(crate) fn open(&mut self, host: HostId, disk: DiskId, key: Option<Key>) -> ClientId {
         let client = ClientId(self.draw_tag());
-        let identity = identity.unwrap_or(process_identity(client.0));
-        self.clients.insert(client, Client { host, disk, identity, admission: None });
+        let key = key.unwrap_or(process_key(client.0));
+        self.clients.insert(client, Client { host, disk, key, admission: None });
         client
     }
 

@@ -1,18 +1,18 @@
 //! The inputs of the simulated threads, their effects, and the packets that hosts exchange.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use paddock_consensus::{LivenessMessage, Message, QuorumStatus, Write};
 use paddock_gateway::{ClientId, Ending, Export, Io, IoError, OpenError, Outcome};
-use paddock_membership::{ClientIdentity, Event, View};
+use paddock_membership::{Event, Key, View};
 use paddock_process::{ControlRequest, Stop, ToControl, ToLiveness, ToNodeControl, ToReplica};
 use paddock_types::{Epoch, NodeId, Peer, SlotId, Time};
 use paddock_wire::{Reply, Request};
 
 use super::HostId;
 use crate::network::Lane;
+use crate::world::Processes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Thread {
@@ -48,19 +48,15 @@ pub(crate) enum ToData {
 #[derive(Clone, Debug)]
 pub(crate) enum ToGateway {
     Install(Arc<View>),
-    Open(ClientId, String, ClientIdentity),
+    Open(ClientId, String, Key),
     Submit(ClientId, u64, Io),
     /// The client has hung up. The connection stays until it is closed, and may still have requests.
     HangUp(ClientId),
+    BeginClosing(ClientId),
     Close(ClientId, Ending),
     PrepareToStop,
-    /// A process that has no connection to the export has ended.
-    ClientExited(String, ClientIdentity),
-    /// Every client process that is not among these has ended.
-    ForgetExited {
-        client: ClientId,
-        running: BTreeSet<ClientIdentity>,
-    },
+    /// The gateway asks what has become of the export's clients.
+    Fates(String, Processes),
     Reply {
         worker: usize,
         from: NodeId,

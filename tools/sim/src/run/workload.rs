@@ -123,7 +123,7 @@ impl Workload {
         (0..self.disks.len()).all(|disk| self.client(world, disk).is_some())
     }
 
-    /// The client that was admitted under the disk's current claim, if there is one.
+    /// The client that was admitted under the disk's current attachment, if there is one.
     pub(super) fn client(&self, world: &World, disk: usize) -> Option<ClientId> {
         let disk = world.head().disk(self.disks[disk].id?)?;
         let is_current = |client: &Client| {
@@ -131,7 +131,7 @@ impl Workload {
             client.disk == disk.id
                 && process
                     .zip(client.admission)
-                    .is_some_and(|(process, admission)| process.has_claim(disk, admission))
+                    .is_some_and(|(process, admission)| process.serves(disk, admission))
         };
         world.guests.clients.iter().rev().find(|(_, client)| is_current(client)).map(|(&id, _)| id)
     }
@@ -178,7 +178,7 @@ impl Workload {
                 );
             }
             Observation::Dropped(client) => {
-                world.end_client(client.identity);
+                world.end_client(client.key);
                 self.open_elsewhere(world, client.disk, None);
             }
             _ => {}
@@ -278,7 +278,7 @@ impl Workload {
     /// waiting for its hold.
     fn operate(&mut self, world: &mut World, at: usize, disk: DiskId, has_guest: bool) {
         let name = &self.disks[at].name;
-        if let Some(host) = self.rng.any(world.head().barred_hosts(name)) {
+        if let Some(host) = self.rng.any(world.head().owners().barred_hosts(name)) {
             world.command_anywhere(Command::Readmit { host, disk: Some(name.clone()), force: false });
         }
         let owner = world.head().disk(disk).and_then(|disk| disk.ownership.owner());

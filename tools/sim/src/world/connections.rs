@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_gateway::{ClientId, Ending};
-use paddock_membership::{Claim, ClientIdentity, Disk, MachineBoot, View};
-use paddock_types::DiskId;
+use paddock_gateway::{ClientId, Ending, Fate};
+use paddock_membership::{Key, Process, View};
 
 use super::{Observation, World};
 use crate::host::{HostId, Input, ToGateway};
@@ -12,25 +11,23 @@ use crate::host::{HostId, Input, ToGateway};
 #[derive(Debug, Default)]
 pub(crate) struct Connections {
     by_id: BTreeMap<ClientId, Connection>,
-    running: BTreeSet<ClientIdentity>,
-    /// The client processes that closed an open disk and ended, each with the gateway process that saw the close.
-    closed: BTreeMap<ClientIdentity, (HostId, usize)>,
-    /// Clients that have given a connection up. If a gateway notices that only after they have reconnected, it must
-    /// assume that they have lost one of several connections, and wait for them even after they close another.
-    abandoners: BTreeSet<ClientIdentity>,
-    /// The client whose write to each disk was last acknowledged.
-    last_writers: BTreeMap<DiskId, ClientIdentity>,
-    /// The client that each host last admitted to each disk for writing, whether or not it wrote.
-    admitted_writers: BTreeMap<(HostId, DiskId), ClientIdentity>,
+    processes: Processes,
 }
 
-#[derive(Clone, Copy, Debug)]
+/// What the hosts can tell of their clients' processes at one moment.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Processes {
+    running: BTreeSet<Key>,
+    /// The clients whose host's name has gone to another boot.
+    of_other_boots: BTreeSet<(HostId, Key)>,
+}
+
+#[derive(Clone, Debug)]
 struct Connection {
     host: HostId,
-    identity: ClientIdentity,
+    export: String,
+    key: Key,
     state: State,
-    /// Whether the claim of a migration's destination protected the disk when this connection was admitted.
-    met_protected_destination: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,49 +38,62 @@ enum State {
     Dead,
 }
 
-/// A proxy's process whose open files the gateway cannot see.
-pub(crate) const UNSEEN_PROXY: ClientIdentity =
-    ClientIdentity::Process { boot: MachineBoot(0), pid: u32::MAX };
+/// A local program that is no hypervisor.
+pub(crate) const PLAIN_PROGRAM: Key = Key::Program(Process { boot: 0, pid: u32::MAX, started: 0 }, 0);
 
-/// A local program that is neither a hypervisor nor a proxy.
-pub(crate) const PLAIN_PROGRAM: ClientIdentity =
-    ClientIdentity::Process { boot: MachineBoot(0), pid: u32::MAX - 1 };
+/// The key of a hypervisor, made from the simulator's number for that client.
+pub(crate) fn process_key(number: u64) -> Key {
+    Key::Vm(Process { boot: 0, pid: 1, started: number })
+}
 
-/// The identity of a client that is a process of its own, made from the simulator's number for that client.
-pub(crate) fn process_identity(number: u64) -> ClientIdentity {
-    ClientIdentity::Process { boot: MachineBoot(0), pid: number.try_into().expect("runs are short") }
+/// The key of a client that names itself with this number.
+pub(crate) fn name_key(number: u64) -> Key {
+    Key::Name(u128::from(number).to_le_bytes())
+}
+
+impl Processes {
+    pub(crate) fn fate_of(&self, host: HostId, key: Key) -> Fate {
+        if self.of_other_boots.contains(&(host, key)) {
+            Fate::OfAnotherBoot
+        } else if key.process().is_some() && !self.running.contains(&key) {
+            Fate::Ended
+        } else {
+            Fate::Unknown
+        }
+    }
 }
 
 impl World {
-    pub(crate) fn connect(&mut self, host: HostId, id: ClientId, export: &str, identity: ClientIdentity) {
-        self.connections.by_id.insert(
-            id,
-            Connection { host, identity, state: State::Opening, met_protected_destination: false },
-        );
-        self.connections.running.insert(identity);
-        self.enqueue(host, Input::Gateway(ToGateway::Open(id, export.into(), identity)));
-        self.forget_exited(host, id);
+    pub(crate) fn connect(&mut self, host: HostId, id: ClientId, export: &str, key: Key) {
+        self.connections
+            .by_id
+            .insert(id, Connection { host, export: export.into(), key, state: State::Opening });
+        self.connections.processes.running.insert(key);
+        self.tell_fates(host, export.into());
+        self.enqueue(host, Input::Gateway(ToGateway::Open(id, export.into(), key)));
     }
 
     /// The client closes its connection, and its process ends.
     pub(crate) fn close_connection(&mut self, id: ClientId) {
-        let Some(&Connection { host, identity, state, .. }) = self.connections.by_id.get(&id) else { return };
-        if state == State::Open
-            && !self.connections.abandoners.contains(&identity)
-            && self.host(host).process.as_ref().is_some_and(|it| !it.is_leaving)
-        {
-            self.connections.closed.insert(identity, (host, self.host(host).life()));
-        }
-        self.end_client(identity);
+        let Some(&Connection { key, state, .. }) = self.connections.by_id.get(&id) else { return };
+        self.end_client(key);
         // As in the daemon, an open that is withdrawn counts as a lost connection.
         self.end_connection(id, if state == State::Open { Ending::Closed } else { Ending::Lost });
     }
 
     /// The gateway learns that a connection is over.
     pub(crate) fn end_connection(&mut self, id: ClientId, ending: Ending) {
-        if let Some(Connection { host, .. }) = self.connections.by_id.remove(&id) {
-            self.forget_exited(host, id);
+        if let Some(Connection { host, export, .. }) = self.connections.by_id.remove(&id) {
             self.enqueue(host, Input::Gateway(ToGateway::Close(id, ending)));
+            self.tell_fates(host, export);
+        }
+    }
+
+    /// The client has closed its connection, and the gateway keeps that for its last requests.
+    pub(crate) fn begin_closing_connection(&mut self, id: ClientId) {
+        self.hang_up_on_gateway(id);
+        if let Some(&Connection { host, .. }) = self.connections.by_id.get(&id) {
+            self.enqueue(host, Input::Gateway(ToGateway::BeginClosing(id)));
         }
     }
 
@@ -91,7 +101,6 @@ impl World {
     pub(crate) fn abandon_connection(&mut self, id: ClientId) {
         if let Some(connection) = self.connections.by_id.get_mut(&id) {
             connection.state = State::Dead;
-            self.connections.abandoners.insert(connection.identity);
         }
     }
 
@@ -107,69 +116,28 @@ impl World {
         self.connections.by_id.contains_key(&id)
     }
 
-    pub(crate) fn is_connected(&self, identity: ClientIdentity) -> bool {
-        self.connections.by_id.values().any(|connection| connection.identity == identity)
+    pub(crate) fn is_connected(&self, key: Key) -> bool {
+        self.connections.by_id.values().any(|connection| connection.key == key)
     }
 
-    /// Whether the disk's writer on this host is a client that still runs, and not this connection's.
-    pub(super) fn has_other_writer(&self, host: HostId, disk: Option<&Disk>, id: ClientId) -> bool {
-        let claim = disk.and_then(|disk| disk.ownership.claim_of(self.host(host).gateway()));
-        let Connections { by_id, running, .. } = &self.connections;
-        claim.and_then(|claim| claim.writer).is_some_and(|writer| {
-            running.contains(&writer) && by_id.get(&id).is_some_and(|it| it.identity != writer)
-        })
-    }
-
-    pub(super) fn note_writer(&mut self, disk: DiskId, id: ClientId) {
-        let Connections { by_id, last_writers, .. } = &mut self.connections;
-        last_writers.extend(by_id.get(&id).map(|connection| (disk, connection.identity)));
-    }
-
-    pub(super) fn note_admission(&mut self, disk: DiskId, id: ClientId, may_write: bool) {
-        let Some(&Connection { host, identity, .. }) = self.connections.by_id.get(&id) else { return };
-        let view = self.host(host).process.as_ref().and_then(|process| process.gateway_view.as_ref());
-        let is_protected =
-            view.and_then(|view| view.disk(disk)?.ownership.destination()).is_some_and(Claim::protects);
-        self.connections.by_id.entry(id).and_modify(|it| it.met_protected_destination = is_protected);
-        if may_write {
-            self.connections.admitted_writers.insert((host, disk), identity);
-        }
-    }
-
-    /// Whether this host is a migration's source that its writer has left, perhaps for the destination. That must be
-    /// another client than this connection's, and the destination's hold must have lasted until this one was admitted.
-    pub(super) fn has_writer_left(&self, host: HostId, disk: Option<&Disk>, id: ClientId) -> bool {
-        let Connections { by_id, last_writers, admitted_writers, .. } = &self.connections;
-        let Some(connection) = by_id.get(&id).filter(|it| it.met_protected_destination) else { return false };
-        let disk = disk.filter(|disk| {
-            let writers = [last_writers.get(&disk.id), admitted_writers.get(&(host, disk.id))];
-            !writers.contains(&Some(&connection.identity))
-        });
-        let ownership = disk.map(|disk| &disk.ownership).filter(|it| it.destination().is_some());
-        let source = ownership.and_then(|it| it.owner());
-        source.is_some_and(|it| it.host() == self.host(host).gateway() && it.writer.is_none())
-    }
-
-    pub(crate) fn has_dead_connection(&self, host: HostId) -> bool {
-        self.connections
-            .by_id
-            .values()
-            .any(|connection| (connection.host, connection.state) == (host, State::Dead))
-    }
-
-    pub(crate) fn end_client(&mut self, identity: ClientIdentity) {
-        self.connections.running.remove(&identity);
+    pub(crate) fn end_client(&mut self, key: Key) {
+        self.connections.processes.running.remove(&key);
         for host in Vec::from_iter(self.running()) {
-            self.report_exits(host, &self.head().clone());
+            self.report_fates(host, &self.head().clone());
         }
     }
 
-    /// A gateway watches the processes that it awaits or that are barred, and so learns of their ends.
-    pub(super) fn report_exits(&mut self, host: HostId, view: &View) {
+    /// From now on the host's gateway is of another boot than this client, which may well run on.
+    pub(crate) fn leave_in_other_boot(&mut self, host: HostId, key: Key) {
+        self.connections.processes.of_other_boots.insert((host, key));
+    }
+
+    /// A gateway watches the processes that the state names, and so learns of their ends.
+    pub(super) fn report_fates(&mut self, host: HostId, view: &View) {
         let Some(process) = &self.host(host).process else { return };
-        for absent in view.perhaps_absent_clients(process.attachment) {
-            if absent.client.is_process() && !self.connections.running.contains(&absent.client) {
-                self.enqueue(host, Input::Gateway(ToGateway::ClientExited(absent.export, absent.client)));
+        for watched in view.watched_keys(process.attachment) {
+            if self.connections.processes.fate_of(host, watched.key) != Fate::Unknown {
+                self.tell_fates(host, watched.export);
             }
         }
     }
@@ -198,34 +166,17 @@ impl World {
         self.connections.by_id.retain(|_, connection| connection.host != host);
     }
 
-    /// Describes a client that has closed and is still listed in a claim or a bar, although the gateway that saw it
-    /// close still runs.
+    /// Describes a process that has ended, and that the state still names although its host's gateway runs.
     pub(crate) fn unreleased(&self) -> Option<String> {
-        let head = self.head();
-        let has_closed = |client: &&ClientIdentity| {
-            let closed = self
-                .connections
-                .closed
-                .get(client)
-                .filter(|_| matches!(client, ClientIdentity::Process { .. }));
-            closed.is_some_and(|&(host, life)| self.host(host).is_running() && self.host(host).life() == life)
-        };
-        for disk in head.disks() {
-            let mut listed = Vec::from_iter(disk.ownership.claims().flat_map(|claim| &claim.clients));
-            for host in &self.hosts {
-                if let Some(bar) = head.bar(&disk.name, host.gateway()) {
-                    listed.extend(&bar.clients);
-                }
-            }
-            if let Some(client) = listed.into_iter().find(has_closed) {
-                return Some(format!("{} still lists {client:?}, which has closed it", disk.name));
-            }
-        }
-        None
+        self.running().find_map(|host| {
+            let mut watched =
+                self.head().watched_keys(self.host(host).process.as_ref()?.attachment).into_iter();
+            let ended = watched.find(|it| self.connections.processes.fate_of(host, it.key) == Fate::Ended)?;
+            Some(format!("{} still lists {:?}, which has ended", ended.export, ended.key))
+        })
     }
 
-    fn forget_exited(&mut self, host: HostId, client: ClientId) {
-        let running = self.connections.running.clone();
-        self.enqueue(host, Input::Gateway(ToGateway::ForgetExited { client, running }));
+    fn tell_fates(&mut self, host: HostId, export: String) {
+        self.enqueue(host, Input::Gateway(ToGateway::Fates(export, self.connections.processes.clone())));
     }
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use paddock_gateway::{IoError, OpenError, WaitReason};
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, Event, Limits};
+use paddock_membership::{Command, Event, Limits, Role};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Interception, Sim, Thread, Traffic};
 use paddock_wire::ReplyBody;
 
-use crate::ownership::{monday_in_a_program, monday_over_tcp};
+use crate::ownership::{is_revoked, monday_in_a_program, monday_over_tcp};
 use crate::{MOMENT, minutes, monday, orphan_tuesday, seven_nodes};
 
 /// Names the second gateway as the destination, and opens the disk there.
@@ -38,9 +38,14 @@ pub(crate) fn cancel(cluster: &mut Cluster, block: Block) {
     cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_none());
 }
 
+fn await_release(cluster: &mut Cluster, guest: Guest, block: Block) {
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.attachments().all(|it| it.key != guest.key));
+}
+
 fn is_with_source(cluster: &Cluster, block: Block) -> bool {
     let source = cluster.gateway_id(cluster.gateway(1));
-    cluster.disk(block).ownership.migration().is_some_and(|migration| migration.from == Some(source))
+    let ownership = &cluster.disk(block).ownership;
+    ownership.migration().is_some() && ownership.writer().is_some_and(|writer| writer.host == source)
 }
 
 #[test]
@@ -81,7 +86,6 @@ fn a_guest_that_has_moved_with_an_unclean_disk_settles_what_it_reads() {
     assert_eq!(cluster.finish(read), Ok("monday"));
     cluster.start(reached);
     assert_eq!(cluster.read_from(&[reached, second], moved, block), "monday");
-    assert!(is_with_source(&cluster, block));
 }
 
 /// The source's next process releases the disk, and never attaches it.
@@ -99,7 +103,7 @@ fn a_destination_settles_what_it_reads_although_a_source_that_has_died_is_still_
         cluster.lose(unreached);
         cluster.end_process(crashed);
         cluster.launch(crashed.gateway);
-        cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+        await_release(&mut cluster, crashed, block);
         let moved = early.unwrap_or_else(|| open_at_destination(&mut cluster, block));
 
         let first_read = cluster.read_from(&[second, third], moved, block);
@@ -176,7 +180,7 @@ fn a_guest_that_has_moved_and_only_reads_is_answered_no_more_once_its_disk_has_b
         let (mut cluster, source, block) = monday(Sim::new());
         let moved = open_at_destination(&mut cluster, block);
         cluster.close(source);
-        cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+        await_release(&mut cluster, source, block);
         assert_eq!(cluster.read(moved, block), "monday");
         cluster.intercept(Traffic::Events, &cluster.everyone(), &[moved.gateway]);
 
@@ -186,7 +190,7 @@ fn a_guest_that_has_moved_and_only_reads_is_answered_no_more_once_its_disk_has_b
         } else {
             Command::TakeOver { disk: block.disk }
         });
-        cluster.wait_until(|cluster| cluster.disk(block).ownership.destination().is_none());
+        await_release(&mut cluster, moved, block);
         cluster.run_for(MOMENT);
 
         let read = cluster.begin_read(moved, block);
@@ -207,7 +211,7 @@ fn a_write_that_a_fenced_source_holds_for_a_guest_that_has_ended_does_not_appear
     for cut in cuts {
         cluster.release(cut);
     }
-    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    await_release(&mut cluster, source, block);
     assert_eq!(cluster.read(destination, block), "monday");
 }
 
@@ -246,7 +250,7 @@ fn read_again_after_source_has_returned(
     end(&mut cluster, source);
     assert_eq!(cluster.read(destination, block), "monday");
     cluster.close(destination);
-    cluster.wait_until(|cluster| cluster.disk(block).ownership.destination().is_none());
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.standby().is_none());
     meanwhile(&mut cluster, block);
 
     come_back(&mut cluster, cuts);
@@ -288,20 +292,20 @@ fn an_ended_guest_s_first_write_at_a_destination_does_not_appear_after_the_next_
     let gateway = cluster.gateway(2);
     cluster.command(Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(gateway)) });
     cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
-    let moved = cluster.open_from(2, gateway, "web-1").unwrap();
+    let moved = cluster.open_as(2, gateway, "web-1").unwrap();
     cluster.close(source);
-    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    await_release(&mut cluster, source, block);
     let cuts = cut_off(&mut cluster, moved);
     cluster.begin_write(moved, block, "tuesday");
     cluster.run_for(MOMENT);
     cluster.abandon(moved);
 
     cluster.command(name_source);
-    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_some());
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
     let next = cluster.open(source.gateway, block);
     assert_eq!(cluster.read(next, block), "monday");
     cluster.close(next);
-    cluster.wait_until(|cluster| cluster.disk(block).ownership.destination().is_none());
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.standby().is_none());
     cancel(&mut cluster, block);
 
     come_back(&mut cluster, cuts);
@@ -397,7 +401,7 @@ fn a_destination_waits_for_the_last_write_of_a_guest_that_joined_a_background_at
     cluster.release(stall);
 
     let first = cluster.finish(read).unwrap();
-    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    await_release(&mut cluster, source, block);
     cluster.run_for(MOMENT);
     assert_eq!(cluster.read(destination, block), first, "the block has changed between two reads");
 }
@@ -428,7 +432,7 @@ fn a_destination_that_is_broken_into_cannot_write_behind_an_absent_source_that_i
     let forgery = cluster.forgery(block, "forged");
     let answers = cluster.replicas(block).map(|node| cluster.forge(destination.gateway, node, forgery));
 
-    let is_barred = cluster.state().is_barred("web-1", cluster.gateway_id(source.gateway));
+    let is_barred = cluster.state().owners().is_barred("web-1", cluster.gateway_id(source.gateway));
     let is_stored = answers.iter().any(ReplyBody::is_done);
     assert!(is_barred || !is_stored, "the destination has written behind the source");
 }
@@ -442,7 +446,7 @@ fn a_destination_that_is_broken_into_cannot_attach_the_disk_of_an_absent_source(
     cluster.run_for(cluster.lease() * 2);
 
     let disk = cluster.disk(block);
-    let to = disk.ownership.destination().unwrap().by;
+    let to = disk.ownership.standby().unwrap().process().unwrap();
     let attach = Event::Attach { disk: disk.id, to, replaces: disk.generation };
     cluster.propose_as(destination.gateway, attach);
     assert!(!cluster.comes_within(MOMENT, |cluster| cluster.disk(block).attachment == Some(to)));
@@ -571,10 +575,10 @@ fn a_source_that_opens_the_disk_anew_takes_it_from_a_destination_only_after_its_
         cluster.run_for(if is_hold_over { minutes(2) } else { cluster.lease() * 2 });
         // While the source's guest stays connected, the destination loses nothing.
         cluster.write(source, block, "tuesday");
-        assert!(cluster.state().bar("web-1", cluster.gateway_id(destination.gateway)).is_none());
+        assert!(!is_revoked(&cluster, destination));
 
         cluster.disconnect(source);
-        cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+        await_release(&mut cluster, source, block);
         let at_source = cluster.reconnect(source, "web-1");
         cluster.launch(destination.gateway);
         let at_destination = cluster.reconnect(destination, "web-1");
@@ -587,7 +591,8 @@ fn a_source_that_opens_the_disk_anew_takes_it_from_a_destination_only_after_its_
 fn moved_away_from_a_reader() -> (Cluster, Guest, Guest, Block) {
     let (mut cluster, source, block) = monday(Sim::new());
     cluster.command(Command::SetHold(minutes(1)));
-    let reader = cluster.open(source.gateway, block);
+    let token = cluster.issue(source.gateway, block, Role::Reader);
+    let reader = cluster.open_with(token, source.gateway, "web-1").unwrap();
     let moved = open_at_destination(&mut cluster, block);
     assert_eq!(cluster.read(moved, block), "monday");
     cluster.close(source);
@@ -598,22 +603,21 @@ fn moved_away_from_a_reader() -> (Cluster, Guest, Guest, Block) {
 fn a_reader_at_the_source_lets_no_second_guest_in() {
     let (mut cluster, reader, moved, block) = moved_away_from_a_reader();
     assert!(matches!(cluster.try_open(reader.gateway, block), Err(OpenError::InUse { .. })));
-    assert_eq!(cluster.read(reader, block), "monday");
     cluster.write(moved, block, "tuesday");
+    let read = cluster.begin_read(reader, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
 }
 
 #[test]
-fn a_reader_at_the_source_does_not_become_the_writer_by_reconnecting() {
+fn a_reader_at_the_source_does_not_get_the_disk_back_by_reconnecting() {
     for has_restarted in [false, true] {
         let (mut cluster, reader, moved, block) = moved_away_from_a_reader();
-        let again = if has_restarted {
-            restart_under(&mut cluster, reader)
-        } else {
-            cluster.reconnect(reader, "web-1").unwrap()
-        };
-        let write = cluster.begin_write(again, block, "tuesday");
-        assert_eq!(cluster.finish(write), Err(IoError::ReadOnly));
-        assert_eq!(cluster.read(again, block), "monday");
+        cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_none());
+        if has_restarted {
+            cluster.stop(reader.gateway, Ending::Kill);
+            cluster.launch(reader.gateway);
+        }
+        assert!(matches!(cluster.reconnect(reader, "web-1"), Err(OpenError::ReadElsewhere { .. })));
         assert_eq!(cluster.read(moved, block), "monday");
         cluster.write(moved, block.plus(1), "wednesday");
     }
@@ -627,13 +631,10 @@ fn a_guest_that_waits_at_the_source_does_not_become_the_writer_when_the_first_mo
     cluster.run_for(minutes(1));
     let source = cluster.open(earlier.gateway, block);
     let waiting = cluster.begin_open(source.gateway, block);
-    cluster.wait_until(|it| it.disk(block).ownership.owner().is_some_and(|claim| claim.clients.len() == 2));
     let moved = open_at_destination(&mut cluster, block);
     cluster.close(source);
 
-    let second = cluster.finish_open(waiting).unwrap();
-    let write = cluster.begin_write(second, block, "tuesday");
-    assert_eq!(cluster.finish(write), Err(IoError::ReadOnly));
+    assert!(matches!(cluster.finish_open(waiting), Err(OpenError::InUse { .. })));
     assert_eq!(cluster.read(moved, block), "monday");
     cluster.write(moved, block.plus(1), "wednesday");
 }
@@ -695,8 +696,8 @@ fn a_destination_whose_guest_ends_while_its_first_write_waits_lets_the_disk_go()
     cluster.resume(source.gateway);
     cluster.end_process(destination);
 
-    let has_let_go = |cluster: &Cluster| cluster.disk(block).ownership.destination().is_none();
-    assert!(cluster.comes_within(minutes(1), has_let_go), "the destination keeps its claim");
+    let has_let_go = |cluster: &Cluster| cluster.disk(block).ownership.standby().is_none();
+    assert!(cluster.comes_within(minutes(1), has_let_go), "the destination keeps its standby");
     assert_eq!(cluster.read(source, block), "monday");
 }
 
@@ -737,12 +738,13 @@ fn a_request_for_the_disk_that_is_logged_after_its_guest_has_ended_takes_no_disk
     assert!(!is_with_source(&cluster, block), "a later write has not moved the disk");
 }
 
-/// A guest's first write waits at a destination, where a reader keeps the claim connected. The source detaches the
+/// A guest's first write waits at a destination, where a second connection keeps the standby connected. The source detaches the
 /// disk for it while the destination hears of no event. Returns the source's guest, the destination's, and that cut.
 fn with_a_detached_source() -> (Cluster, Guest, Guest, Block, Interception) {
     let (mut cluster, source, block) = monday(Sim::new());
     let destination = open_at_destination(&mut cluster, block);
-    cluster.open(destination.gateway, block);
+    cluster.reconnect(destination, "web-1").unwrap();
+    cluster.run_for(cluster.lease());
     let unheard = cluster.intercept(Traffic::Events, &cluster.nodes(), &[destination.gateway]);
     cluster.begin_write(destination, block, "tuesday");
     cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
@@ -751,7 +753,7 @@ fn with_a_detached_source() -> (Cluster, Guest, Guest, Block, Interception) {
 
 #[test]
 fn a_source_gets_back_the_disk_that_it_has_detached_for_a_guest_that_then_loses_its_connection() {
-    for end in [Cluster::close, Cluster::hang_up_on_gateway, Cluster::break_connection] {
+    for end in [Cluster::disconnect, Cluster::hang_up_on_gateway, Cluster::break_connection] {
         let (mut cluster, source, destination, block, unheard) = with_a_detached_source();
         end(&mut cluster, destination);
         let write = cluster.begin_write(source, block, "wednesday");
@@ -782,12 +784,12 @@ fn a_guest_that_ends_while_its_gateway_s_attachment_is_on_its_way_takes_no_disk(
     let attachment = cluster.intercept(Traffic::Events, &[destination.gateway], &cluster.nodes());
     cluster.release(unheard);
     cluster.run_for(MOMENT);
-    cluster.close(destination);
+    cluster.disconnect(destination);
     cluster.run_for(MOMENT);
 
     cluster.release(attachment);
     cluster.run_for(MOMENT);
-    let reader = cluster.open(destination.gateway, block);
+    let reader = cluster.reconnect(destination, "web-1").unwrap();
     assert_eq!(cluster.read(reader, block), "monday");
     let has_stayed = is_with_source(&cluster, block);
     expect_failure("has moved", || assert!(has_stayed, "the disk has moved"));
@@ -797,12 +799,12 @@ fn a_guest_that_ends_while_its_gateway_s_attachment_is_on_its_way_takes_no_disk(
 fn an_ended_guest_s_first_write_at_a_destination_does_not_appear_after_the_source_has_read() {
     let (mut cluster, source, block) = monday(Sim::new());
     let destination = open_at_destination(&mut cluster, block);
-    // This keeps the destination's claim connected.
-    let reader = cluster.open(destination.gateway, block);
+    // This keeps the standby connected.
+    let reader = cluster.reconnect(destination, "web-1").unwrap();
     let unheard = cluster.intercept(Traffic::Events, &cluster.nodes(), &[source.gateway]);
     cluster.begin_write(destination, block, "tuesday");
     cluster.wait_until(|cluster| cluster.state().is_switching_over(cluster.disk(block)));
-    cluster.close(destination);
+    cluster.disconnect(destination);
     assert_eq!(cluster.read(source, block), "monday");
 
     cluster.release(unheard);
@@ -811,11 +813,11 @@ fn an_ended_guest_s_first_write_at_a_destination_does_not_appear_after_the_sourc
 
 /// No process can tell this from a run in which that guest still waits for its write.
 #[test]
-fn the_first_write_of_a_guest_over_tcp_that_has_ended_unseen_does_not_appear_after_the_source_has_read() {
+fn the_unanswered_first_write_of_a_guest_over_tcp_that_has_ended_unseen_lands_after_the_source_has_read() {
     let (mut cluster, source, block) = monday(Sim::new());
     let reader = open_at_destination(&mut cluster, block);
     cluster.close(reader);
-    let destination = cluster.open_from(2, reader.gateway, "web-1").unwrap();
+    let destination = cluster.open_as(2, reader.gateway, "web-1").unwrap();
     let unheard = cluster.intercept(Traffic::Events, &cluster.nodes(), &[source.gateway]);
     let write = cluster.begin_write(destination, block, "tuesday");
     cluster.wait_until(|cluster| cluster.state().is_switching_over(cluster.disk(block)));
@@ -823,8 +825,7 @@ fn the_first_write_of_a_guest_over_tcp_that_has_ended_unseen_does_not_appear_aft
     assert_eq!(cluster.read(source, block), "monday");
 
     cluster.release(unheard);
-    let has_landed = !cluster.stalls(write) && cluster.finish(write).is_ok();
-    expect_failure("has landed", || assert!(!has_landed, "the write has landed"));
+    assert_eq!(cluster.finish(write), Ok(""));
 }
 
 /// A destination is cut off for longer than its hold, with its first write waiting. The source's gateway restarts
@@ -837,8 +838,7 @@ fn first_write_after_a_long_cut(
     let destination = open_at_destination(&mut cluster, block);
     let cuts = cut_off(&mut cluster, destination);
     let write = cluster.begin_write(destination, block, "tuesday");
-    cluster
-        .wait_until(|cluster| cluster.disk(block).ownership.destination().is_some_and(|it| !it.protects()));
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.standby().is_some_and(|it| !it.protects()));
     let source = restart_under(&mut cluster, source);
     meanwhile(&mut cluster, source, block);
 
@@ -872,7 +872,7 @@ fn a_destination_that_was_cut_off_loses_its_disk_to_a_client_that_closes_it_at_t
 {
     let open_anew = |cluster: &mut Cluster, source, block| {
         cluster.disconnect(source);
-        cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+        await_release(cluster, source, block);
         cluster.reconnect(source, "web-1").unwrap();
     };
     assert_eq!(first_write_after_a_long_cut(monday_in_a_program(), open_anew), Err(IoError::Fenced));

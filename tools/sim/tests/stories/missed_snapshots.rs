@@ -1,7 +1,6 @@
 //! What becomes of unanswered writes when a snapshot is taken, above all while their gateway is cut off.
 
 use paddock_gateway::WaitReason;
-use paddock_known_issue::expect_failure;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Guest, Interception, Sim, Traffic};
 
@@ -163,7 +162,7 @@ fn a_write_that_a_replaced_connection_delivers_after_a_snapshot_does_not_land() 
 }
 
 #[test]
-fn a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_its_connection_is_dead() {
+fn an_unanswered_write_that_the_network_delivers_after_a_snapshot_lands_while_its_attachment_lasts() {
     let (mut cluster, dead, block) = monday_over_tcp();
     cluster.abandon(dead);
     snapshot(&mut cluster, block);
@@ -173,10 +172,20 @@ fn a_write_does_not_land_after_a_snapshot_although_its_gateway_cannot_know_that_
     _ = cluster.stalls(write);
 
     let guest = cluster.reconnect(dead, "web-1").unwrap();
-    let on_disk = cluster.read(guest, block);
-    expect_failure("after the snapshot", || {
-        assert_eq!(on_disk, "monday", "the write landed after the snapshot")
-    });
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn ending_its_attachment_fences_an_unanswered_write_that_the_network_delivers_after_a_snapshot() {
+    let (mut cluster, dead, block) = monday_over_tcp();
+    cluster.abandon(dead);
+    snapshot(&mut cluster, block);
+    let next = cluster.take_over(dead.gateway, block);
+
+    let write = cluster.begin_write(dead, block, "tuesday");
+    _ = cluster.stalls(write);
+
+    assert_eq!(cluster.read(next, block), "monday");
 }
 
 #[test]
@@ -196,7 +205,7 @@ fn a_client_over_tcp_is_not_hung_up_on_for_a_snapshot_that_its_gateway_has_misse
 fn connections_over_tcp_that_are_admitted_by_the_view_that_shows_a_snapshot_are_not_hung_up_on_for_it() {
     let (mut cluster, guest, block) = monday_over_tcp();
     let (gateway, everyone) = ([guest.gateway], cluster.everyone());
-    // The first connection's list of clients makes the others' stale, so that those two share the next.
+    // The first connection's report makes the others' stale, so that those two share the next.
     let entries = cluster.intercept(Traffic::Events, &everyone, &gateway);
     let connections = [(); 3].map(|()| cluster.begin_reconnect(guest, "web-1"));
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
@@ -204,7 +213,7 @@ fn connections_over_tcp_that_are_admitted_by_the_view_that_shows_a_snapshot_are_
     let proposals = cluster.intercept(Traffic::Events, &gateway, &everyone);
     cluster.release(entries);
     cluster.run_for(MOMENT);
-    // That list reaches the gateway together with the seal.
+    // That report reaches the gateway together with the seal.
     let entries = cluster.intercept(Traffic::Events, &everyone, &gateway);
     cluster.release(proposals);
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());

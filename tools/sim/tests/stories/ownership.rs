@@ -1,8 +1,7 @@
-//! A disk belongs to a host: guests that reconnect, holds, bars and migrations.
+//! A disk admits only the keys of its attachments: guests that reconnect, holds, revocations and migrations.
 
 use paddock_gateway::{IoError, OpenError};
-use paddock_known_issue::expect_failure;
-use paddock_membership::{Access, Command, Hold, Ownership};
+use paddock_membership::{Access, Command, Hold, Role};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::{MOMENT, minutes, monday};
@@ -46,13 +45,12 @@ fn migrating() -> (Cluster, [Guest; 2], Block) {
 pub(crate) fn monday_over_tcp() -> (Cluster, Guest, Block) {
     let mut cluster = Sim::new().start();
     let block = cluster.create_disk("web-1");
-    let guest = cluster.open_from(1, cluster.gateway(1), "web-1").unwrap();
+    let guest = cluster.open_as(1, cluster.gateway(1), "web-1").unwrap();
     cluster.write(guest, block, "monday");
     (cluster, guest, block)
 }
 
-/// Like [`monday`], for a program that is no hypervisor. A hypervisor that has lost a connection keeps its disk
-/// until it ends, however its other connections count.
+/// Like [`monday`], for a program that is no hypervisor.
 pub(crate) fn monday_in_a_program() -> (Cluster, Guest, Block) {
     let mut cluster = Sim::new().start();
     let block = cluster.create_disk("web-1");
@@ -62,14 +60,24 @@ pub(crate) fn monday_in_a_program() -> (Cluster, Guest, Block) {
     (cluster, guest, block)
 }
 
-/// A new process on the host reads "monday", and cannot write.
+pub(crate) fn is_revoked(cluster: &Cluster, guest: Guest) -> bool {
+    cluster.state().owners().revocations("web-1").iter().any(|it| it.key == guest.key)
+}
+
+/// Another client opens the disk on this host, writes "tuesday", and closes.
 #[track_caller]
-fn assert_only_reads(cluster: &mut Cluster, host: HostId, block: Block) {
-    let second = cluster.try_open(host, block).unwrap();
-    let write = cluster.begin_write(second, block, "tuesday");
-    assert_eq!(cluster.finish(write), Err(IoError::ReadOnly));
-    assert_eq!(cluster.read(second, block), "monday");
-    cluster.close(second);
+fn change_at(cluster: &mut Cluster, host: HostId, block: Block) {
+    let other = cluster.try_open(host, block).unwrap();
+    cluster.write(other, block, "tuesday");
+    cluster.close(other);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+}
+
+/// A new process on the host does not get the disk.
+#[track_caller]
+fn assert_is_refused(cluster: &mut Cluster, host: HostId, block: Block) {
+    let second = cluster.try_open(host, block);
+    assert!(matches!(second, Err(OpenError::InUseHere { .. } | OpenError::Held { .. })), "{second:?}");
 }
 
 /// Returns once the command has been carried out or refused.
@@ -95,7 +103,7 @@ fn a_guest_that_reconnects_after_a_take_over_is_refused_until_its_host_is_readmi
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.write(new, block, "tuesday");
     cluster.close(new);
-    cluster.wait_until(|cluster| cluster.disk(block).ownership == Ownership::Free);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
 
     assert_host_is_barred(restart_and_reconnect(&mut cluster, old));
     cluster.readmit(old.gateway, block);
@@ -115,25 +123,25 @@ fn a_replaced_guest_stays_out_when_its_host_is_readmitted_or_has_the_disk_attach
         } else {
             cluster.readmit(old.gateway, block);
         }
-        assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
+        assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::Revoked { .. })));
         let next = cluster.open(old.gateway, block);
         cluster.write(next, block, "tuesday");
 
         cluster.end_process(old);
-        cluster.wait_until(|cluster| cluster.state().bar("web-1", host).is_none());
+        cluster.wait_until(|cluster| !is_revoked(cluster, old));
     }
 }
 
 #[test]
-fn a_replaced_guest_s_address_stays_out_after_an_attach_and_until_it_is_readmitted_by_force() {
+fn a_replaced_guest_s_name_stays_out_after_an_attach_and_until_it_is_readmitted_by_force() {
     let (mut cluster, old, block) = monday_over_tcp();
     let (disk, host) = (block.disk, cluster.gateway_id(old.gateway));
     order(&mut cluster, Command::TakeOver { disk });
     order(&mut cluster, Command::SetAccess { disk, access: Access::Only(host) });
-    assert!(matches!(restart_and_reconnect(&mut cluster, old), Err(OpenError::ClientBarred { .. })));
+    assert!(matches!(restart_and_reconnect(&mut cluster, old), Err(OpenError::Revoked { .. })));
 
     order(&mut cluster, Command::Readmit { host, disk: None, force: true });
-    cluster.open_from(1, old.gateway, "web-1").unwrap();
+    cluster.open_as(1, old.gateway, "web-1").unwrap();
 }
 
 #[test]
@@ -193,16 +201,16 @@ fn a_guest_does_not_reconnect_to_another_disk_of_the_same_name() {
     let (mut cluster, guest, block) = monday(Sim::new());
     order(&mut cluster, Command::RemoveDisk { disk: block.disk, force: true });
     cluster.create_disk("web-1");
-    assert!(matches!(restart_and_reconnect(&mut cluster, guest), Err(OpenError::ClientBarred { .. })));
+    assert!(matches!(restart_and_reconnect(&mut cluster, guest), Err(OpenError::Revoked { .. })));
 }
 
 /// That holds whether or not the client's process ends too.
 #[test]
-fn closing_the_last_client_releases_a_disk_and_bars_nobody() {
+fn closing_the_last_connection_releases_a_disk_and_bars_nobody() {
     for close in [Cluster::close, Cluster::disconnect] {
         let (mut cluster, first, block) = monday(Sim::new());
-        let second = cluster.open(first.gateway, block);
-        close(&mut cluster, first);
+        let second = cluster.reconnect(first, "web-1").unwrap();
+        cluster.disconnect(first);
         assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::InUse { .. })));
         close(&mut cluster, second);
         let elsewhere = cluster.open(cluster.gateway(2), block);
@@ -215,7 +223,10 @@ fn closing_the_last_client_releases_a_disk_and_bars_nobody() {
 fn an_inspection_from_its_own_host_does_not_release_a_disk_whose_guest_has_yet_to_reconnect() {
     let (mut cluster, guest, block) = gateway_down();
     cluster.launch(guest.gateway);
-    let look = cluster.try_open(guest.gateway, block).unwrap();
+    assert!(matches!(cluster.try_open(guest.gateway, block), Err(OpenError::Held { .. })));
+    let token = cluster.issue(guest.gateway, block, Role::Reader);
+    let look = cluster.open_with(token, guest.gateway, "web-1").unwrap();
+    assert_eq!(cluster.read(look, block), "monday");
     cluster.close(look);
     cluster.run_for(MOMENT);
     assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
@@ -287,7 +298,7 @@ fn a_migration_whose_guest_never_wrote_at_its_destination_does_not_let_a_second_
     let (mut cluster, [source, destination], block) = migrating();
     for guest in [source, destination] {
         cluster.disconnect(guest);
-        cluster.wait_until(|it| it.disk(block).ownership.claim_of(it.gateway_id(guest.gateway)).is_none());
+        cluster.wait_until(|it| it.disk(block).ownership.attachments().all(|it| it.key != guest.key));
     }
 
     let restarted = cluster.open(source.gateway, block);
@@ -303,7 +314,7 @@ fn visit_destination(cluster: &mut Cluster, block: Block) -> HostId {
     order(cluster, Command::Migrate { disk: block.disk, to: Some(cluster.gateway_id(gateway)) });
     let visitor = cluster.open(gateway, block);
     cluster.close(visitor);
-    cluster.wait_until(|it| it.disk(block).ownership.destination().is_none());
+    cluster.wait_until(|it| it.disk(block).ownership.standby().is_none());
     gateway
 }
 
@@ -313,12 +324,11 @@ fn is_refused_as_in_use(cluster: &mut Cluster, gateway: HostId, block: Block) ->
 
 #[test]
 fn a_leftover_migration_ends_when_a_new_guest_replaces_one_that_was_killed_at_its_source() {
-    let (mut cluster, old, block) = named_guest();
+    let (mut cluster, old, block) = monday(Sim::new());
     let destination = visit_destination(&mut cluster, block);
     cluster.break_connection(old);
-    cluster.run_for(minutes(3));
 
-    let restarted = cluster.open_as(2, old.gateway, "web-1").unwrap();
+    let restarted = cluster.open(old.gateway, block);
 
     assert!(is_refused_as_in_use(&mut cluster, destination, block), "a second guest was let in");
     cluster.write(restarted, block, "tuesday");
@@ -327,10 +337,11 @@ fn a_leftover_migration_ends_when_a_new_guest_replaces_one_that_was_killed_at_it
 #[test]
 fn a_leftover_migration_ends_when_a_new_guest_joins_a_reader_that_has_stayed_at_its_source() {
     let (mut cluster, old, block) = monday(Sim::new());
-    cluster.try_open(old.gateway, block).unwrap();
+    let token = cluster.issue(old.gateway, block, Role::Reader);
+    cluster.open_with(token, old.gateway, "web-1").unwrap();
     let destination = visit_destination(&mut cluster, block);
     cluster.close(old);
-    cluster.wait_until(|it| it.disk(block).ownership.owner().is_some_and(|owner| owner.writer.is_none()));
+    cluster.wait_until(|it| it.disk(block).ownership.writer().is_none());
 
     let restarted = cluster.open(old.gateway, block);
 
@@ -338,26 +349,29 @@ fn a_leftover_migration_ends_when_a_new_guest_joins_a_reader_that_has_stayed_at_
     cluster.write(restarted, block, "tuesday");
 }
 
-/// The source's client is awaited, and one of the same identity then writes. Either a migration has failed and is about
-/// to be tried again, or its guest has moved and ended, and this is a new one. Returns whether the destination refuses.
-fn destination_refuses_after_a_write_from_the_source_s_address() -> bool {
+#[test]
+fn a_failed_migration_can_be_tried_again_although_its_guest_has_reconnected() {
+    let (mut cluster, guest, block) = monday_over_tcp();
+    let destination = visit_destination(&mut cluster, block);
+    cluster.break_connection(guest);
+    let guest = cluster.reconnect(guest, "web-1").unwrap();
+    cluster.write(guest, block, "tuesday");
+    assert!(!is_refused_as_in_use(&mut cluster, destination, block));
+}
+
+/// The old guest is still awaited, so the new one has to wait for its hold.
+#[test]
+fn a_leftover_migration_ends_although_the_new_guest_at_its_source_comes_from_the_old_one_s_address() {
     let (mut cluster, old, block) = monday_over_tcp();
     let destination = visit_destination(&mut cluster, block);
     cluster.break_connection(old);
-    let writer = cluster.open_from(1, old.gateway, "web-1").unwrap();
+    assert!(matches!(cluster.open_as(2, old.gateway, "web-1"), Err(OpenError::Held { .. })));
+    cluster.run_for(minutes(3));
+
+    let writer = cluster.open_as(2, old.gateway, "web-1").unwrap();
     cluster.write(writer, block, "tuesday");
-    is_refused_as_in_use(&mut cluster, destination, block)
-}
 
-#[test]
-fn a_failed_migration_can_be_tried_again_although_its_guest_has_reconnected() {
-    assert!(!destination_refuses_after_a_write_from_the_source_s_address());
-}
-
-#[test]
-fn a_leftover_migration_ends_although_the_new_guest_at_its_source_has_the_old_one_s_identity() {
-    let refuses = destination_refuses_after_a_write_from_the_source_s_address();
-    expect_failure("a second guest was let in", || assert!(refuses, "a second guest was let in"));
+    assert!(is_refused_as_in_use(&mut cluster, destination, block), "a second guest was let in");
 }
 
 #[test]
@@ -375,16 +389,15 @@ fn reading_at_a_destination_moves_no_disk_and_cancelling_leaves_it_with_the_sour
 }
 
 #[test]
-fn a_write_at_a_destination_takes_the_disk_although_the_migration_is_cancelled_and_ordered_again() {
+fn a_guest_that_has_left_its_source_keeps_its_disk_although_the_migration_is_cancelled_and_ordered_again() {
     let (mut cluster, [source, destination], block) = migrating();
     cluster.close(source);
-    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_none());
     let delay = cluster.intercept(Traffic::Events, &[destination.gateway], &cluster.everyone());
     let write = cluster.begin_write(destination, block, "tuesday");
     for to in [None, Some(cluster.gateway_id(destination.gateway))] {
         order(&mut cluster, Command::Migrate { disk: block.disk, to });
     }
-    assert!(!cluster.has_ended(write));
 
     cluster.release(delay);
     assert_eq!(cluster.finish(write), Ok(""));
@@ -392,17 +405,16 @@ fn a_write_at_a_destination_takes_the_disk_although_the_migration_is_cancelled_a
 }
 
 #[test]
-fn the_source_of_a_migration_is_barred_from_the_destination_s_first_write_until_it_has_closed() {
+fn the_source_of_a_migration_is_revoked_from_the_destination_s_first_write_until_it_has_closed() {
     let (mut cluster, [source, destination], block) = migrating();
     cluster.write(destination, block, "tuesday");
     order(&mut cluster, Command::Migrate { disk: block.disk, to: None });
     cluster.write(destination, block, "wednesday");
     cluster.close(destination);
-    assert!(matches!(cluster.reconnect(source, "web-1"), Err(OpenError::ClientBarred { .. })));
+    assert!(matches!(cluster.reconnect(source, "web-1"), Err(OpenError::Revoked { .. })));
 
     cluster.close(source);
-    let host = cluster.gateway_id(source.gateway);
-    cluster.wait_until(|cluster| cluster.state().bar("web-1", host).is_none());
+    cluster.wait_until(|cluster| !is_revoked(cluster, source));
 }
 
 #[test]
@@ -445,12 +457,10 @@ fn a_new_guest_does_not_take_the_place_of_a_source_that_ended_while_its_gateway_
 }
 
 #[test]
-fn a_migration_s_source_admits_a_new_client_only_beside_one_that_is_connected() {
-    let (mut cluster, [source, _], block) = migrating();
-    let second = cluster.open(source.gateway, block);
-    cluster.close(source);
-    cluster.close(second);
-    assert!(matches!(cluster.try_open(source.gateway, block), Err(OpenError::InUse { .. })));
+fn neither_side_of_a_migration_admits_a_second_client() {
+    let (mut cluster, [source, destination], block) = migrating();
+    assert!(is_refused_as_in_use(&mut cluster, source.gateway, block));
+    assert_is_refused(&mut cluster, destination.gateway, block);
 }
 
 #[test]
@@ -485,19 +495,19 @@ fn a_guest_that_ends_while_its_gateway_is_down_releases_its_disk_when_that_is_ba
     let (mut cluster, guest, block) = gateway_down();
     cluster.end_process(guest);
     cluster.launch(guest.gateway);
-    cluster.wait_until(|cluster| cluster.disk(block).ownership == Ownership::Free);
-    assert_eq!(cluster.state().bar("web-1", cluster.gateway_id(guest.gateway)), None);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.is_free());
+    assert!(!is_revoked(&cluster, guest) && cluster.state().owners().bars().next().is_none());
 }
 
 #[test]
-fn a_second_process_of_the_host_only_reads_whether_the_guest_is_connected_or_idle() {
+fn a_second_process_of_the_host_is_refused_whether_the_guest_is_connected_or_idle() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    assert_only_reads(&mut cluster, guest.gateway, block);
+    assert_is_refused(&mut cluster, guest.gateway, block);
 
     cluster.stop(guest.gateway, Ending::Kill);
     cluster.launch(guest.gateway);
     cluster.run_for(minutes(3));
-    assert_only_reads(&mut cluster, guest.gateway, block);
+    assert_is_refused(&mut cluster, guest.gateway, block);
 
     let guest = cluster.reconnect(guest, "web-1").unwrap();
     assert_eq!(cluster.read(guest, block), "monday");
@@ -505,12 +515,82 @@ fn a_second_process_of_the_host_only_reads_whether_the_guest_is_connected_or_idl
 }
 
 #[test]
-fn a_guest_may_write_beside_an_inspection_that_outlived_the_guest_before_it() {
+fn a_read_only_token_reads_beside_one_guest_after_another_and_never_writes() {
     let (mut cluster, first, block) = monday(Sim::new());
-    cluster.open(first.gateway, block);
+    let token = cluster.issue(first.gateway, block, Role::Reader);
+    let reader = cluster.open_with(token, first.gateway, "web-1").unwrap();
+    let write = cluster.begin_write(reader, block.plus(1), "wednesday");
+    assert_eq!(cluster.finish(write), Err(IoError::ReadOnly));
+    assert_eq!(cluster.read(reader, block), "monday");
     cluster.close(first);
+
     let next = cluster.open(first.gateway, block);
     cluster.write(next, block, "tuesday");
+    assert_eq!(cluster.read(reader, block), "tuesday");
+
+    cluster.close(next);
+    let elsewhere = cluster.open(cluster.gateway(2), block);
+    cluster.write(elsewhere, block, "wednesday");
+    let read = cluster.begin_read(reader, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    assert!(matches!(cluster.reconnect(reader, "web-1"), Err(OpenError::ReadElsewhere { .. })));
+}
+
+#[test]
+fn removing_a_reader_s_token_fails_no_request_of_the_guest_beside_it_and_the_other_way_round() {
+    for removes_writer in [false, true] {
+        let mut cluster = Sim::new().start();
+        let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
+        let tokens = [Role::Writer, Role::Reader].map(|role| cluster.issue(gateway, block, role));
+        let clients = tokens.map(|token| cluster.open_with(token, gateway, "web-1").unwrap());
+        let (removed, kept) = if removes_writer { (0, 1) } else { (1, 0) };
+        let stall = cluster.intercept(Traffic::Io, &[gateway], &cluster.nodes());
+        let read = cluster.begin_read(clients[kept], block);
+
+        order(&mut cluster, Command::RemoveToken(tokens[removed]));
+
+        cluster.release(stall);
+        assert_eq!(cluster.finish(read), Ok(""));
+        let read = cluster.begin_read(clients[removed], block);
+        assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    }
+}
+
+#[test]
+fn a_host_that_is_cut_off_writes_nothing_once_its_token_is_removed() {
+    let mut cluster = Sim::new().start();
+    let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
+    let token = cluster.issue(gateway, block, Role::Writer);
+    let old = cluster.open_with(token, gateway, "web-1").unwrap();
+    cluster.write(old, block, "monday");
+    let cut = cluster.intercept(Traffic::Events, &cluster.everyone(), &[gateway]);
+    order(&mut cluster, Command::RemoveToken(token));
+
+    let write = cluster.begin_write(old, block, "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.lose(cut);
+
+    assert_eq!(cluster.finish(write), Err(IoError::Fenced));
+    assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::UnknownToken { .. })));
+    let next = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(next, block), "monday");
+}
+
+#[test]
+fn the_next_guest_on_a_host_opens_the_disk_although_the_last_has_left_a_write_that_cannot_end_yet() {
+    let (mut cluster, last, block) = monday(Sim::new());
+    let stall = cluster.intercept(Traffic::Writes, &[last.gateway], &cluster.nodes());
+    let left = cluster.begin_write(last, block, "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.begin_closing(last);
+    assert!(cluster.try_open(cluster.gateway(2), block).is_err(), "the disk was released under a write");
+
+    let next = cluster.open(last.gateway, block);
+    let write = cluster.begin_write(next, block, "wednesday");
+    cluster.release(stall);
+
+    assert!(cluster.finish(write).is_ok() && cluster.has_ended(left));
+    assert_eq!(cluster.read(next, block), "wednesday");
 }
 
 #[test]
@@ -526,17 +606,17 @@ fn a_guest_that_starts_during_a_brief_inspection_may_write() {
 }
 
 #[test]
-fn a_client_that_opens_after_the_hold_bars_an_unreachable_one_of_its_host_at_once() {
+fn a_client_that_writes_after_the_hold_revokes_an_unreachable_one_of_its_host() {
     let (mut cluster, old, block) = monday_over_tcp();
     cluster.break_connection(old);
-    assert_only_reads(&mut cluster, old.gateway, block);
+    assert_is_refused(&mut cluster, old.gateway, block);
 
     cluster.run_for(minutes(3));
     let new = cluster.try_open(old.gateway, block).unwrap();
     let new = restart_and_reconnect(&mut cluster, new).unwrap();
     cluster.write(new, block, "tuesday");
     cluster.close(new);
-    assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
+    assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::Revoked { .. })));
     cluster.open(cluster.gateway(2), block);
 }
 
@@ -573,7 +653,7 @@ fn a_replaced_guest_over_tcp_stays_out_when_its_host_is_readmitted() {
     cluster.readmit(old.gateway, block);
     assert!(restart_and_reconnect(&mut cluster, old).is_err(), "the replaced guest was let in");
 
-    let next = cluster.open_from(2, old.gateway, "web-1").unwrap();
+    let next = cluster.open_as(2, old.gateway, "web-1").unwrap();
     cluster.write(next, block, "tuesday");
 }
 
@@ -592,8 +672,7 @@ fn a_replaced_guest_that_has_named_itself_stays_out_at_every_gateway_until_it_is
     let (host, other) = (cluster.gateway_id(old.gateway), cluster.gateway(2));
     cluster.stop(old.gateway, Ending::Kill);
     order(&mut cluster, Command::TakeOver { disk: block.disk });
-    let refusal =
-        Some(OpenError::ClientBarred { name: "web-1".into(), host: cluster.state().host_name(host) });
+    let refusal = Some(OpenError::Revoked { name: "web-1".into(), host: cluster.state().host_name(host) });
     assert_eq!(cluster.open_as(1, other, "web-1").err(), refusal);
 
     let next = cluster.open_as(2, cluster.gateway(3), "web-1").unwrap();
@@ -608,30 +687,10 @@ fn a_replaced_guest_that_has_named_itself_stays_out_at_every_gateway_until_it_is
     cluster.open_as(1, other, "web-1").unwrap();
 }
 
-#[test]
-fn a_look_through_a_proxy_that_the_gateway_cannot_see_into_releases_no_disk() {
-    let mut cluster = Sim::new().start();
-    let (block, gateway) = (cluster.create_disk("web-1"), cluster.gateway(1));
-    let guest = cluster.open_through_proxy(gateway, "web-1").unwrap();
-    cluster.write(guest, block, "monday");
-    cluster.stop(gateway, Ending::Kill);
-    cluster.launch(gateway);
-
-    let look = cluster.open_through_proxy(gateway, "web-1").unwrap();
-    assert_eq!(cluster.read(look, block), "monday");
-    cluster.disconnect(look);
-    assert!(cluster.try_open(cluster.gateway(2), block).is_err(), "the look has released the disk");
-
-    let guest = cluster.open_through_proxy(gateway, "web-1").unwrap();
-    cluster.write(guest, block, "tuesday");
-    cluster.disconnect(guest);
-    cluster.wait_until(|cluster| cluster.disk(block).ownership == Ownership::Free);
-}
-
-/// Another machine starts a gateway under the name of the guest's host, and has the same machine id. So it takes the
-/// guest's process for ended, as after a reboot. Returns the guest, whose own machine has joined as the second gateway.
+/// Another machine starts a gateway under the name of the guest's host, which is just what a reboot looks like. Returns
+/// the guest, whose own machine has joined as the second gateway.
 fn give_the_host_s_name_away(cluster: &mut Cluster, mut guest: Guest) -> Guest {
-    cluster.end_process(guest);
+    cluster.leave_in_other_boot(guest);
     cluster.launch(guest.gateway);
     guest.gateway = cluster.gateway(2);
     guest
@@ -646,11 +705,7 @@ fn a_replaced_guest_stays_out_at_its_renamed_host_although_another_machine_has_g
     assert_host_is_barred(cluster.try_open(old.gateway, block));
 
     let reconnected = cluster.reconnect(renamed, "web-1");
-    assert!(matches!(reconnected, Err(OpenError::ClientBarred { .. })), "the replaced guest was let in");
-
-    cluster.end_process(old);
-    cluster.readmit(old.gateway, block);
-    cluster.wait_until(|cluster| cluster.state().bar("web-1", host).is_none());
+    assert!(matches!(reconnected, Err(OpenError::Revoked { .. })), "the replaced guest was let in");
 }
 
 #[test]
@@ -663,16 +718,13 @@ fn a_replaced_guest_stays_out_at_its_renamed_host_although_the_machine_with_the_
             cluster.readmit(old.gateway, block);
         }
         let renamed = give_the_host_s_name_away(&mut cluster, old);
-        cluster.wait_until(|it| it.disk(block).ownership == Ownership::Free);
+        cluster.wait_until(|it| it.disk(block).ownership.is_free());
         let successor = cluster.open(old.gateway, block);
         cluster.write(successor, block, "tuesday");
         cluster.close(successor);
-        cluster.wait_until(|it| it.disk(block).ownership == Ownership::Free);
+        cluster.wait_until(|it| it.disk(block).ownership.is_free());
 
-        let is_refused = cluster.reconnect(renamed, "web-1").is_err();
-        expect_failure("the replaced guest was let in", || {
-            assert!(is_refused, "the replaced guest was let in")
-        });
+        assert!(cluster.reconnect(renamed, "web-1").is_err(), "the replaced guest was let in");
     }
 }
 
@@ -692,39 +744,31 @@ fn a_guest_keeps_its_name_as_it_migrates_although_its_sources_are_barred() {
 
 #[test]
 fn a_second_program_at_a_guest_s_address_does_not_write_its_disk() {
-    expect_failure("the second program has written", || {
-        let (mut cluster, guest, block) = monday_over_tcp();
-        let second = cluster.open_from(1, guest.gateway, "web-1").unwrap();
-        let write = cluster.begin_write(second, block, "tuesday");
-        assert!(cluster.finish(write).is_err(), "the second program has written");
-    });
+    let (mut cluster, guest, _) = monday_over_tcp();
+    assert!(matches!(cluster.open_as(2, guest.gateway, "web-1"), Err(OpenError::InUseHere { .. })));
 }
 
-/// The next guest could come from that address too.
 #[test]
-fn a_replaced_guest_without_a_name_stays_out_although_its_proxy_leads_it_to_another_gateway() {
+fn a_replaced_guest_stays_out_although_its_proxy_leads_it_to_another_gateway() {
     let (mut cluster, old, block) = monday_over_tcp();
     cluster.stop(old.gateway, Ending::Kill);
     order(&mut cluster, Command::TakeOver { disk: block.disk });
-    let successor = cluster.open(cluster.nodes()[0], block);
-    cluster.write(successor, block, "tuesday");
-    cluster.close(successor);
+    let elsewhere = cluster.nodes()[0];
+    change_at(&mut cluster, elsewhere, block);
 
-    let is_let_in = cluster.open_from(1, cluster.gateway(2), "web-1").is_ok();
-    expect_failure("the replaced guest was let in", || assert!(!is_let_in, "the replaced guest was let in"));
+    assert!(cluster.open_as(1, cluster.gateway(2), "web-1").is_err(), "the replaced guest was let in");
 }
 
-/// Of a proxy that it does not recognise, the gateway sees just what it sees of a VM that is killed, and of the next.
+/// Of a relay that it does not recognise, the gateway sees just what it sees of a VM that is killed, and of the next.
 #[test]
-fn a_replaced_guest_stays_out_although_a_proxy_that_its_gateway_cannot_recognise_was_restarted() {
-    let (mut cluster, first_proxy, block) = monday(Sim::new());
-    cluster.close(first_proxy);
-    let successor = cluster.open(cluster.gateway(2), block);
-    cluster.write(successor, block, "tuesday");
-    cluster.close(successor);
+fn a_relay_that_is_not_recognised_frees_its_guest_s_disk_when_it_ends_and_its_successor_is_a_new_client() {
+    let (mut cluster, first_relay, block) = monday(Sim::new());
+    cluster.close(first_relay);
+    let elsewhere = cluster.gateway(2);
+    change_at(&mut cluster, elsewhere, block);
 
-    let is_let_in = cluster.try_open(first_proxy.gateway, block).is_ok();
-    expect_failure("the replaced guest was let in", || assert!(!is_let_in, "the replaced guest was let in"));
+    let second_relay = cluster.try_open(first_relay.gateway, block).unwrap();
+    assert_eq!(cluster.read(second_relay, block), "tuesday");
 }
 
 /// A client over TCP that has ended unseen looks just like one that is idle.
@@ -787,7 +831,7 @@ fn a_guest_keeps_its_disk_if_its_old_connection_closes_while_the_gateway_stops()
     assert!(cluster.disk(block).ownership.owner().is_some(), "the running guest's disk was released");
 }
 
-/// The claim may have gone to the host's next gateway process, which is waiting for the guest.
+/// The attachment may have gone to the host's next gateway process, which is waiting for the guest.
 #[test]
 fn a_gateway_that_loses_a_disk_while_it_stops_hangs_up_and_gives_no_error() {
     let (mut cluster, guest, block) = monday(Sim::new());
@@ -800,46 +844,54 @@ fn a_gateway_that_loses_a_disk_while_it_stops_hangs_up_and_gives_no_error() {
     assert!(cluster.stalls(write), "the write was answered");
 }
 
-/// The guest's gateway restarts. The guest then opens its disk once more, perhaps writes, and closes that connection.
-/// Returns whether another host is refused afterwards.
-fn keeps_its_disk_after_one_close(cluster: &mut Cluster, guest: Guest, block: Block, writes: bool) -> bool {
-    let second = restart_and_reconnect(cluster, guest).unwrap();
-    if writes {
-        cluster.write(second, block, "monday");
+/// It has lost one of two connections, and closes the other. That is just what a client does that is done.
+#[test]
+fn a_client_that_closes_after_a_loss_finds_its_disk_unchanged_or_is_refused() {
+    let losses: [fn(&mut Cluster, Guest, Block) -> Guest; 2] = [
+        |cluster, guest, _| restart_and_reconnect(cluster, guest).unwrap(),
+        |cluster, first, block| {
+            let second = cluster.reconnect(first, "web-1").unwrap();
+            cluster.write(second, block, "monday");
+            cluster.begin_write(first, block, "wednesday");
+            cluster.run_for(MOMENT);
+            second
+        },
+    ];
+    for lose in losses {
+        for (mut cluster, guest, block) in [monday(Sim::new()), monday_in_a_program(), monday_over_tcp()] {
+            let (other, elsewhere) = (lose(&mut cluster, guest, block), cluster.gateway(2));
+            cluster.disconnect(other);
+            let look = cluster.open(elsewhere, block);
+            assert_eq!(cluster.read(look, block), "monday");
+            cluster.close(look);
+            let lost = cluster.reconnect(guest, "web-1").unwrap();
+            cluster.write(lost, block, "monday");
+
+            cluster.disconnect(lost);
+            change_at(&mut cluster, elsewhere, block);
+
+            assert!(matches!(cluster.reconnect(guest, "web-1"), Err(OpenError::Revoked { .. })));
+        }
     }
-    cluster.disconnect(second);
-    cluster.try_open(cluster.gateway(2), block).is_err()
 }
 
 #[test]
-fn a_hypervisor_that_has_lost_a_connection_keeps_its_disk_until_it_ends_although_it_closes_another() {
-    for writes in [false, true] {
-        let (mut cluster, guest, block) = monday(Sim::new());
-        assert!(keeps_its_disk_after_one_close(&mut cluster, guest, block, writes));
-
-        cluster.end_process(guest);
-        cluster.wait_until(|cluster| cluster.disk(block).ownership == Ownership::Free);
+fn a_client_that_has_never_lost_a_connection_opens_its_disk_again_after_others_have_changed_it() {
+    for (mut cluster, guest, block) in [monday(Sim::new()), monday_in_a_program(), monday_over_tcp()] {
+        let elsewhere = cluster.gateway(2);
+        cluster.disconnect(guest);
+        change_at(&mut cluster, elsewhere, block);
+        let again = cluster.reconnect(guest, "web-1").unwrap();
+        assert_eq!(cluster.read(again, block), "tuesday");
     }
 }
 
 #[test]
-fn a_hypervisor_keeps_its_disk_if_the_gateway_hangs_up_on_one_connection_and_the_other_closes() {
-    let (mut cluster, first, block) = monday(Sim::new());
-    let second = cluster.reconnect(first, "web-1").unwrap();
-    cluster.write(second, block, "tuesday");
-    cluster.begin_write(first, block, "wednesday");
+fn a_revoked_client_that_loses_its_fenced_connection_stays_out() {
+    let (mut cluster, [source, destination], block) = migrating();
+    cluster.write(destination, block, "tuesday");
+    cluster.close(destination);
+    cluster.break_connection(source);
     cluster.run_for(MOMENT);
-
-    cluster.disconnect(second);
-
-    assert!(cluster.try_open(cluster.gateway(2), block).is_err());
-}
-
-/// The gateway sees just what it sees of a client that reconnects and is then done.
-#[test]
-fn a_client_that_is_no_hypervisor_keeps_its_disk_although_it_closes_one_of_two_connections() {
-    let (mut cluster, guest, block) = named_guest();
-    cluster.reconnect(guest, "web-1").unwrap();
-    let is_kept = keeps_its_disk_after_one_close(&mut cluster, guest, block, false);
-    expect_failure("was released", || assert!(is_kept, "the disk was released"));
+    assert!(matches!(cluster.reconnect(source, "web-1"), Err(OpenError::Revoked { .. })));
 }

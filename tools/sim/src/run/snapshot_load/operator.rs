@@ -50,7 +50,7 @@ impl SnapshotLoad {
             14 => Command::GrowDisk { disk: id, size: 3 * OBJECT_BYTES },
             15 => Command::Migrate { disk: id, to: self.any_gateway(world) },
             16 | 17 => Command::Readmit {
-                host: self.rng.any(world.head().barred_hosts(&disk.name))?,
+                host: self.rng.any(world.head().owners().barred_hosts(&disk.name))?,
                 disk: Some(disk.name.clone()),
                 force: false,
             },
@@ -89,7 +89,7 @@ impl SnapshotLoad {
             world.command_anywhere(Command::SetAccess { disk: disk.id, access: Access::Anyone });
         }
         if self.contents.contains_key(&disk.name) {
-            for host in Vec::from_iter(world.head().barred_hosts(&disk.name)) {
+            for host in Vec::from_iter(world.head().owners().barred_hosts(&disk.name)) {
                 world.command_anywhere(Command::Readmit {
                     host,
                     disk: Some(disk.name.clone()),

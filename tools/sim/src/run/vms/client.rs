@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use paddock_gateway::{ClientId, Ending, Export, Io, IoError, OpenError, Outcome};
-use paddock_membership::{ClientIdentity, View};
+use paddock_membership::{self as membership, Command, Disk, Key, KeyState, NewToken, View};
 use paddock_types::{BLOCK_BYTES, Position, SlotId, Time};
 
 use super::{Action, BLOCKS, Phase, Vms};
@@ -13,20 +13,29 @@ use crate::guest::{Sectors, Value};
 use crate::host::{HostId, Input, ToGateway, locate};
 use crate::totals::Work;
 use crate::trace::trace;
-use crate::world::{World, process_identity};
+use crate::world::{World, name_key, process_key};
 
 pub(super) struct Client {
     pub(super) disk: usize,
     pub(super) host: HostId,
     pub(super) role: Role,
     pub(super) connection: Connection,
-    /// The log position at which the claim began under which this client was last admitted.
-    pub(super) claim: Option<Position>,
+    /// `None` until its token has been issued.
+    pub(super) key: Option<Key>,
+    /// Where the use of the attachment began under which this client was last admitted.
+    pub(super) admitted: Option<Position>,
     /// `Some` once the network has silently stopped carrying the connection. It lists the writes that were sent
     /// since, which may still be delivered late.
     pub(super) undelivered: Option<Vec<(u64, Io)>>,
     /// The unanswered requests, by block, since a guest does not send requests that overlap.
     pub(super) requests: BTreeMap<u64, Request>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum KeyKind {
+    Process,
+    Name,
+    Token,
 }
 
 /// What a client process is doing. A guest is identified by the log position at which it first opened its disk.
@@ -87,6 +96,19 @@ pub(super) struct Request {
     slot: Option<SlotId>,
 }
 
+impl Client {
+    /// Where the present use of its attachment began.
+    pub(super) fn use_of(&self, world: &World, disk: &Disk) -> Option<Position> {
+        let own = (world.host(self.host).gateway(), self.key, false);
+        Some(
+            disk.ownership
+                .attachments()
+                .find(|it| (it.host, Some(it.key), it.state == KeyState::Idle) == own)?
+                .since,
+        )
+    }
+}
+
 impl Role {
     pub(super) fn guest(self) -> Option<Position> {
         match self {
@@ -111,6 +133,7 @@ impl Vms {
     pub(super) fn start(&mut self, world: &mut World, disk: usize, host: HostId, role: Role) {
         let (id, connection) = (self.draw_tag(), Connection::Lost { retry_at: Time::ZERO });
         trace!(world, Events, "vm {id} starts on {}: {role:?}", world.host(host).name);
+        let key = self.draw_key(world, id, disk, host, role);
         self.clients.insert(
             id,
             Client {
@@ -118,12 +141,43 @@ impl Vms {
                 host,
                 role,
                 connection,
-                claim: None,
+                key,
+                admitted: None,
                 undelivered: None,
                 requests: BTreeMap::new(),
             },
         );
         self.actions.at(world.now(), Action::Step(id));
+    }
+
+    /// Asks for a token, or returns a key of another kind.
+    fn draw_key(&mut self, world: &mut World, id: u64, at: usize, host: HostId, role: Role) -> Option<Key> {
+        let is_source =
+            |it: &&Client| it.disk == at && role.guest().is_some() && it.role.guest() == role.guest();
+        let source = self.clients.values().find(is_source).and_then(|source| source.key);
+        // Only a read-only token lets an inspection in beside a guest.
+        let kind = if role == Role::Inspector && self.rng.one_in(2) {
+            KeyKind::Token
+        } else {
+            self.rng.pick(self.key_kinds)
+        };
+        match kind {
+            KeyKind::Process => Some(process_key(id)),
+            KeyKind::Name => source.filter(|key| key.is_name() && self.rng.one_in(2)).or(Some(name_key(id))),
+            KeyKind::Token => {
+                let role = match role {
+                    Role::Inspector => membership::Role::Reader,
+                    Role::Destination { .. } => membership::Role::Standby,
+                    _ => membership::Role::Writer,
+                };
+                let (disk, host) =
+                    (world.head().disk_named(&self.disks[at].name)?.id, world.host(host).gateway());
+                let [_, _, _, _, random @ ..] = u128::from(id).to_be_bytes();
+                let token = Box::new(NewToken { snapshot: None, host, role, label: id.to_string(), random });
+                world.command_anywhere(Command::CreateToken { disk, token });
+                None
+            }
+        }
     }
 
     /// Ends the process. Its unanswered writes may or may not take effect.
@@ -133,7 +187,7 @@ impl Vms {
         }
         let Some(client) = self.clients.remove(&id) else { return };
         trace!(world, Events, "vm {id} stops");
-        world.end_client(process_identity(id));
+        world.end_client(process_key(id));
         if matches!(client.connection, Connection::Opening { .. }) {
             self.disks[client.disk].unseen_ends.insert(client.host);
         }
@@ -200,7 +254,17 @@ impl Vms {
 
     /// Lets the client do its next thing: reconnect, send a request, take a step of its migration, or exit.
     pub(super) fn step(&mut self, world: &mut World, id: u64) {
-        let Client { host, role, connection, .. } = self.clients[&id];
+        let Client { disk, host, role, connection, key, .. } = self.clients[&id];
+        if key.is_none() {
+            let issued =
+                world.head().token_for(&self.disks[disk].name, world.host(host).gateway(), &id.to_string());
+            match issued.map(|(token, _)| Key::Token(token)) {
+                // The command may have been refused.
+                None if self.rng.one_in(20) => self.stop(world, id),
+                key => self.client(id).key = key,
+            }
+            return;
+        }
         if let Connection::Lost { retry_at } = connection
             && retry_at <= world.now()
             && world.takes_guests(host)
@@ -272,8 +336,7 @@ impl Vms {
         let Client { disk, host, .. } = self.clients[&id];
         let name = self.disks[disk].name.clone();
         trace!(world, Events, "vm {id} opens {name} on {}", world.host(host).name);
-        let identity = if self.share_addresses { ClientIdentity::Address(1) } else { process_identity(id) };
-        world.connect(host, connection, &name, identity);
+        world.connect(host, connection, &name, self.clients[&id].key.expect("it has waited for its token"));
     }
 
     pub(super) fn opened(
@@ -285,12 +348,17 @@ impl Vms {
         let Some(id) = self.clients_where(|client| client.connection.id() == Some(connection)).pop() else {
             return;
         };
-        let Client { disk, host, role, .. } = self.clients[&id];
+        let Client { disk, role, .. } = self.clients[&id];
         trace!(world, Events, "vm {id} is answered: {:?}", result.as_ref().map(|(_, view)| view.position()));
-        let Ok((export, view)) = result else {
+        let Ok((_, view)) = result else {
             world.totals.add_work(Work::OpensRefused, 1);
             let is_barred = role.guest().is_some()
-                && matches!(result, Err(OpenError::HostBarred { .. } | OpenError::ClientBarred { .. }));
+                && matches!(
+                    result,
+                    Err(OpenError::HostBarred { .. }
+                        | OpenError::Revoked { .. }
+                        | OpenError::UnknownToken { .. })
+                );
             world.totals.add_work(Work::GuestsKeptOut, is_barred.into());
             match role {
                 Role::Starting | Role::Inspector | Role::Destination { is_ready: false, .. } => {
@@ -300,21 +368,15 @@ impl Vms {
             }
             return;
         };
-        let (at, gateway) = (view.position(), world.host(host).gateway());
-        let claim = view.disk_named(&self.disks[disk].name).and_then(|disk| disk.ownership.claim_of(gateway));
-        let claim = claim.map(|claim| claim.since);
-        if claim.is_none() && role.guest().is_none() {
+        let at = view.position();
+        let admitted =
+            view.disk_named(&self.disks[disk].name).and_then(|disk| self.clients[&id].use_of(world, disk));
+        if admitted.is_none() && role.guest().is_none() {
             // The gateway lost the disk in the turn in which it answered, so `at` is not where this client got it.
             return self.stop(world, id);
         }
         match role {
-            Role::Starting | Role::Destination { is_ready: false, .. } if export.read_only => {
-                // Another client of this host is the disk's writer, so QEMU does not start.
-                world.totals.add_work(Work::OpensRefused, 1);
-                return self.stop(world, id);
-            }
             Role::Starting => {
-                self.disks[disk].continuity.start_guest(at);
                 self.client(id).role = Role::Guest { guest: at, migration: Migrating::No };
                 if self.phase == Phase::LastGuests {
                     for block in 0..BLOCKS {
@@ -330,7 +392,7 @@ impl Vms {
         }
         let client = self.client(id);
         client.connection = Connection::Open { id: connection, at };
-        client.claim = claim.or(client.claim);
+        client.admitted = admitted.or(client.admitted);
         let unanswered = Vec::from_iter(self.clients[&id].requests.keys().copied());
         world.totals.add_work(Work::RequestsSentAgain, unanswered.len());
         for block in unanswered {
@@ -349,8 +411,9 @@ impl Vms {
     }
 
     fn send(&mut self, world: &mut World, id: u64, block: u64) {
-        let Client { disk, host, role, claim, connection: Connection::Open { id: connection, at }, .. } =
-            self.clients[&id]
+        let Client {
+            disk, host, role, admitted, connection: Connection::Open { id: connection, at }, ..
+        } = self.clients[&id]
         else {
             return;
         };
@@ -363,8 +426,8 @@ impl Vms {
         let io = if writes {
             disk.continuity.begin_write(attempt);
             disk.is_written = true;
-            if let Some(since) = claim {
-                disk.written_claims.insert((host, since));
+            if let Some(since) = admitted {
+                disk.written_under.insert((host, since));
             }
             Io::Write { offset, data: Sectors::whole_blocks().encode(block..block + 1, tag).into() }
         } else {
@@ -443,7 +506,7 @@ impl Vms {
         error: IoError,
     ) -> Result<(), Violation> {
         match error {
-            IoError::Fenced if !self.has_claim(world, &self.clients[&id]) => {
+            IoError::Fenced if !self.is_attached(world, &self.clients[&id]) => {
                 world.totals.add_work(Work::GuestsKeptOut, 1);
                 if self.phase == Phase::LastGuests || self.rng.one_in(6) {
                     self.stop(world, id);

@@ -13,7 +13,8 @@ use std::time::Duration;
 use paddock_gateway::{ClientId, Ending, Io};
 use paddock_types::{Position, Time};
 
-use self::client::{Client, Connection, Role};
+use self::client::KeyKind::{Name, Process, Token};
+use self::client::{Client, Connection, KeyKind, Role};
 use self::operator::Intervention;
 use super::log_reader::LogReader;
 use crate::check::{Continuity, Violation};
@@ -42,8 +43,8 @@ pub(super) struct Vms {
     step_gap: Duration,
     /// The longest wait before a client reconnects.
     reconnect_gap: Duration,
-    /// Clients come over TCP, so that all those of one host have the same identity.
-    share_addresses: bool,
+    /// The kinds of key that this run's clients draw from.
+    key_kinds: &'static [KeyKind],
     phase: Phase,
 }
 
@@ -69,8 +70,8 @@ struct NamedDisk {
     empty_snapshots: Vec<String>,
     /// The operator is removing the disk's snapshots, and then the disk.
     is_being_removed: bool,
-    /// The claims under which a client has sent a write, each by its host and the position at which it began.
-    written_claims: BTreeSet<(HostId, Position)>,
+    /// The attachments under which a client has sent a write, each by its host and the position at which it began.
+    written_under: BTreeSet<(HostId, Position)>,
     /// The hosts whose gateway may have missed a client's end: a connection was lost there, or the gateway stopped.
     unseen_ends: BTreeSet<HostId>,
     /// A guest of [`Phase::LastGuests`] has read the disk through.
@@ -98,7 +99,7 @@ impl Vms {
             is_written: false,
             empty_snapshots: Vec::new(),
             is_being_removed: false,
-            written_claims: BTreeSet::new(),
+            written_under: BTreeSet::new(),
             unseen_ends: BTreeSet::new(),
             is_checked: false,
         };
@@ -115,7 +116,7 @@ impl Vms {
             intervention_gap: span / rng.pick(&[8, 20, 50]),
             step_gap: span / rng.pick(&[20, 60]),
             reconnect_gap: world.lease() * rng.pick(&[1, 4, 16]),
-            share_addresses: rng.one_in(3),
+            key_kinds: rng.pick(&[&[Process][..], &[Process], &[Name], &[Token], &[Process, Name, Token]]),
             phase: Phase::Faults,
             rng,
         }
@@ -132,11 +133,13 @@ impl Vms {
     pub(super) fn act(&mut self, world: &mut World) {
         match self.actions.next(world.now()) {
             Some(Action::Operate) if self.phase == Phase::Faults => {
+                self.remove_unused_tokens(world);
                 let disk = self.rng.below(self.disks.len());
                 self.operate(world, disk);
                 self.actions.at(world.now() + self.rng.up_to(self.intervention_gap), Action::Operate);
             }
             Some(Action::Operate) if self.phase != Phase::GivenUp => {
+                self.remove_unused_tokens(world);
                 if self.phase == Phase::LastGuests {
                     for disk in 0..self.disks.len() {
                         self.start_last_guest(world, disk);
@@ -210,8 +213,8 @@ impl Vms {
     pub(super) fn unanswered(&self, world: &World) -> Option<String> {
         let waits = |client: &&Client| {
             let is_connected = matches!(client.connection, Connection::Open { .. });
-            let has_claim = self.has_claim(world, client) && world.host(client.host).is_running();
-            !client.requests.is_empty() && (is_connected || has_claim)
+            let is_attached = self.is_attached(world, client) && world.host(client.host).is_running();
+            !client.requests.is_empty() && (is_connected || is_attached)
         };
         let client = self.clients.values().find(waits)?;
         let (name, host) = (&self.disks[client.disk].name, &world.host(client.host).name);
@@ -219,7 +222,7 @@ impl Vms {
     }
 
     /// Stops every client. A disk whose process could not close it must come free with no take-over, unless that
-    /// process was known only by its address.
+    /// process was known by a name or a token.
     pub(super) fn replace_guests(&mut self, world: &mut World) {
         self.stop_where(world, |_| true);
         if self.phase != Phase::GivenUp {
@@ -234,10 +237,10 @@ impl Vms {
         Some(format!("no new guest has read {}: {:?}", disk.name, world.head().disk_named(&disk.name)))
     }
 
-    fn has_claim(&self, world: &World, client: &Client) -> bool {
+    /// Whether the attachment lasts under which the client was last admitted.
+    fn is_attached(&self, world: &World, client: &Client) -> bool {
         let disk = world.head().disk_named(&self.disks[client.disk].name);
-        let claim = disk.and_then(|disk| disk.ownership.claim_of(world.host(client.host).gateway()));
-        claim.is_some_and(|claim| Some(claim.since) == client.claim)
+        client.admitted.is_some() && disk.and_then(|disk| client.use_of(world, disk)) == client.admitted
     }
 
     fn lose_gateway(&mut self, world: &mut World, host: HostId) {

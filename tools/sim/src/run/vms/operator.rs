@@ -1,13 +1,12 @@
 //! The operator of the virtual machines: starts clients, stops gateways and gives commands, whatever is running.
 //!
-//! The operator makes every mistake that the cluster must catch. It avoids only what no cluster could, where
-//! clients share an address and so cannot be told apart: it then never runs two guests of one disk on one host. It
-//! ends a host's old guests only before it readmits that host by force.
+//! The operator makes every mistake that the cluster must catch. It ends a host's old guests only before it readmits
+//! that host by force, and starts no new guest where a migration's destination is expected.
 
-use paddock_membership::{Access, Claim, Command, Disk, Hold};
-use paddock_types::OBJECT_BYTES;
+use paddock_membership::{Access, Attachment, Command, Disk, Hold, Key};
+use paddock_types::{GatewayId, OBJECT_BYTES};
 
-use super::client::{Client, Connection, Role};
+use super::client::{Client, Connection, KeyKind, Role};
 use super::{Action, Vms};
 use crate::host::{HostId, Thread};
 use crate::rng::Rng;
@@ -25,6 +24,8 @@ pub(super) enum Intervention {
     TakeOver,
     Evict,
     Readmit,
+    /// Removes the token of a running client.
+    RemoveToken,
     /// Attaches the disk to one host, to none, or opens it to all.
     SetAccess,
     RollBack,
@@ -47,6 +48,7 @@ impl Intervention {
             (Self::TakeOver, 2),
             (Self::Evict, 1),
             (Self::Readmit, 3),
+            (Self::RemoveToken, 1),
             (Self::SetAccess, 1),
             (Self::RollBack, 4),
             (Self::Remove, 2),
@@ -101,7 +103,7 @@ impl Vms {
         let used = Vec::from_iter(self.clients.values().filter(|it| it.disk == at).map(|client| client.host));
         match chosen {
             Intervention::StartGuest => {
-                let host = self.free_host(world, disk, at)?;
+                let host = self.free_host(world, disk)?;
                 self.start(world, at, host, Role::Starting);
                 None
             }
@@ -134,12 +136,11 @@ impl Vms {
             }
             Intervention::Readmit => {
                 let gateways = world.hosts.iter().map(|host| host.gateway());
-                let host =
-                    self.rng.any(gateways.filter(|&host| world.head().bar(&disk.name, host).is_some()))?;
+                let host = self.rng.any(gateways.filter(|&host| has_lost(world, disk, host)))?;
                 Some(Command::Readmit {
                     host,
                     disk: self.rng.pick(&[None, Some(disk.name.clone())]),
-                    force: self.share_addresses && self.rng.one_in(2),
+                    force: self.rng.one_in(4),
                 })
             }
             Intervention::SetAccess => {
@@ -149,6 +150,10 @@ impl Vms {
                     self.rng.pick(&[only, owner, owner, Access::Anyone, Access::Anyone, Access::Nobody]);
                 Some(Command::SetAccess { disk: disk.id, access })
             }
+            Intervention::RemoveToken => match self.rng.any(disk.ownership.attachments())?.key {
+                Key::Token(token) => Some(Command::RemoveToken(token)),
+                _ => None,
+            },
             Intervention::FinishMigration => Some(Command::FinishMigration { disk: disk.id }),
             Intervention::TakeOver => Some(Command::TakeOver { disk: disk.id }),
             Intervention::RollBack => {
@@ -193,50 +198,56 @@ impl Vms {
     }
 
     /// Takes one step towards starting a last guest on a random host: opens access, lifts the host's bar, or starts
-    /// the guest. It takes the disk only from clients at an address, and only if their gateway may have missed an end.
+    /// the guest. It takes the disk only from a name, and only if its gateway may have missed an end.
     pub(super) fn start_last_guest(&mut self, world: &mut World, at: usize) {
         let (head, named) = (world.head().clone(), &self.disks[at]);
         let is_due = !named.is_checked && self.clients.values().all(|client| client.disk != at);
         let Some(disk) = head.disk_named(&named.name).filter(|_| is_due) else { return };
-        let Some(host) = self.free_host(world, disk, at) else { return };
+        let Some(host) = self.free_host(world, disk) else { return };
         let gateway = world.host(host).gateway();
-        let is_awaited = |claim: &Claim| {
+        let is_awaited = |it: &Attachment| {
             let mut hosts = self.disks[at].unseen_ends.iter();
-            claim.hold == Hold::Suspended && hosts.any(|&host| world.host(host).gateway() == claim.host())
+            it.key.is_name()
+                && it.hold == Hold::Suspended
+                && hosts.any(|&host| world.host(host).gateway() == it.host)
         };
-        if self.share_addresses && disk.ownership.claims().any(is_awaited) {
+        let has_names = self.key_kinds.contains(&KeyKind::Name);
+        if disk.ownership.attachments().any(is_awaited) {
             world.command_anywhere(Command::TakeOver { disk: disk.id });
         } else if disk.access != Access::Anyone {
             world.command_anywhere(Command::SetAccess { disk: disk.id, access: Access::Anyone });
-        } else if head.bar(&disk.name, gateway).is_some_and(|bar| bar.covers_host || self.share_addresses) {
+        } else if head.owners().is_barred(&disk.name, gateway)
+            || (has_names && has_lost(world, disk, gateway))
+        {
             world.command_anywhere(Command::Readmit {
                 host: gateway,
                 disk: Some(disk.name.clone()),
-                force: self.share_addresses,
+                force: has_names,
             });
         } else {
             self.start(world, at, host, Role::Starting);
         }
     }
 
-    /// A host on which a new guest may be started.
-    fn free_host(&mut self, world: &World, disk: &Disk, at: usize) -> Option<HostId> {
-        let is_taken = |host| {
-            let gateway = world.host(host).gateway();
-            let mut clients = self.clients.values().filter(|it| (it.disk, it.host) == (at, host));
-            if disk
-                .ownership
-                .migration()
-                .is_some_and(|it| it.source.as_ref().is_some_and(|it| it.host() == gateway))
-            {
-                // At a migration's source, a new client passes for the old guest if it joins one of its connections
-                // or shares its address. No cluster can tell them apart.
-                return self.share_addresses || clients.next().is_some() || world.has_dead_connection(host);
+    /// Removes the tokens whose clients have stopped, as a control plane does sooner or later.
+    pub(super) fn remove_unused_tokens(&mut self, world: &mut World) {
+        for (token, issued) in world.head().clone().owners().tokens() {
+            if issued.label.parse().is_ok_and(|id| !self.clients.contains_key(&id)) {
+                world.command_anywhere(Command::RemoveToken(token));
             }
-            disk.ownership.is_destination(gateway)
-                || (self.share_addresses && clients.any(|it| it.role != Role::Inspector))
-        };
-        let hosts = Vec::from_iter(world.running().filter(|&host| !is_taken(host)));
-        self.rng.any(hosts)
+        }
     }
+
+    /// A host on which a new guest may be started. No cluster could tell one at a destination from the guest that is
+    /// expected there.
+    fn free_host(&mut self, world: &World, disk: &Disk) -> Option<HostId> {
+        self.rng
+            .any(world.running().filter(|&host| !disk.ownership.is_destination(world.host(host).gateway())))
+    }
+}
+
+/// Whether the host has a bar or a revoked key.
+fn has_lost(world: &World, disk: &Disk, host: GatewayId) -> bool {
+    let owners = world.head().owners();
+    owners.is_barred(&disk.name, host) || owners.revocations(&disk.name).iter().any(|it| it.host == host)
 }

@@ -1,6 +1,6 @@
 //! Follows the log, and tells the checks and the clients what the cluster has made of the operator's commands.
 
-use paddock_membership::{Command, Disk, Event, State, SwitchOverRequest};
+use paddock_membership::{Command, Disk, Event, Key, OwnerEvent, State, Step, SwitchOverRequest};
 use paddock_types::GatewayId;
 
 use super::client::{Client, Migrating, Role};
@@ -68,8 +68,9 @@ impl Vms {
                 continue;
             }
             let host = host_of(world, host);
-            let is_old =
-                |client: &Client| (client.disk, client.host) == (at, host) && !self.has_claim(world, client);
+            let is_old = |client: &Client| {
+                (client.disk, client.host) == (at, host) && !self.is_attached(world, client)
+            };
             for id in self.clients_where(is_old) {
                 self.stop(world, id);
             }
@@ -99,20 +100,28 @@ impl Vms {
         Ok(())
     }
 
-    /// A gateway may release a disk only when every client that it has admitted has closed or ended.
+    /// A gateway may say that a client is done only when it has closed or ended.
     fn check_releases(&self, world: &World, Change { at, was, events, .. }: Change) -> Result<(), Violation> {
         for event in events {
-            let Event::Clients(list) = event else { continue };
-            let claim = was.ownership.claim_of(list.by.gateway).map(|claim| claim.since);
-            let host = host_of(world, list.by.gateway);
-            let runs = |client: &Client| (client.disk, client.host, client.claim) == (at, host, claim);
-            // Clients that share an address cannot be told apart, so the last one to write stands for them all.
-            let counts = |client: &Client| !self.share_addresses || client.role != Role::Inspector;
-            if list.disk == was.id
-                && list.clients.is_empty()
-                && claim.is_some()
-                && self.clients.values().any(|client| runs(client) && counts(client))
-            {
+            let Event::Owner(event) = event else { continue };
+            let (host, ended): (_, Vec<Key>) = match &**event {
+                OwnerEvent::Report(report) if report.disk == was.id => (
+                    report.by.gateway,
+                    report.steps.iter().filter(|it| it.step == Step::End).map(|it| it.key).collect(),
+                ),
+                OwnerEvent::RevokedEnded { export, host, key, .. } if *export == was.name => {
+                    (*host, vec![*key])
+                }
+                _ => continue,
+            };
+            let host = host_of(world, host);
+            // A later client may have the same name, and the end of a token's use releases nothing.
+            let runs = |client: &Client| {
+                (client.disk, client.host) == (at, host)
+                    && client.admitted.is_some_and(|since| since <= self.log_reader.state().position())
+                    && client.key.is_some_and(|key| !key.is_token() && ended.contains(&key))
+            };
+            if self.clients.values().any(runs) {
                 let (disk, host) = (was.name.clone(), world.host(host).name.clone());
                 return Err(Violation::ReleasedUnderClient { disk, host });
             }
@@ -120,7 +129,7 @@ impl Vms {
         Ok(())
     }
 
-    /// A migration's destination may ask for the disk only if a client has sent a write under the claim that it names.
+    /// A migration's destination may ask for the disk only if a client has sent a write under the attachment that it names.
     fn check_switch_overs(
         &self,
         world: &World,
@@ -129,7 +138,7 @@ impl Vms {
         for event in events {
             let &Event::SwitchOver(SwitchOverRequest { disk, by, since, .. }) = event else { continue };
             let host = host_of(world, by.gateway);
-            if disk == was.id && !self.disks[at].written_claims.contains(&(host, since)) {
+            if disk == was.id && !self.disks[at].written_under.contains(&(host, since)) {
                 let (disk, host) = (was.name.clone(), world.host(host).name.clone());
                 return Err(Violation::MovedWithoutWrite { disk, host });
             }
@@ -184,9 +193,12 @@ impl Vms {
             let is_left_over = matches!(client.role, Role::Source { .. } | Role::Destination { .. });
             client.disk == at && (client.host == host || is_left_over)
         });
-        let source = disk.ownership.owner().map(|owner| (host_of(world, owner.host()), Some(owner.since)));
+        let source =
+            disk.ownership.writer().map(|it| (host_of(world, it.host), Some(it.key), Some(it.since)));
         let guest = self.clients.values().find_map(|client| match client.role {
-            Role::Guest { guest, .. } if client.disk == at && Some((client.host, client.claim)) == source => {
+            Role::Guest { guest, .. }
+                if client.disk == at && Some((client.host, client.key, client.admitted)) == source =>
+            {
                 Some(guest)
             }
             _ => None,

@@ -1,4 +1,4 @@
-//! Finds the disks that a host has claimed, and the holds that are running, without visiting every disk.
+//! Finds the disks of which a host has a key, and the holds that are running, without visiting every disk.
 
 use std::time::Duration;
 
@@ -9,30 +9,30 @@ use serde::{Deserialize, Serialize};
 use crate::{Hold, Ownership};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Claims {
+pub(crate) struct Index {
     by_host: OrdSet<(GatewayId, DiskId)>,
     /// The holds that began in one entry, such as all those of a host that died, are timed as one.
     by_hold: OrdSet<(Position, DiskId)>,
     hold_elapsed: OrdMap<Position, Duration>,
-    with_two: OrdSet<DiskId>,
+    with_standby: OrdSet<DiskId>,
 }
 
-impl Claims {
+impl Index {
     /// Must follow every change of a disk's ownership.
     pub(crate) fn replace(&mut self, disk: DiskId, before: &Ownership, after: &Ownership) {
-        if after.has_two_claims() {
-            self.with_two.insert(disk);
+        if after.standby().is_some() {
+            self.with_standby.insert(disk);
         } else {
-            self.with_two.remove(&disk);
+            self.with_standby.remove(&disk);
         }
-        for claim in before.claims() {
-            self.by_host.remove(&(claim.host(), disk));
+        for record in before.records() {
+            self.by_host.remove(&(record.host, disk));
         }
         for since in running_holds(before) {
             self.by_hold.remove(&(since, disk));
         }
-        for claim in after.claims() {
-            self.by_host.insert((claim.host(), disk));
+        for record in after.records() {
+            self.by_host.insert((record.host, disk));
         }
         for since in running_holds(after) {
             self.by_hold.insert((since, disk));
@@ -45,11 +45,11 @@ impl Claims {
         }
     }
 
-    /// Whether the two list the same claims and holds, however long those holds have lasted.
+    /// Whether the two list the same hosts and holds, however long those holds have lasted.
     pub(crate) fn indexes_the_same_as(&self, other: &Self) -> bool {
         self.by_host == other.by_host
             && self.by_hold == other.by_hold
-            && self.with_two == other.with_two
+            && self.with_standby == other.with_standby
             && self.hold_elapsed.keys().eq(other.hold_elapsed.keys())
     }
 
@@ -57,9 +57,8 @@ impl Claims {
         self.by_host.range((host, DiskId(0))..=(host, DiskId(u64::MAX))).map(|&(_, disk)| disk)
     }
 
-    /// The disks that both sides of a migration have claimed.
-    pub(crate) fn disks_with_two(&self) -> impl Iterator<Item = DiskId> {
-        self.with_two.iter().copied()
+    pub(crate) fn disks_with_standby(&self) -> impl Iterator<Item = DiskId> {
+        self.with_standby.iter().copied()
     }
 
     pub(crate) fn held_since(&self, since: Position) -> impl Iterator<Item = DiskId> {
@@ -85,7 +84,7 @@ impl Claims {
 }
 
 fn running_holds(ownership: &Ownership) -> impl Iterator<Item = Position> {
-    ownership.claims().filter_map(|claim| match claim.hold {
+    ownership.attachments().filter_map(|attachment| match attachment.hold {
         Hold::Running(since) => Some(since),
         Hold::Unneeded | Hold::Suspended | Hold::Expired => None,
     })

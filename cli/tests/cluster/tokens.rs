@@ -1,0 +1,172 @@
+//! `paddock attachment`, and QEMU's own client with the tokens that it issues.
+
+use std::time::Duration;
+
+use paddock_admin_types::{AttachmentRole, Disk, DiskAttachment, IssuedAttachment, KeyKind};
+use paddock_dev::Options;
+use paddock_load::Client;
+
+use crate::nbd::qemu_io::QemuIo;
+use crate::nbd::{complaint_of, listen, small_cluster, tool};
+use crate::rig::{self, Rig, WAIT_TIMEOUT, succeed, until};
+
+impl Rig {
+    /// Takes the arguments of `attachment create`.
+    pub(crate) fn issue(&self, arguments: &str) -> IssuedAttachment {
+        self.json(&format!("attachment create {arguments}"))
+    }
+
+    /// Opens the disk beside whichever client has it on g1.
+    pub(crate) fn reader(&self, disk: &str) -> Client {
+        open(&self.issue(&format!("{disk} --host g1 --read-only"))).unwrap()
+    }
+
+    pub(crate) fn withdraw(&self, issued: &IssuedAttachment) {
+        self.run(&format!("attachment remove {}", issued.attachment.token.as_ref().unwrap()));
+    }
+}
+
+pub(crate) fn open(issued: &IssuedAttachment) -> Result<Client, String> {
+    Client::open(&issued.uri.parse().unwrap(), WAIT_TIMEOUT).map_err(|error| error.to_string())
+}
+
+fn two_hosts() -> Rig {
+    let rig = Rig::with(&Options { nodes: 3, gateways: 2, hold: Duration::from_secs(1), ..rig::options() });
+    rig.run("disk create vm 16M");
+    rig
+}
+
+#[test]
+fn a_token_is_its_disk_s_only_key_from_any_process_until_it_is_removed() {
+    let rig = two_hosts();
+    let issued = rig.issue("vm --host g2");
+    assert_eq!(rig.issue("vm --host g2").uri, issued.uri);
+    succeed(tool(&format!("qemu-io -f raw {} -c", issued.uri)).arg("write -P 1 0 4k"));
+    let mut guest = QemuIo::open(&rig, "g2", &issued.export, 3);
+
+    rig.kill(&["g2"]).unwrap();
+    until("the gateway is reported gone", || !rig.admin().gateway("g2").unwrap().running);
+    for command in ["attachment create vm --host g1", "disk remove vm --yes", "disk detach vm"] {
+        let refusal = rig.attempt(command);
+        let said = String::from_utf8_lossy(&refusal.stderr);
+        assert!(
+            refusal.status.code() == Some(6) && said.contains("paddock attachment remove"),
+            "{command}: {said}"
+        );
+    }
+    rig.start(&["g2"]).unwrap();
+    rig.await_service().unwrap();
+    guest.run("read -q -P 1 0 4k");
+    for export in ["vm", "vm/another"] {
+        let refusal = complaint_of(&mut tool(&format!("qemu-img info {}", rig.uri(export))));
+        assert!(refusal.contains("admits only its tokens"), "{refusal}");
+    }
+    let refusal = complaint_of(&mut tool(&format!("qemu-img info {}", rig.uri(&issued.export))));
+    assert!(refusal.contains("no such token for gateway g1"), "{refusal}");
+
+    rig.withdraw(&issued);
+    rig.withdraw(&issued);
+
+    guest.begin("write -q -P 2 0 4k");
+    assert!(guest.complaint().contains("Input/output error"));
+    assert!(open(&issued).is_err_and(|refusal| refusal.contains("no such token")));
+    assert_eq!(rig.client("vm").read(0, 1).unwrap(), [1]);
+}
+
+#[test]
+fn a_paused_host_writes_nothing_once_its_token_s_removal_has_returned() {
+    let rig = two_hosts();
+    let old = rig.issue("vm --host g1");
+    let mut guest = QemuIo::open(&rig, "g1", &old.export, 3);
+    rig.pause(&["g1"]).unwrap();
+    guest.begin("write -q -P 1 0 4k");
+
+    rig.withdraw(&old);
+    let mut next = open(&rig.issue("vm --host g2")).unwrap();
+    next.write(0, &[2]).unwrap();
+    rig.resume(&["g1"]).unwrap();
+
+    assert!(guest.complaint().contains("failed"));
+    assert_eq!(next.read(0, 1).unwrap(), [2]);
+}
+
+#[test]
+fn a_standby_reads_and_takes_over_by_its_first_write_or_the_writer_s_removal() {
+    let rig = two_hosts();
+    let first = rig.issue("vm --host g1");
+    let mut source = open(&first).unwrap();
+    let cancelled = rig.issue("vm --host g2 --standby");
+    source.write(0, &[1]).unwrap();
+    assert_eq!(open(&cancelled).unwrap().read(0, 1).unwrap(), [1]);
+    rig.withdraw(&cancelled);
+    source.write(0, &[2]).unwrap();
+
+    let second = rig.issue("vm --host g2 --standby");
+    let mut destination = open(&second).unwrap();
+    destination.write(0, &[3]).unwrap();
+    assert!(source.write(0, &[4]).is_err() && open(&first).is_err());
+
+    let back = rig.issue("vm --host g1 --standby");
+    assert_eq!(back.attachment.role, AttachmentRole::Standby);
+    rig.withdraw(&second);
+    let disk: Disk = rig.json("disk info vm");
+    assert_eq!((disk.attached_to.as_deref(), disk.migrating_to), (Some("g1"), None));
+    assert!(destination.write(0, &[4]).is_err());
+    assert_eq!(open(&back).unwrap().read(0, 1).unwrap(), [3]);
+}
+
+#[test]
+fn a_read_only_token_reads_beside_a_guest_on_its_host_and_a_snapshot_s_on_any() {
+    let rig = two_hosts();
+    let mut guest = QemuIo::open(&rig, "g1", "vm", 3);
+    guest.run("write -q -P 1 0 4k");
+    rig.run("disk snapshot vm nightly");
+    let near = rig.issue("vm --host g1 --read-only --label backup");
+    let [far, snapshot] = ["vm --host g2 --read-only", "vm@nightly --host g2"].map(|it| rig.issue(it));
+
+    succeed(&mut tool(&format!("qemu-img info {}", near.uri)));
+    let mut reader = open(&near).unwrap();
+    guest.run("write -q -P 2 0 4k");
+    assert_eq!(reader.read(0, 1).unwrap(), [2]);
+    assert!(reader.write(0, &[3]).is_err());
+    assert!(open(&far).is_err_and(|refusal| refusal.contains("works only there")));
+    assert_eq!(open(&snapshot).unwrap().read(0, 1).unwrap(), [1]);
+
+    let listed: Vec<DiskAttachment> = rig.json("attachment list vm --host g1");
+    let listed = Vec::from_iter(listed.into_iter().map(|it| (it.key, it.role, it.label, it.connected)));
+    let expected = [
+        (KeyKind::Process, AttachmentRole::Writer, None, true),
+        (KeyKind::Token, AttachmentRole::Reader, Some("backup".to_owned()), true),
+    ];
+    assert_eq!(listed, expected);
+
+    rig.run("disk remove vm@nightly --yes");
+    rig.run("disk snapshot vm nightly");
+    assert!(open(&snapshot).is_err(), "the token reads a later snapshot");
+}
+
+#[test]
+fn a_token_works_over_tcp_and_a_mistyped_one_is_refused_and_removes_nothing() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 16M");
+    let (address, issued) = (listen(&rig), rig.issue("vm --host g1"));
+    let cut_short = &issued.export[..issued.export.len() - 1];
+
+    assert!(
+        complaint_of(&mut tool(&format!("qemu-img info nbd://{address}/{cut_short}")))
+            .contains("no attachment's token")
+    );
+    assert_eq!(
+        rig.attempt(&format!("attachment remove {}", &cut_short["vm~".len()..])).status.code(),
+        Some(2)
+    );
+    for arguments in ["vm --host nowhere", "other --host g1", "vm@never --host g1"] {
+        assert_eq!(
+            rig.attempt(&format!("attachment create {arguments}")).status.code(),
+            Some(5),
+            "{arguments}"
+        );
+    }
+
+    succeed(tool(&format!("qemu-io -f raw nbd://{address}/{} -c", issued.export)).arg("write 0 4k"));
+}

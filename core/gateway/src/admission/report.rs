@@ -1,0 +1,103 @@
+//! Works out what the cluster has yet to hear of this gateway's clients, and proposes that.
+
+use paddock_membership::{Attachment, Event, ExportStatus, Hold, Key, KeyReport, KeyStep, OwnerEvent, Step};
+use paddock_types::Time;
+
+use super::{Admissions, Connection, ConnectionState};
+use crate::Fate;
+use crate::context::Context;
+
+impl Admissions {
+    /// Proposes whatever brings the cluster's state into line with the connections. Returns when to do so again.
+    ///
+    /// The disk is released only once it `is_quiesced`. Otherwise its next host would find it unclean (unclean-disk
+    /// rule).
+    pub(crate) fn propose(&mut self, cx: &mut Context, is_quiesced: bool) -> Option<Time> {
+        let mut events = Vec::from_iter(self.ended_revocations(cx));
+        let mut is_settled = events.is_empty();
+        if let Some(status) = self.status(cx) {
+            let arrivals = self.arrivals(cx, status);
+            let departures = status.own_records().filter_map(|it| Some((it, self.departure(cx, it)?)));
+            let departures = Vec::from_iter(departures);
+            let version = (status.disk.id, status.snapshot, status.version);
+            let must_void = self.reported_under == Some(version) && status.takes_reports();
+            is_settled &= arrivals.is_empty() && departures.is_empty() && !must_void;
+
+            let is_closing = self.connections.iter().any(|it| matches!(it.state, ConnectionState::Closing));
+            let stays =
+                !arrivals.is_empty() || (!is_closing && self.connections.iter().any(Connection::is_open));
+            let may_release = stays || (is_quiesced && !is_closing);
+            let is_due = |&&(record, step): &&(&Attachment, Step)| {
+                may_release || !record.state.is_attached() || matches!(step, Step::Await | Step::Break)
+            };
+            let due = departures.iter().filter(is_due);
+            let due = due.map(|&(record, step)| KeyStep { key: record.key, step, bases: Vec::new() });
+            let steps = Vec::from_iter(due.chain(arrivals).take(KeyReport::MAX_STEPS));
+            if must_void || !steps.is_empty() {
+                let (disk, snapshot, replaces) = version;
+                let report = KeyReport { disk, snapshot, by: cx.me, replaces, serial: self.serial, steps };
+                events.push(OwnerEvent::Report(report).into());
+                self.reported_under = Some(version);
+            }
+        }
+        if is_settled {
+            self.clients.retain(|&key, _| self.connections.iter().any(|it| it.key == key));
+        }
+        events.extend(self.probe(cx));
+        self.proposals.want(cx, events);
+        self.proposals.deadline()
+    }
+
+    /// One step for each key with a connection that may be admitted once the state knows of it.
+    fn arrivals(&self, cx: &Context, status: ExportStatus) -> Vec<KeyStep> {
+        let mut steps = Vec::<KeyStep>::new();
+        for connection @ &Connection { key, .. } in self.entrants(cx) {
+            if self.reported(cx, status, connection).is_none() && steps.iter().all(|it| it.key != key) {
+                steps.push(KeyStep { key, step: Step::Connect, bases: self.bases(cx, status, key) });
+            }
+        }
+        steps
+    }
+
+    /// The step of a key that has no connection any more, unless the state has that already.
+    pub(super) fn departure(&self, cx: &Context, record: &Attachment) -> Option<Step> {
+        let &Attachment { key, state, .. } = record;
+        let client = self.clients.get(&key)?;
+        let is_mine = record.session == Some(cx.me.session);
+        let is_alive = |it: &Connection| !matches!(it.state, ConnectionState::Closing);
+        let step = match client.fate {
+            _ if self.connections_of(key).any(|it| it.is_open() || it.is_opening()) => return None,
+            Fate::Ended => Step::End,
+            Fate::OfAnotherBoot => Step::Lapse,
+            // The host's next gateway process may have it connected already.
+            Fate::Unknown if !key.may_reconnect() && (is_mine || record.hold != Hold::Unneeded) => Step::End,
+            Fate::Unknown if !is_mine || self.connections_of(key).any(is_alive) => return None,
+            Fate::Unknown => match client.absence {
+                // A gateway that is stopping need not report that, because its goodbye starts the hold.
+                Some(_) if cx.is_stopping => return None,
+                Some(absence) => absence,
+                None if client.has_lost => Step::Lapse,
+                None => Step::End,
+            },
+        };
+        (state.after(step, key) != state).then_some(step)
+    }
+
+    /// The revoked keys whose clients are certainly done.
+    fn ended_revocations(&self, cx: &Context) -> impl Iterator<Item = Event> {
+        let has_ended = |key: Key| {
+            let is_fenced = self.connections_of(key).any(|it| matches!(it.state, ConnectionState::Fenced));
+            self.clients.get(&key).is_some_and(|it| it.fate == Fate::Ended || !(it.has_lost || is_fenced))
+        };
+        let ended = self.revocations(cx).filter(move |it| has_ended(it.key));
+        ended.map(|it| {
+            OwnerEvent::RevokedEnded {
+                export: self.name.clone(),
+                host: it.host,
+                key: it.key,
+                since: it.since,
+            }
+            .into()
+        })
+    }
+}

@@ -1,0 +1,271 @@
+//! Applies what gateways report of their clients, and carries out the steps of keys. `owners/` has the rules.
+//!
+//! Every change of a disk's attachments goes through [`Change::change_ownership`], and every change of a key's state
+//! through [`KeyState::after`].
+
+use paddock_types::{DiskId, GatewayId};
+
+use super::{Change, Outcome, require};
+use crate::{
+    Attachment, GatewayProcess, Hold, HoldElapsed, Key, KeyReport, KeyState, KeyStep, OwnerChange,
+    OwnerEvent, Ownership, Refusal, Role, SnapshotId, Step,
+};
+
+/// A disk, or one of its snapshots.
+#[derive(Clone, Copy)]
+pub(super) struct Export<'a> {
+    pub disk: DiskId,
+    pub snapshot: Option<SnapshotId>,
+    pub name: &'a str,
+}
+
+impl Change<'_> {
+    pub(super) fn owner_event(&mut self, event: &OwnerEvent) -> Outcome {
+        match *event {
+            OwnerEvent::Report(ref report) => self.report_keys(report),
+            OwnerEvent::RevokedEnded { ref export, host, key, since } => {
+                let mut revocations = self.state.owners.revocations(export).iter();
+                require(revocations.any(|it| (it.host, it.key, it.since) == (host, key, since)))?;
+                self.state.owners.step_revoked(export, host, Step::End, Some(key));
+                Ok(())
+            }
+            OwnerEvent::Writing { disk: id, by, version } => {
+                let disk = self.disk(id)?;
+                require(disk.ownership_changed == version && disk.ownership.is_owned_by(by))?;
+                self.step_keys(id, Step::Revoke, |it| it.state == KeyState::Lapsed);
+                Ok(())
+            }
+        }
+    }
+
+    fn report_keys(&mut self, report: &KeyReport) -> Outcome {
+        let &KeyReport { disk, snapshot, by, replaces, .. } = report;
+        let name = &self.state.export_name(disk, snapshot).ok_or(Refusal::Stale)?;
+        let export = Export { disk, snapshot, name };
+        let status = self.state.export_status(name, by.gateway).ok_or(Refusal::Stale)?;
+        // The version is a position, so it cannot tell two changes in one entry apart. Only the first is allowed.
+        require(status.version == replaces && replaces != self.state.position)?;
+        // Even a report that changes nothing makes the gateway's earlier ones void, should they still arrive.
+        if status.takes_reports() {
+            self.renew_version(export, by.gateway);
+        }
+        for step in &report.steps {
+            if step.step == Step::Connect {
+                self.connect(export, by, report.serial, step);
+                continue;
+            }
+            let is_meant = |it: &Attachment| (it.host, it.key) == (by.gateway, step.key);
+            match snapshot {
+                Some(id) => self.step_readers((id, name), by.gateway, step.step, is_meant),
+                None => self.step_keys(disk, step.step, is_meant),
+            }
+        }
+        Ok(())
+    }
+
+    /// Attaches the key unless something stands in its way, and notes that this process has it connected.
+    fn connect(&mut self, export: Export, by: GatewayProcess, serial: u64, step: &KeyStep) {
+        let (key, host, now) = (step.key, by.gateway, self.state.position);
+        let status = self.state.export_status(export.name, host).expect("the report was checked to name it");
+        let Ok(role) = status.admission(key) else { return };
+        if export.snapshot.is_none() {
+            self.make_way(export.disk, host, key, role);
+        }
+        self.state.owners.step_revoked(export.name, host, Step::Forget, Some(key));
+        self.change_records(export, host, |records| {
+            if !records.iter().any(|it| (it.host, it.key) == (host, key)) {
+                records.push(Attachment::new(key, host, role, now));
+            }
+            for it in records.iter_mut().filter(|it| it.host == host) {
+                if it.key == key {
+                    if !it.state.is_attached() || it.state == KeyState::Idle {
+                        (it.since, it.was_shared) = (now, false);
+                    }
+                    (it.state, it.role) = (it.state.after(Step::Connect, key), role);
+                    (it.session, it.serial, it.bases) = (Some(by.session), serial, step.bases.clone());
+                } else if it.session != Some(by.session) {
+                    // Two processes of one host would otherwise take the disk from each other for ever.
+                    it.session = None;
+                }
+            }
+        });
+    }
+
+    /// Clears a role for a key that may have it. Whoever else has that role no longer protects the disk.
+    pub(super) fn make_way(&mut self, id: DiskId, host: GatewayId, key: Key, role: Role) {
+        let ownership = self.disk_mut(id).ownership.clone();
+        let is_new = !ownership.attachments().any(|it| (it.host, it.key) == (host, key));
+        let joins_writer = role == Role::Standby || ownership.writer().is_some_and(|it| it.host == host);
+        let is_in_the_way = |it: &Attachment| match (role, it.role) {
+            (Role::Writer | Role::Standby, _) if !is_new => false,
+            (Role::Standby, other) => other == Role::Standby,
+            (Role::Reader, _) if joins_writer => false,
+            (_, Role::Reader) => it.host != host && it.state != KeyState::Idle,
+            (_, Role::Writer | Role::Standby) => true,
+        };
+        for displaced in ownership.attachments().filter(|it| is_in_the_way(it)) {
+            self.bar_if_absent(id, displaced);
+            // A host that is thought to be gone may be only cut off, and still writing.
+            if displaced.host != host {
+                self.fence_host(id, displaced.host);
+            }
+        }
+        self.step_keys(id, Step::Lapse, |it| it.state.is_attached() && is_in_the_way(it));
+        if role == Role::Writer && is_new {
+            self.clear_taken(id);
+            match ownership.migration() {
+                Some(migration) if migration.to == host => self.complete_migration(id),
+                // Otherwise the destination could take the disk from a guest that was never meant to move.
+                Some(migration) if migration.of.is_some_and(|of| of != key) => self.end_migration(id),
+                Some(_) => self.change_migration(id, |migration| migration.of = Some(key)),
+                None => {}
+            }
+        }
+    }
+
+    /// The disk has a new rightful user, so it may be migrated again.
+    pub(super) fn clear_taken(&mut self, id: DiskId) {
+        let disk = self.disk_mut(id);
+        if disk.last_owner_change == OwnerChange::Taken {
+            disk.last_owner_change = OwnerChange::Ordinary;
+        }
+    }
+
+    /// Bars the host of a client that loses the disk while its gateway is absent. Nobody knows what runs there, such
+    /// as a relay that has been restarted and so has a new key.
+    pub(super) fn bar_if_absent(&mut self, id: DiskId, loser: &Attachment) {
+        let is_running = self.state.gateway(loser.host).is_some_and(|gateway| gateway.live);
+        if !is_running && !loser.key.is_token() && !loser.key.is_copy() {
+            self.bar(id, loser.host);
+        }
+    }
+
+    pub(super) fn bar(&mut self, id: DiskId, host: GatewayId) {
+        let name = self.disk_mut(id).name.clone();
+        self.state.owners.bar(&name, host, self.state.position);
+    }
+
+    /// Takes the chosen keys of a disk through a step. A standby whose writer has gone by that is promoted.
+    pub(super) fn step_keys(&mut self, id: DiskId, step: Step, which: impl Fn(&Attachment) -> bool) {
+        let ended = self.change_ownership(id, |ownership| step_each(ownership.records_mut(), step, which));
+        let name = self.disk_mut(id).name.clone();
+        for ended in ended {
+            self.state.owners.note_end(&name, &ended, self.state.position);
+        }
+        let ownership = &self.disk_mut(id).ownership;
+        if ownership.standby().is_some() && ownership.writer().is_none() {
+            self.complete_migration(id);
+        }
+    }
+
+    /// Takes the chosen readers of a snapshot at one host through a step.
+    pub(super) fn step_readers(
+        &mut self,
+        (snapshot, name): (SnapshotId, &str),
+        host: GatewayId,
+        step: Step,
+        which: impl Fn(&Attachment) -> bool,
+    ) {
+        let (now, owners) = (self.state.position, &mut self.state.owners);
+        let mut readers = owners.readers(host, snapshot).0.to_vec();
+        if readers.iter().any(&which) {
+            for ended in step_each(&mut readers, step, which) {
+                owners.note_end(name, &ended, now);
+            }
+            owners.set_readers(host, (snapshot, name), readers, now);
+        }
+    }
+
+    /// Changes a disk's records, or those of one host's readers of a snapshot.
+    pub(super) fn change_records(
+        &mut self,
+        export: Export,
+        host: GatewayId,
+        change: impl FnOnce(&mut Vec<Attachment>),
+    ) {
+        let Some(snapshot) = export.snapshot else {
+            return self.change_ownership(export.disk, |ownership| change(ownership.records_mut()));
+        };
+        let mut readers = self.state.owners.readers(host, snapshot).0.to_vec();
+        change(&mut readers);
+        self.state.owners.set_readers(host, (snapshot, export.name), readers, self.state.position);
+    }
+
+    fn renew_version(&mut self, export: Export, host: GatewayId) {
+        match export.snapshot {
+            Some(_) => self.change_records(export, host, |_| {}),
+            None => self.disk_mut(export.disk).ownership_changed = self.state.position,
+        }
+    }
+
+    /// Records how long the holds that began at `since` have lasted, and lets them expire if their time is
+    /// up. The attachments themselves stay.
+    pub(super) fn hold_elapsed(&mut self, HoldElapsed { since, elapsed }: HoldElapsed) -> Outcome {
+        let logged = self.state.owners.index_mut().hold_elapsed_mut(since).ok_or(Refusal::Stale)?;
+        *logged = elapsed.max(*logged);
+        if *logged < self.state.settings.hold {
+            return Ok(());
+        }
+        for disk in Vec::from_iter(self.state.owners.index().held_since(since)) {
+            self.change_ownership(disk, |ownership| {
+                for it in ownership.records_mut().iter_mut().filter(|it| it.hold == Hold::Running(since)) {
+                    it.hold = Hold::Expired;
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Starts or ends the holds on a host's disks. It must be called whenever the host's gateway comes or goes.
+    pub(super) fn review_holds(&mut self, host: GatewayId) {
+        for disk in Vec::from_iter(self.state.owners.index().of_host(host)) {
+            self.change_ownership(disk, |_| {});
+        }
+    }
+
+    /// The one place where a disk's ownership changes. After `change` it starts or ends each hold, notes what a standby
+    /// has left behind, and updates the index and the export's version.
+    pub(super) fn change_ownership<T>(&mut self, id: DiskId, change: impl FnOnce(&mut Ownership) -> T) -> T {
+        let before = self.disk(id).expect("the event was checked to name a disk").ownership.clone();
+        let (mut after, position) = (before.clone(), self.state.position);
+        let result = change(&mut after);
+        let has_standby = after.standby().is_some();
+        for record in after.records_mut() {
+            record.hold = self.state.next_hold(record);
+            record.was_shared |= has_standby && record.role == Role::Writer;
+        }
+        let use_of_standby = |it: &Ownership| it.standby().map(|standby| (standby.key, standby.since));
+        if use_of_standby(&after) != use_of_standby(&before)
+            && let Some(migration) = after.migration_mut()
+        {
+            migration.switch_over = None;
+        }
+        if after != before {
+            self.state.owners.index_mut().replace(id, &before, &after);
+            let disk = self.disk_mut(id);
+            if after.has_new_user_since(&before) {
+                disk.opened = position;
+            }
+            if after.has_lost_user_since(&before) {
+                disk.closed = position;
+            }
+            (disk.ownership, disk.ownership_changed) = (after, position);
+        }
+        result
+    }
+}
+
+/// Returns the records that leave the list by the step.
+fn step_each(
+    records: &mut Vec<Attachment>,
+    step: Step,
+    which: impl Fn(&Attachment) -> bool,
+) -> Vec<Attachment> {
+    for record in records.iter_mut().filter(|it| which(it)) {
+        record.state = record.state.after(step, record.key);
+        if step == Step::End {
+            record.bases.clear();
+        }
+    }
+    records.extract_if(.., |it| matches!(it.state, KeyState::Unknown | KeyState::Revoked)).collect()
+}

@@ -1,0 +1,93 @@
+//! What a gateway tells the cluster about its clients.
+
+use paddock_types::{DiskId, GatewayId, Position, is_plain_name};
+use serde::{Deserialize, Serialize};
+
+use crate::{BitmapBase, Disk, Event, GatewayProcess, Key, SnapshotId, Step};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OwnerEvent {
+    Report(KeyReport),
+    /// The client whose key was revoked at `since` is certainly done.
+    RevokedEnded {
+        export: String,
+        host: GatewayId,
+        key: Key,
+        since: Position,
+    },
+    /// The disk's writer has a write waiting, so the keys that had lapsed at this version must be revoked.
+    Writing {
+        disk: DiskId,
+        by: GatewayProcess,
+        version: Position,
+    },
+}
+
+/// What has become of some of a host's clients of one export.
+///
+/// Applying it is a compare-and-swap on the export's version. A report that is committed late or twice therefore
+/// cannot bring back an attachment that has ended, and one without steps makes the earlier ones void.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyReport {
+    pub disk: DiskId,
+    /// The clients read this snapshot, and not the disk itself.
+    pub snapshot: Option<SnapshotId>,
+    pub by: GatewayProcess,
+    /// The [version](crate::ExportStatus::version) under which the report was made.
+    pub replaces: Position,
+    /// Grows with each connection. When the gateway sees this number in an attachment, it knows that its view is from
+    /// after that connection arrived. So it cannot have missed a take-over that ended before the client connected.
+    pub serial: u64,
+    /// Applied in order. A step that may not happen is skipped.
+    pub steps: Vec<KeyStep>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyStep {
+    pub key: Key,
+    pub step: Step,
+    /// With [`Step::Connect`], the attachment's new [`bases`](crate::Attachment::bases).
+    pub bases: Vec<BitmapBase>,
+}
+
+impl KeyReport {
+    pub const MAX_STEPS: usize = 64;
+
+    /// The event that reports one step of one key, under the disk's present version.
+    pub fn of_one(disk: &Disk, by: GatewayProcess, key: Key, step: Step) -> Event {
+        let (replaces, steps) = (disk.ownership_changed, vec![KeyStep { key, step, bases: Vec::new() }]);
+        OwnerEvent::Report(Self { disk: disk.id, snapshot: None, by, replaces, serial: 1, steps }).into()
+    }
+}
+
+impl OwnerEvent {
+    /// A gateway is not trusted, so it speaks only for its own host, and only so much.
+    pub(crate) fn is_allowed_from(&self, gateway: GatewayId) -> bool {
+        match self {
+            Self::Report(KeyReport { by, steps, .. }) => {
+                let is_sound =
+                    |it: &KeyStep| it.step.is_seen_by_gateway() && it.bases.len() <= BitmapBase::MAX;
+                by.gateway == gateway && steps.len() <= KeyReport::MAX_STEPS && steps.iter().all(is_sound)
+            }
+            Self::RevokedEnded { export, host, .. } => {
+                *host == gateway && export.splitn(2, '@').all(is_plain_name)
+            }
+            Self::Writing { by, .. } => by.gateway == gateway,
+        }
+    }
+
+    /// An upper estimate of what its lists and names take on the wire.
+    pub(crate) fn listed_bytes(&self) -> usize {
+        match self {
+            Self::Report(report) => report.steps.iter().map(|it| 34 + it.bases.len() * 15).sum(),
+            Self::RevokedEnded { export, .. } => export.len(),
+            Self::Writing { .. } => 0,
+        }
+    }
+}
+
+impl From<OwnerEvent> for Event {
+    fn from(event: OwnerEvent) -> Self {
+        Self::Owner(Box::new(event))
+    }
+}

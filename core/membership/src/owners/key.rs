@@ -1,0 +1,134 @@
+//! What a connection shows in order to use a disk.
+
+use std::fmt;
+use std::str::FromStr;
+
+use paddock_types::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::CopyId;
+
+/// Stands for one client, and is the same whenever that client reconnects. Its front end supplies it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    Token(Token),
+    /// A hash of the name that a client has given itself.
+    Name([u8; 16]),
+    /// A process that is one virtual machine, whichever socket it comes to.
+    Vm(Process),
+    /// Any other process, at the socket with this hash of its path. Such a program may serve one guest after
+    /// another. A reconnection goes to the same path, so at another path the process is another client.
+    Program(Process, u32),
+    /// All the jobs on one host of the programs that write a disk together, such as fio.
+    Shared,
+    /// An import, an export or an apply.
+    Copy(CopyId),
+}
+
+/// A process on a gateway's host. No other process of any machine is ever described alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Process {
+    /// A hash of the boot and the namespace in which `pid` has its meaning.
+    pub boot: u64,
+    pub pid: u32,
+    /// In clock ticks since the boot.
+    pub started: u64,
+}
+
+/// A key that an admin has issued. It is a fence and no secret, since `ps` shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Token {
+    /// With this, a command that is repeated late cannot bring a removed token back.
+    pub issued: Position,
+    pub random: [u8; 12],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("that is no attachment's token; `paddock attachment list` shows the tokens")]
+pub struct BadToken;
+
+impl Key {
+    pub fn is_token(self) -> bool {
+        matches!(self, Self::Token(_))
+    }
+
+    pub fn is_name(self) -> bool {
+        matches!(self, Self::Name(_))
+    }
+
+    pub fn is_copy(self) -> bool {
+        matches!(self, Self::Copy(_))
+    }
+
+    /// The process whose end proves that the client will never come back.
+    pub fn process(self) -> Option<Process> {
+        match self {
+            Self::Vm(process) | Self::Program(process, _) => Some(process),
+            Self::Token(_) | Self::Name(_) | Self::Shared | Self::Copy(_) => None,
+        }
+    }
+
+    /// Whether the client may open the disk again after losing a connection, and repeat its writes.
+    pub fn may_reconnect(self) -> bool {
+        !matches!(self, Self::Shared | Self::Copy(_))
+    }
+
+    /// Whether the client may be behind a network or a relay, and so can give a connection up unseen.
+    pub fn may_be_remote(self) -> bool {
+        self.is_token() || self.is_name()
+    }
+
+    /// Whether revoking one key must keep the other out too. A process stays out although a gateway's list of
+    /// hypervisors has changed.
+    pub(crate) fn is_same_client(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Vm(process), other) | (other, Self::Vm(process)) => other.process() == Some(process),
+            _ => self == other,
+        }
+    }
+}
+
+impl Token {
+    /// Stands between an export's name and a token, in the name that a client opens. No disk's name contains it.
+    pub const SEPARATOR: char = '~';
+
+    /// The name under which the token's client opens the export.
+    pub fn export_name(self, export: &str) -> String {
+        format!("{export}{}{self}", Self::SEPARATOR)
+    }
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{}-", self.issued.0)?;
+        self.random.iter().try_for_each(|byte| write!(out, "{byte:02x}"))
+    }
+}
+
+impl FromStr for Token {
+    type Err = BadToken;
+
+    fn from_str(text: &str) -> Result<Self, BadToken> {
+        let (issued, random) = text.split_once('-').ok_or(BadToken)?;
+        let issued = Position(issued.parse().map_err(|_| BadToken)?);
+        let [_, _, _, _, random @ ..] = u128::from_str_radix(random, 16).map_err(|_| BadToken)?.to_be_bytes();
+        let token = Self { issued, random };
+        // A token that was cut short must not pass for one that has been removed.
+        if token.to_string() == text { Ok(token) } else { Err(BadToken) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_has_exactly_one_spelling() {
+        let token = Token { issued: Position(42), random: [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 255] };
+        assert_eq!(token.export_name("web-1"), "web-1~42-000102030405060708090aff");
+        assert_eq!("42-000102030405060708090aff".parse(), Ok(token));
+        for text in ["", "42", "42-", "42-0102030405060708090aff", "042-000102030405060708090aff", "42-é"] {
+            assert_eq!(text.parse::<Token>(), Err(BadToken), "{text}");
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! How a key stands with one export at one host, and the one table of how that changes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Key;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyState {
+    /// The state has no record of the key.
+    Unknown,
+    /// Attached, with a connection to the gateway process that last said so.
+    Connected,
+    /// Attached, and its gateway has hung up on it. It may merely be idle: QEMU reconnects only for its next request.
+    Awaited,
+    /// Attached, and the network or a relay has ended its connection. Its machine may be dead, so its hold runs.
+    Unreachable,
+    /// A token that is attached, and that has no client.
+    Idle,
+    /// The client may or may not be done. It keeps nobody out, and may resume until the disk is changed.
+    Lapsed,
+    /// The client has lost the disk. Every gateway refuses it.
+    Revoked,
+    /// A program whose old guest has stopped, as an operator says. It is refused only until it has closed.
+    Readmitted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// The client opens the export, and nothing stands in its way.
+    Connect,
+    /// Its last connection has ended, and it did not close that.
+    Await,
+    /// The same, for a name whose connection the network or a relay has ended.
+    Break,
+    /// It may be done: it has closed after losing a connection, another boot has its host's name, or another client
+    /// has come after its hold.
+    Lapse,
+    /// It is certainly done: its process has ended, or it has closed and has never lost a connection.
+    End,
+    /// Somebody else changes the disk, or an admin takes it.
+    Revoke,
+    /// An operator says that the host's old guests have stopped.
+    Readmit,
+    /// An operator insists on that, or a VM that has kept its name migrates back.
+    Forget,
+}
+
+impl KeyState {
+    /// The state of `key` after the step. A step that does not apply changes nothing.
+    #[must_use]
+    pub fn after(self, step: Step, key: Key) -> Self {
+        use KeyState::*;
+        use Step::*;
+        match (self, step) {
+            // Only an admin makes or ends a token's attachment. An unknown token is refused, and so needs no record.
+            (Unknown, _) | (_, Revoke) if key.is_token() => Unknown,
+            (_, Lapse | End) if key.is_token() => Idle,
+            (_, Await | Break | Lapse | Revoke) if !key.may_reconnect() => Unknown,
+
+            (Revoked, Connect) => Revoked,
+            (_, Connect) => Connected,
+            (Connected | Unreachable, Await) => Awaited,
+            (Connected | Awaited, Break) => Unreachable,
+            (Connected | Awaited | Unreachable, Lapse) => Lapsed,
+            (Connected | Awaited | Unreachable | Lapsed, Revoke) => Revoked,
+            (Revoked, Readmit) if matches!(key, Key::Program(..)) => Readmitted,
+            (_, Forget) if key.is_token() => self,
+            (_, End) | (Awaited | Unreachable | Lapsed | Revoked | Readmitted, Forget) => Unknown,
+            _ => self,
+        }
+    }
+
+    /// Whether the export counts the key among its users.
+    pub fn is_attached(self) -> bool {
+        matches!(self, Self::Connected | Self::Awaited | Self::Unreachable | Self::Idle)
+    }
+}
+
+impl Step {
+    /// Whether a gateway can see this happen. The other steps are the cluster's and the operator's.
+    pub(crate) fn is_seen_by_gateway(self) -> bool {
+        matches!(self, Self::Connect | Self::Await | Self::Break | Self::Lapse | Self::End)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_types::Position;
+
+    use super::KeyState::*;
+    use super::Step::*;
+    use super::*;
+    use crate::{Process, Token};
+
+    const STEPS: [Step; 8] = [Connect, Await, Break, Lapse, End, Revoke, Readmit, Forget];
+    const PROCESS: Process = Process { boot: 1, pid: 1, started: 1 };
+    const SELF_ATTACHED: [Key; 3] = [Key::Name([1; 16]), Key::Vm(PROCESS), Key::Program(PROCESS, 1)];
+
+    #[test]
+    fn a_client_that_may_reconnect_is_forgotten_only_on_proof_or_by_force() {
+        for key in SELF_ATTACHED {
+            for from in [Connected, Awaited, Unreachable, Lapsed, Revoked, Readmitted] {
+                for step in STEPS.into_iter().filter(|&step| from.after(step, key) == Unknown) {
+                    assert!(matches!(step, End | Forget), "{key:?} is forgotten by {step:?} when {from:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn no_step_attaches_a_revoked_key_and_only_a_program_is_readmitted() {
+        for key in SELF_ATTACHED {
+            assert!(STEPS.iter().all(|&step| !Revoked.after(step, key).is_attached()));
+            assert_eq!(Revoked.after(Readmit, key) == Readmitted, matches!(key, Key::Program(..)));
+        }
+    }
+
+    #[test]
+    fn only_an_admin_attaches_or_ends_a_token() {
+        let key = Key::Token(Token { issued: Position(1), random: [1; 12] });
+        for step in STEPS {
+            assert_eq!(Unknown.after(step, key), Unknown);
+            for from in [Connected, Awaited, Unreachable, Idle] {
+                assert_eq!(from.after(step, key).is_attached(), step != Revoke, "{step:?} when {from:?}");
+            }
+        }
+    }
+}

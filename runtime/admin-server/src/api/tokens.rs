@@ -1,0 +1,147 @@
+//! Listing attachments, and creating and removing those with tokens.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use paddock_admin_types::{
+    AttachmentRole, DEFAULT_SOCKET, DiskAttachment, IssuedAttachment, KeyKind, Kind, NewAttachment, Problem,
+    RemovedAttachment,
+};
+use paddock_membership::{Attachment, Command, Disk, Key, KeyState, NewToken, Role, Token, View};
+use paddock_types::GatewayId;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::JsonResult;
+use super::attachments::await_gateway;
+use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
+use super::disks::find_disk;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Filter {
+    /// Only those of this disk and its snapshots.
+    disk: Option<String>,
+    /// Only those of this gateway.
+    host: Option<String>,
+}
+
+/// List the attachments of disks and snapshots, in order of the disks' names
+#[utoipa::path(
+    get, path = "/attachments", operation_id = "list_attachments",
+    params(Filter), responses((status = OK, body = [DiskAttachment]))
+)]
+pub(super) async fn list(
+    State(cluster): State<Cluster>,
+    Query(filter): Query<Filter>,
+) -> JsonResult<Vec<DiskAttachment>> {
+    let view = cluster.view().await?;
+    run_blocking(move || {
+        let mut all = match &filter.disk {
+            Some(name) => attachments_of(&view, find_disk(&view, name)?),
+            None => view.disks().flat_map(|disk| attachments_of(&view, disk)).collect(),
+        };
+        all.retain(|it| filter.host.as_ref().is_none_or(|host| *host == it.host));
+        Ok(Json(all))
+    })
+    .await
+}
+
+/// Attach a token to a disk or snapshot. The same disk, host and label give the same token again
+#[utoipa::path(
+    post, path = "/attachments", operation_id = "create_attachment", request_body = NewAttachment,
+    params(IdempotencyKeyHeader), responses((status = OK, body = IssuedAttachment))
+)]
+pub(super) async fn create(
+    State(cluster): State<Cluster>,
+    key: IdempotencyKey,
+    Json(wanted): Json<NewAttachment>,
+) -> JsonResult<IssuedAttachment> {
+    let role = match (wanted.standby, wanted.read_only) {
+        (false, false) => Role::Writer,
+        (true, false) => Role::Standby,
+        (false, true) => Role::Reader,
+        (true, true) => {
+            let problem = Problem::new(Kind::Invalid, "bad_request", "a standby cannot be read-only");
+            return Err(problem.because("it becomes the disk's writer").into());
+        }
+    };
+    let (disk, snapshot) =
+        wanted.disk.split_once('@').map_or((&*wanted.disk, None), |(disk, it)| (disk, Some(it)));
+    let host = GatewayId::of(&wanted.host);
+    await_gateway(&cluster, |view| {
+        let writer =
+            find_disk(view, disk)?.ownership.writer().filter(|_| role == Role::Writer && snapshot.is_none());
+        Ok(writer.is_some_and(Attachment::may_be_released) || view.gateway(host).is_none())
+    })
+    .await;
+    let (label, random) = (wanted.label.clone(), rand::random());
+    let token = Box::new(NewToken { snapshot: snapshot.map(str::to_owned), host, role, label, random });
+    let committed = cluster
+        .command(key.with(&wanted), |view| {
+            Ok(Command::CreateToken { disk: find_disk(view, disk)?.id, token })
+        })
+        .await?;
+    let name = committed.disk()?.name.clone() + &snapshot.map(|it| format!("@{it}")).unwrap_or_default();
+    let (token, attachment) = committed.token_for(&name, host, &wanted.label).ok_or_else(|| {
+        Problem::new(Kind::Conflict, "token_removed", "the token was created, and has been removed since")
+            .next("paddock attachment list")
+    })?;
+    let socket = wanted.socket.as_deref().unwrap_or(DEFAULT_SOCKET);
+    Ok(Json(IssuedAttachment::new(describe(&committed, &name, attachment), token.export_name(&name), socket)))
+}
+
+/// Remove a token, even under a running client. It may be repeated
+///
+/// Removing a writer promotes its standby, and removing a standby cancels the migration. The answer waits until no
+/// quorum of replicas can serve the token's host any more, which takes about a lease if some are cut off.
+#[utoipa::path(
+    delete, path = "/attachments/{token}", operation_id = "remove_attachment",
+    params(("token" = String, Path), IdempotencyKeyHeader), responses((status = OK, body = RemovedAttachment))
+)]
+pub(super) async fn remove(
+    State(cluster): State<Cluster>,
+    Path(token): Path<String>,
+    key: IdempotencyKey,
+) -> JsonResult<RemovedAttachment> {
+    let parsed = token.parse::<Token>().map_err(|error| Problem::new(Kind::Invalid, "bad_token", error))?;
+    let committed = cluster.command(key, |_| Ok(Command::RemoveToken(parsed))).await?;
+    cluster.await_fence(&committed).await?;
+    Ok(Json(RemovedAttachment { token }))
+}
+
+fn attachments_of(view: &View, disk: &Disk) -> Vec<DiskAttachment> {
+    let mut all = Vec::from_iter(disk.ownership.attachments().map(|it| describe(view, &disk.name, it)));
+    for snapshot in &disk.history.snapshots {
+        let readers = view.owners().readers_of(snapshot.id).filter(|it| it.state.is_attached());
+        all.extend(readers.map(|it| describe(view, &format!("{}@{}", disk.name, snapshot.name), it)));
+    }
+    all
+}
+
+fn describe(view: &View, export: &str, attachment: &Attachment) -> DiskAttachment {
+    let (key, token) = match attachment.key {
+        Key::Token(token) => (KeyKind::Token, Some(token)),
+        Key::Name(_) => (KeyKind::Name, None),
+        Key::Vm(_) | Key::Program(..) => (KeyKind::Process, None),
+        Key::Shared => (KeyKind::SharedWriters, None),
+        Key::Copy(_) => (KeyKind::Copy, None),
+    };
+    let is_running = |gateway: &paddock_membership::GatewayMember| {
+        gateway.live && Some(gateway.session) == attachment.session
+    };
+    DiskAttachment {
+        disk: export.to_owned(),
+        host: view.host_name(attachment.host),
+        role: match attachment.role {
+            Role::Writer => AttachmentRole::Writer,
+            Role::Standby => AttachmentRole::Standby,
+            Role::Reader => AttachmentRole::Reader,
+        },
+        key,
+        token: token.map(|token| token.to_string()),
+        label: token.and_then(|token| Some(view.owners().token(token)?.label.clone())),
+        pid: attachment.key.process().map(|process| process.pid),
+        connected: attachment.state == KeyState::Connected
+            && view.gateway(attachment.host).is_some_and(is_running),
+    }
+}

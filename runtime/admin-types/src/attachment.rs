@@ -1,0 +1,86 @@
+//! Who may use a disk: its attachments, and the tokens among them.
+
+super::json! {
+    /// One client's right to use a disk or a snapshot through one gateway.
+    pub struct DiskAttachment {
+        /// DISK or DISK@SNAPSHOT.
+        pub disk: String,
+        pub host: String,
+        pub role: AttachmentRole,
+        pub key: KeyKind,
+        /// Only an attachment that an admin has created has a token and a label.
+        pub token: Option<String>,
+        pub label: Option<String>,
+        /// The client's process on its host, if that is its key.
+        pub pid: Option<u32>,
+        pub connected: bool,
+    }
+
+    pub enum AttachmentRole {
+        Writer,
+        /// A migration's destination. It reads, and becomes the writer by its first write or the writer's removal.
+        Standby,
+        Reader,
+    }
+
+    /// How a client is told from others.
+    pub enum KeyKind {
+        Token,
+        /// It has asked for DISK/NAME.
+        Name,
+        Process,
+        /// The jobs of a program such as fio.
+        SharedWriters,
+        /// An import, an export or an apply.
+        Copy,
+    }
+
+    /// A request for a token.
+    #[serde(deny_unknown_fields)]
+    pub struct NewAttachment {
+        /// DISK or DISK@SNAPSHOT. A snapshot's token is always read-only.
+        pub disk: String,
+        /// The gateway, or node, on the client's host.
+        pub host: String,
+        /// The disk's VM is to migrate to this host. If the disk has no writer, this becomes the writer.
+        #[serde(default)]
+        pub standby: bool,
+        /// The token works beside the disk's writer, on that writer's host.
+        #[serde(default)]
+        pub read_only: bool,
+        /// The same disk, host and label give the same token again.
+        #[serde(default)]
+        pub label: String,
+        /// Where that gateway serves NBD, if not at /run/paddock/nbd.sock. It is used only for the URI and the
+        /// hypervisor settings in the response.
+        pub socket: Option<String>,
+    }
+
+    /// A token's attachment, and how a client on its host uses it.
+    pub struct IssuedAttachment {
+        #[serde(flatten)]
+        pub attachment: DiskAttachment,
+        /// DISK~TOKEN: the name to ask for over NBD, and that of the socket in the gateway's vhost_folder.
+        pub export: String,
+        pub uri: String,
+        /// Arguments for QEMU, quoted for a shell.
+        pub qemu: String,
+        /// A `disk` element for a libvirt domain.
+        pub libvirt: String,
+    }
+
+    pub struct RemovedAttachment {
+        pub token: String,
+    }
+}
+
+impl IssuedAttachment {
+    pub fn new(attachment: DiskAttachment, export: String, socket: &str) -> Self {
+        let (qemu, libvirt) = super::connection::hypervisor_settings(
+            socket,
+            &export,
+            attachment.role == AttachmentRole::Reader,
+        );
+        Self { uri: super::nbd_uri(socket, &export), attachment, export, qemu, libvirt }
+    }
+}
