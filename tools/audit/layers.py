@@ -123,15 +123,17 @@ def live_migration(t):
     """The source is idle and still connected at the switch-over, as QEMU's is. Nobody may see an error."""
     new = "g2"
     for word in ("kill", "pause", "cut", "limp", "lossy", "stop"):
-        idle = [Client(t.record, guest.socket, guest.disk, beside=guest) for guest in t.guests]
+        sources = t.guests
+        idle = [Client(t.record, guest.socket, guest.disk, beside=guest) for guest in sources]
         readers = read_at_destination(t, new)
         with zone_absent(t, word):
             t.serves(1)
-            t.unload()
+            require(all([guest.stop(60, lives_on=True) for guest in sources]), "a request was never answered")
             switch_over(t, readers, new)
         for client in idle:
             require(client.connection.request(nbd.TRIM, 0, 4096)[0] == nbd.EIO, "the source could still write")
             client.close()
+        t.stop(sources)
         t.settle()
         new = {"g1": "g2", "g2": "g1"}[new]
 

@@ -3,9 +3,11 @@
 import socket
 import ssl
 import struct
+import uuid
+from contextlib import suppress
 from dataclasses import dataclass, field
 
-READ, WRITE, TRIM, WRITE_ZEROES = 0, 1, 4, 6
+READ, WRITE, DISCONNECT, TRIM, WRITE_ZEROES = 0, 1, 2, 4, 6
 EPERM, EIO, EINVAL, ENOSPC = 1, 5, 22, 28
 OPTION_MAGIC, OPTION_REPLY_MAGIC = 0x49484156454F5054, 0x3E889045565A9
 REQUEST_MAGIC, REPLY_MAGIC = 0x25609513, 0x67446698
@@ -13,6 +15,8 @@ EXPORT_NAME, LIST, STARTTLS, INFO, GO = 1, 3, 5, 6, 7
 ACK, ERROR_BIT = 1, 1 << 31
 OPTION, OPTION_REPLY = struct.Struct(">QII"), struct.Struct(">QIII")
 REQUEST, REPLY = struct.Struct(">IHHQQI"), struct.Struct(">IIQ")
+GOODBYE = REQUEST.pack(REQUEST_MAGIC, 0, DISCONNECT, 0, 0, 0)
+OWN_NAME = uuid.uuid4().hex
 
 
 class Refused(OSError):
@@ -50,7 +54,10 @@ def naming(disk):
 
 class Connection:
     def __init__(self, where, disk, process=None):
-        """Without a `disk`, it stops where options may be sent. Without a `process`, the audit's own connects."""
+        """Without a `disk`, it stops where options may be sent. Without a `process`, the audit's own connects.
+
+        Over TCP the gateway sees no process, so the connection gives that process's name.
+        """
         is_tcp = isinstance(where, Tcp)
         self.link = socket.socket(socket.AF_INET if is_tcp else socket.AF_UNIX)
         self.where, self.process, self.cookie = where, process, 0
@@ -66,6 +73,8 @@ class Connection:
             if is_tcp and where.tls:
                 self.negotiate(option(STARTTLS))
                 self.link = where.tls.wrap_socket(self.link, server_hostname=where.host)
+            if disk and is_tcp and "~" not in disk:
+                disk += "/" + (process.name if process else OWN_NAME)
             if disk:
                 replies = self.negotiate(option(GO, naming(disk)))
                 self.size = next((struct.unpack_from(">Q", r, 2)[0] for r in replies if r[:2] == b"\0\0"), None)
@@ -100,4 +109,8 @@ class Connection:
         return error, receive(self.link, length) if command == READ and not error else b""
 
     def close(self):
+        """A client with a name keeps its disk unless it says that it is done."""
+        if isinstance(self.where, Tcp):
+            with suppress(OSError):
+                self.link.sendall(GOODBYE)
         self.link.close()

@@ -18,7 +18,7 @@ class Pipeline:
     """A thread of its own does all the I/O, since a TLS socket cannot be read and written at once."""
 
     def __init__(self, connection):
-        self.link, self.wake = connection.link, os.eventfd(0)
+        self.connection, self.link, self.wake = connection, connection.link, os.eventfd(0)
         self.link.setblocking(False)
         self.lock, self.cookies = threading.Lock(), itertools.count(1)
         self.unsent, self.received, self.pending = bytearray(), bytearray(), {}
@@ -69,7 +69,8 @@ class Pipeline:
                         del self.unsent[: self.link.send(self.unsent[:CHUNK_BYTES])]
         with self.lock:
             self.is_open = False
-            self.link.close()
+            # A guest that has lost its connection is not done with its disk.
+            (self.link if self.users else self.connection).close()
             os.close(self.wake)
         for reply, _ in self.pending.values():
             reply.set_exception(ConnectionResetError("the other end hung up"))

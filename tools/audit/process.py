@@ -9,6 +9,7 @@ import socket
 import subprocess
 import sys
 import threading
+import uuid
 
 CHILD = """
 import _socket, sys
@@ -28,7 +29,7 @@ class Process:
     """The child ends with `end`, or with the audit."""
 
     def __init__(self):
-        self.lock = threading.Lock()
+        self.lock, self.name = threading.Lock(), uuid.uuid4().hex
         self.pipe, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         with theirs:
             self.child = subprocess.Popen([sys.executable, "-IS", "-c", CHILD], stdin=theirs)

@@ -116,7 +116,7 @@ class Client:
         """Reads of a `copy` of the disk count as reads of the disk, between the two times it was `taken`.
 
         A connection that belongs to no `guest` counts as a guest of its own. It has a process of its own too, and so
-        may only read a disk that a guest has open, unless it borrows the process of the guest that it is `beside`.
+        is refused a disk that a guest has, unless it borrows the process of the guest that it is `beside`.
         """
         began, self.taken, self.process = now(), taken, None
         if isinstance(socket, Machine):
@@ -234,9 +234,14 @@ class Guest:
         for thread in self.threads:
             thread.start()
 
-    def connect(self):
-        """Another program on the guest's host opens the disk."""
-        return Client(self.record, self.socket, self.disk, self.copy, how=self.how)
+    def connect(self, token=None):
+        """Another program on the guest's host opens the disk. While the guest runs, that needs a read-only `token`.
+
+        Over TCP it otherwise uses the guest's name, since the gateway cannot know that the guest has ended.
+        """
+        export = (self.copy or self.disk) + (f"~{token}" if token else "")
+        beside = self if isinstance(self.socket, nbd.Tcp) else None
+        return Client(self.record, self.socket, self.disk, export, how=self.how, beside=beside)
 
     def share_connection(self):
         with self.connecting:
@@ -313,11 +318,12 @@ class Guest:
                 stack.callback(turn.release)
             yield
 
-    def stop(self, timeout):
-        """Returns whether every request was answered in time."""
+    def stop(self, timeout, lives_on=False):
+        """Returns whether every request was answered in time. If its process `lives_on`, the caller must end that."""
         self.running = False
         deadline = time.monotonic() + timeout
         for thread in self.threads:
             thread.join(max(0, deadline - time.monotonic()))
-        self.process.end()
+        if not lives_on:
+            self.process.end()
         return not any(thread.is_alive() for thread in self.threads)

@@ -75,7 +75,7 @@ def vanishing_client(t, endpoint, disk):
         dying.send(nbd.WRITE, 4 * MIB, 8192, b"\xff" * random.choice((1, 4096, 8191)))
         if turn % 2:
             dying.link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        dying.close()
+        dying.link.close()
         successor, data = nbd.Connection(endpoint, disk), bytes([turn]) * 8192
         require(successor.request(nbd.WRITE, 0, 8192, data)[0] == 0, "a write failed")
         time.sleep(0.02)

@@ -1,15 +1,17 @@
 """What every scenario has in common: a recorded load before it, and the same crash and read-back after it."""
 
 import hashlib
+import json
 import random
 import time
 from collections import Counter
 from contextlib import contextmanager
 
 import nbd
-from cluster import Cluster, Violation, require, until
+from cluster import Cluster, Violation, require, retry, until
 from history import NEVER, History
 from record import DISK_BYTES, OBJECT_BYTES, Client, Guest, Record, content, now, shape_of
+from vhost import Machine
 
 DISKS = ("hot-1", "fine-1", "wide-1")
 INSPECTED_BLOCKS = 24
@@ -94,19 +96,23 @@ class Trial(Cluster):
 
     def read_everything(self):
         for guest in self.guests:
-            clients = []
+            with self.token_beside(guest) as token:
+                client = retry(f"{guest.disk} can be opened", lambda: guest.connect(token))
+                client.connection.link.settimeout(60)
+                client.read_everything()
+                client.close()
 
-            def opens():
-                try:
-                    clients.append(guest.connect())
-                except OSError:
-                    pass
-                return clients
-
-            until(f"{guest.disk} can be opened", opens)
-            clients[0].connection.link.settimeout(60)
-            clients[0].read_everything()
-            clients[0].close()
+    @contextmanager
+    def token_beside(self, guest):
+        """A read-only token at the guest's gateway, if another program needs one to open its disk."""
+        if not guest.running or isinstance(guest.socket, Machine):
+            yield None
+            return
+        host = next((name for name in self.everybody() if self.socket(name) == guest.socket), "g1")
+        create = ("attachment", "create", guest.copy or guest.disk, "--host", host, "--read-only", "--json")
+        token = retry("a token is issued", lambda: json.loads(self.attempt(*create).stdout).get("token"))
+        yield token
+        retry("the token is removed", lambda: self.attempt("attachment", "remove", token).returncode == 0)
 
     @contextmanager
     def prompt(self):
