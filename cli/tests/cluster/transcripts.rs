@@ -116,6 +116,8 @@ impl<'a> Session<'a> {
             (r#"(epoch"?:? +)\d+"#, "${1}E"),
             (r"127\.\d+\.\d+\.\d+", "IP"),
             (r"about \d+m \d+s of grace", "about TIME of grace"),
+            // The digests of a levelling.
+            (r"copying \d+ B a second, \d+ B", "copying 0 B a second, 0 B"),
         ];
         insta::with_settings!({ filters => filters }, { insta::assert_snapshot!(name, text) });
     }

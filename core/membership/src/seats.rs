@@ -46,9 +46,11 @@ impl State {
         self.slots.has_lost_data(node.drive())
     }
 
-    /// Whether any of the node's seats has yet to be filled or verified.
+    /// Whether any of the node's seats has yet to be filled or verified. A node that is merely away has none such, even
+    /// once it has been levelled away.
     pub fn has_incomplete_copies(&self, node: NodeId) -> bool {
-        self.unheld_slots(node).next().is_some() || self.doubted_at(node).is_some()
+        let is_being_filled = self.is_present(node) && self.unheld_slots(node).next().is_some();
+        is_being_filled || self.has_lost_data_on(node) || self.doubted_at(node).is_some()
     }
 
     /// Whether too few holders are running for the slot to answer reads.

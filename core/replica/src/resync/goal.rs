@@ -113,9 +113,16 @@ impl Reason {
         matches!(self, Self::AntiEntropy(_))
     }
 
-    /// Whether the drive lacks something that it ought to have, for as long as the task lasts.
+    /// Whether the drive lacks something that it ought to have, for as long as the task lasts. A levelling follows
+    /// every departure, and nearly always finds nothing.
     pub(super) fn is_degraded(self) -> bool {
-        !matches!(self, Self::Fill { kind: FillKind::Move, .. } | Self::AntiEntropy(_) | Self::Offer { .. })
+        !matches!(
+            self,
+            Self::Fill { kind: FillKind::Move, .. }
+                | Self::Level { .. }
+                | Self::AntiEntropy(_)
+                | Self::Offer { .. }
+        )
     }
 }
 
