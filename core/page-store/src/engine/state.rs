@@ -27,6 +27,8 @@ pub(super) struct State {
     /// What has been recorded and freed since the checkpoints last took these counts.
     pub(super) recorded_bytes: u64,
     pub(super) retired_pages: u64,
+    /// A note has been made since the last checkpoint began.
+    pub(super) has_notes: bool,
     /// Something waits for pages to become free.
     pub(super) is_starved: bool,
     uncommitted: Uncommitted,
@@ -72,6 +74,7 @@ impl State {
             suspects: None,
             recorded_bytes: 0,
             retired_pages: 0,
+            has_notes: false,
             is_starved: false,
             uncommitted: Uncommitted::default(),
             awaited: 0,
@@ -145,6 +148,7 @@ impl State {
     pub(super) fn note(&mut self, changes: &[Change]) {
         let record = self.encode(changes);
         let position = self.log.note(&record);
+        self.has_notes = true;
         self.apply(position, changes);
     }
 

@@ -116,7 +116,7 @@ impl Checkpoints {
     }
 
     fn begin(&mut self, state: &mut State) -> Position {
-        (state.retired_pages, self.is_requested) = (0, false);
+        (state.retired_pages, state.has_notes, self.is_requested) = (0, false, false);
         (self.begun_at, self.limit) = (self.sweep.progress(), self.sweep.progress().a_lap_later());
         self.sweep.oldest_image()
     }

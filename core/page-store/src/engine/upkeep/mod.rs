@@ -95,9 +95,10 @@ impl Upkeep {
             || self.discards.as_ref().is_some_and(Discards::is_running)
     }
 
-    /// Called now and then, so that a block device soon hears of freed space even if little else happens.
+    /// Called now and then, so that even in an idle store a crash does not undo a flush, and a block device soon hears
+    /// of freed space.
     pub(super) fn tick(&mut self, state: &State) {
-        if self.discards.is_some() && state.retired_pages >= Discards::MIN_PAGES {
+        if state.has_notes || self.discards.is_some() && state.retired_pages >= Discards::MIN_PAGES {
             self.checkpoints.request();
         }
     }
