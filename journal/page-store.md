@@ -47,6 +47,7 @@ simulator, and were not needed. The last row, *homing*, is not built.
 | The pages of a lost leaf | A search begins by itself, once the counts show a leak | A scrub was to find them, and they would be missing until then. |
 | The watermark | The engine counts the commits that have an operation | The log's count would advance with background work, and let an old drive catch up with its own watermark. |
 | The seal of an idle commit | At once | After 100 ms. See below. |
+| Loans | They stay for as long as `Prune` does | They were to go at once. Two stories then showed coalesces that never end in a full cluster, since those still copy their data. |
 | Deltas | A sorted map, of about 75 bytes each | Flat arrays of 20 bytes each, which is tuning. |
 
 ### Sealing at once

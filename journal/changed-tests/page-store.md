@@ -9,7 +9,6 @@ Every other test runs on both engines unchanged.
 | `a_badly_corrupted_store_starts_returns_no_wrong_data_and_works_again` | That the page which seals the last commit, and which the test spares, has a fixed place. | The engine is asked where it is. For the page store it is the last frame of the ring. |
 | `stamps_without_data_count_against_the_file_system`, `a_store_is_full_before_its_file_system_is_and_grows_again_with_it`, `heavy_overwriting_on_a_full_file_system_leaves_enough_overflow_space_to_delete` | A sparse file, whose driver reports the free space and keeps an overflow area. | They run on the extent engine alone. `core/page-store/tests/engine/space.rs` has tests with the same faults, in which the file system really refuses space. |
 | `zeroed_and_deleted_data_leaves_the_device` | That a file shrinks. | The same, on a block device, which is told to discard. |
-| `a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned` | Loans. | `a_full_store_merges`, which fills the whole reserve first. |
 
 Three more tests failed while the log sealed an idle commit only after 100 ms, since one bad page then made an answered commit look
 torn. The tests stayed as they were, and the log now seals at once.

@@ -93,17 +93,17 @@ suite! {
     space::a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter_of_it,
     space::a_full_store_still_overwrites_writes_back_zeroes_and_deletes,
     space::reserved_space_goes_to_no_other_write_until_it_is_released_or_expires,
+    space::a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned,
     space::a_block_that_is_copied_and_pruned_shows_in_one_of_its_layers_all_the_time,
     space::an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coalesce_interleave,
     space::discarding_a_whole_disk_takes_next_to_no_space,
 }
 
 suite! {
-    /// Defines the tests of an [`Engine`] that keeps a sparse file, and whose coalesces copy data.
+    /// Defines the tests of an [`Engine`] that keeps a sparse file.
     sparse_file_tests:
     space::stamps_without_data_count_against_the_file_system,
     space::heavy_overwriting_on_a_full_file_system_leaves_enough_overflow_space_to_delete,
-    space::a_full_store_lends_space_to_a_few_copies_of_a_coalesce_until_they_are_pruned,
     space::a_store_is_full_before_its_file_system_is_and_grows_again_with_it,
     space::zeroed_and_deleted_data_leaves_the_device,
 }

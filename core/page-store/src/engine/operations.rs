@@ -5,15 +5,15 @@ use std::ops::RangeInclusive;
 
 use paddock_store_api::{Done, Op, OpError, Requester};
 use paddock_types::{
-    BlockRange, Blocks, Content, Epoch, HistoryMark, LayerId, Losses, ObjectId, ReserveAccess, SlotId, Time,
-    Version, whole_layer, whole_slot,
+    BlockRange, Content, Epoch, HistoryMark, LayerId, Losses, ObjectId, ReserveAccess, SlotId, Time, Version,
+    whole_layer, whole_slot,
 };
 
 use super::plan::{Plan, Winner, merged};
 use super::queue::{Attempt, Job};
 use super::reads::{Finished, Reads, Request, Verdict, Wanted};
 use super::replies::Replies;
-use super::space::{Admission, Space};
+use super::space::{Admission, Claim, Space};
 use super::state::{Cause, Need, State};
 use super::upkeep::{Upkeep, tidy};
 use crate::index::Status;
@@ -113,14 +113,19 @@ impl Operations<'_> {
         let status = |this: &Self| Status { relies_on: this.relies_on, ..this.state.status().clone() };
         match *op {
             Op::Write { object, ref blocks, reserve_access } => {
-                self.write((requester, reserve_access), object, blocks, Winner::Higher)
+                self.write(Claim { requester, reserve_access, object, blocks }, Winner::Higher)
             }
             Op::Replace { object, ref blocks, reserve_access } => {
-                self.write((requester, reserve_access), object, blocks, Winner::Given)
+                self.write(Claim { requester, reserve_access, object, blocks }, Winner::Given)
             }
             Op::Reserve { object, ref versions, reserve_access, pruned, is_copy, until } => {
                 let pruned = pruned.filter(|_| is_copy || reserve_access == ReserveAccess::Ordinary);
-                self.reserve((requester, reserve_access), (object, versions), (pruned, is_copy), until)
+                self.reserve(
+                    Claim { requester, reserve_access, object, blocks: versions },
+                    pruned,
+                    is_copy,
+                    until,
+                )
             }
             Op::Release { object, ref versions } => {
                 self.space.release(requester, object, versions);
@@ -161,14 +166,7 @@ impl Operations<'_> {
         }
     }
 
-    fn write(
-        &mut self,
-        by: (Requester, ReserveAccess),
-        id: ObjectId,
-        blocks: &Blocks,
-        winner: Winner,
-    ) -> Step {
-        let (requester, reserve_access) = by;
+    fn write(&mut self, claim @ Claim { requester, object: id, blocks, .. }: Claim, winner: Winner) -> Step {
         self.clear_dropped(id)?;
         let plan = Plan::new(self.state, id, blocks, winner)?;
         if plan.is_empty() {
@@ -181,42 +179,33 @@ impl Operations<'_> {
         if !has_pages && self.upkeep.expects_pages(self.state) {
             return Err(Stop::Later);
         }
-        self.space.release(requester, id, blocks);
-        let added = plan.added(self.space.is_overdrawn(self.state));
-        match self.space.admit(self.state, requester, added, reserve_access) {
-            Admission::Admitted { reserve_bytes } if has_pages => {
-                self.space.draw_on_reserve(requester, reserve_bytes);
-                Ok(plan.carry_out(self.state, &blocks.data))
-            }
+        match self.space.admit_write(self.state, claim, plan.added(self.space.is_overdrawn(self.state))) {
             Admission::Later => Err(Stop::Later),
-            Admission::Admitted { .. } | Admission::Refused => Err(Stop::Failed(OpError::Full)),
+            admission if admission == Admission::Refused || !has_pages => Err(Stop::Failed(OpError::Full)),
+            _ => Ok(plan.carry_out(self.state, &blocks.data)),
         }
     }
 
-    fn reserve(
-        &mut self,
-        (requester, mut reserve_access): (Requester, ReserveAccess),
-        (id, versions): (ObjectId, &Blocks),
-        (pruned, is_copy): (Option<LayerId>, bool),
-        until: Time,
-    ) -> Step {
-        let plan = Plan::new(self.state, id, versions, Winner::Higher)?;
-        let mut refusal = OpError::Full;
+    fn reserve(&mut self, mut claim: Claim, pruned: Option<LayerId>, is_copy: bool, until: Time) -> Step {
+        let plan = Plan::new(self.state, claim.object, claim.blocks, Winner::Higher)?;
+        let (mut copied_from, mut refusal) = (None, OpError::Full);
         if let Some(layer) = pruned {
-            let source = self.state.map.live_entries(ObjectId { layer, ..id }, versions.range());
+            let source =
+                self.state.map.live_entries(ObjectId { layer, ..claim.object }, claim.blocks.range());
             if source.obstacle == Some(Obstacle::Loading) {
                 return Err(Stop::Later);
             }
             if plan.only_replaces(&source) {
-                reserve_access = ReserveAccess::HalfReserve;
-                refusal = if is_copy { OpError::Full } else { OpError::FullUntilPruned };
+                claim.reserve_access = ReserveAccess::HalfReserve;
+                (copied_from, refusal) =
+                    if is_copy { (pruned, refusal) } else { (None, OpError::FullUntilPruned) };
             }
         }
         let added = plan.added(self.space.is_overdrawn(self.state));
-        match self.space.reserve(self.state, (requester, reserve_access), (id, versions), (added, until)) {
-            Admission::Admitted { .. } => Ok(0),
+        match self.space.reserve(self.state, claim, added, (copied_from, until)) {
             Admission::Later => Err(Stop::Later),
             Admission::Refused => Err(Stop::Failed(refusal)),
+            _ => Ok(0),
         }
     }
 
@@ -251,6 +240,7 @@ impl Operations<'_> {
                 if is_freed { Entry::default() } else { own }
             },
         ));
+        self.space.repay(id, pruned);
         if source.iter().eq(new.iter().copied()) {
             return Ok(self.state.awaited());
         }

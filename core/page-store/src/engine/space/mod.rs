@@ -6,15 +6,17 @@
 
 mod growth;
 pub(super) mod limits;
+mod loans;
 mod reservations;
 
 use std::collections::BTreeMap;
 
 use paddock_store_api::{Action, Outcome, Requester};
-use paddock_types::{BlockRange, Blocks, ObjectId, ReserveAccess, Time, Utilization};
+use paddock_types::{BlockRange, Blocks, LayerId, ObjectId, ReserveAccess, Time, Utilization};
 
 use self::growth::Growth;
 use self::limits::{Amount, Limits, capacity_for, pages_for};
+use self::loans::Loans;
 use self::reservations::{Reservation, Reservations};
 use super::Settings;
 use super::state::{Cause, State};
@@ -39,14 +41,30 @@ pub(super) struct Space {
     is_thin: bool,
     growth: Growth,
     reservations: Reservations,
+    loans: Loans,
     /// The bytes that each requester has taken from the reserve, and may still have.
     reserve_used: BTreeMap<Requester, u64>,
 }
 
+/// A write, or the versions of one that is to come.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Claim<'a> {
+    pub(super) requester: Requester,
+    pub(super) reserve_access: ReserveAccess,
+    pub(super) object: ObjectId,
+    pub(super) blocks: &'a Blocks,
+}
+
+/// Where the space for a write comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Admission {
-    Admitted {
-        reserve_bytes: u64,
+    Ordinary,
+    Reserve {
+        bytes: u64,
+    },
+    /// See [`loans`].
+    Loan {
+        source: LayerId,
     },
     /// The file has yet to grow.
     Later,
@@ -63,62 +81,50 @@ impl Space {
             is_thin: settings.is_thin,
             growth: Growth::default(),
             reservations: Reservations::default(),
+            loans: Loans::default(),
             reserve_used: BTreeMap::new(),
         }
     }
 
-    pub(super) fn admit(
-        &mut self,
-        state: &State,
-        requester: Requester,
-        added: Amount,
-        reserve_access: ReserveAccess,
-    ) -> Admission {
-        if added == Amount::default() {
-            return Admission::Admitted { reserve_bytes: 0 };
+    /// Ends the write's space reservation, and takes its space if it is admitted.
+    pub(super) fn admit_write(&mut self, state: &State, claim: Claim, added: Amount) -> Admission {
+        let Claim { requester, object, blocks, .. } = claim;
+        let copied_from = self.reservations.copied_from(requester, object, blocks.range());
+        self.release(requester, object, blocks);
+        let admission = self.admit(state, claim, added, copied_from);
+        match admission {
+            Admission::Reserve { bytes } => *self.reserve_used.entry(requester).or_default() += bytes,
+            Admission::Loan { source } => {
+                self.loans.lend(ObjectId { layer: source, ..object }, blocks.range())
+            }
+            Admission::Ordinary | Admission::Later | Admission::Refused => {}
         }
-        let (limits, taken) = (self.limits(), self.taken(state, Some(requester)));
-        let left = |taken| limits.free_bytes(taken, ReserveAccess::WholeReserve);
-        let is_ordinary = limits.admits(taken, added, ReserveAccess::Ordinary);
-        let reserve_bytes = if is_ordinary { 0 } else { left(taken) - left(taken + added) };
-        let reserve_used = self.reserve_used.get(&requester).copied().unwrap_or(0) + reserve_bytes;
-        let is_within_share = requester == Requester::Local
-            || reserve_bytes == 0
-            || reserve_used <= MIN_SHARE_BYTES.max(3 * left(taken + added));
-        if !is_within_share || !limits.admits(taken, added, reserve_access) {
-            return Admission::Refused;
-        }
-        if self.granted_bytes < limits.bytes && !self.granted().admits(taken, added, ReserveAccess::Ordinary)
-        {
-            self.grow(state, self.granted_bytes);
-            return Admission::Later;
-        }
-        Admission::Admitted { reserve_bytes }
+        admission
     }
 
-    pub(super) fn draw_on_reserve(&mut self, requester: Requester, bytes: u64) {
-        if bytes > 0 {
-            *self.reserve_used.entry(requester).or_default() += bytes;
-        }
-    }
-
-    /// Sets the space for a write aside, if it is admitted.
+    /// Sets the space for a write aside, if it is admitted. `copied_from` is the source, if the write is a coalesce's
+    /// copy of data that this store has there.
     pub(super) fn reserve(
         &mut self,
         state: &State,
-        (requester, reserve_access): (Requester, ReserveAccess),
-        (object, versions): (ObjectId, &Blocks),
-        (amount, until): (Amount, Time),
+        claim @ Claim { requester, object, blocks, .. }: Claim,
+        amount: Amount,
+        (copied_from, until): (Option<LayerId>, Time),
     ) -> Admission {
-        self.reservations.end_all(requester, object, versions.range());
+        self.reservations.end_all(requester, object, blocks.range());
         if self.reservations.has_too_many(requester) {
             return Admission::Refused;
         }
-        let admission = self.admit(state, requester, amount, reserve_access);
-        if matches!(admission, Admission::Admitted { .. }) {
-            self.reservations.make(object, versions, Reservation { requester, amount, until });
+        let admission = self.admit(state, claim, amount, copied_from);
+        if !matches!(admission, Admission::Later | Admission::Refused) {
+            self.reservations.make(object, blocks, Reservation { requester, amount, copied_from, until });
         }
         admission
+    }
+
+    /// These blocks of a coalesce's source have been pruned.
+    pub(super) fn repay(&mut self, source: ObjectId, pruned: BlockRange) {
+        self.loans.repay(source, pruned);
     }
 
     /// Ends the space reservation for this write.
@@ -197,6 +203,41 @@ impl Space {
 
     pub(super) fn check_invariants(&self) {
         self.reservations.check_invariants();
+    }
+
+    fn admit(
+        &mut self,
+        state: &State,
+        claim: Claim,
+        added: Amount,
+        copied_from: Option<LayerId>,
+    ) -> Admission {
+        let Claim { requester, reserve_access, .. } = claim;
+        if added == Amount::default() {
+            return Admission::Ordinary;
+        }
+        let (limits, taken) = (self.limits(), self.taken(state, Some(requester)));
+        let left = |taken| limits.free_bytes(taken, ReserveAccess::WholeReserve);
+        let is_ordinary = limits.admits(taken, added, ReserveAccess::Ordinary);
+        let bytes = if is_ordinary { 0 } else { left(taken) - left(taken + added) };
+        let reserve_used = self.reserve_used.get(&requester).copied().unwrap_or(0) + bytes;
+        let is_within_share = requester == Requester::Local
+            || bytes == 0
+            || reserve_used <= MIN_SHARE_BYTES.max(3 * left(taken + added));
+        if !is_within_share || !limits.admits(taken, added, reserve_access) {
+            let may_borrow = |&source: &LayerId| {
+                !self.granted().is_overdrawn(taken + added) && self.loans.may_lend(&state.map.index, source)
+            };
+            return copied_from
+                .filter(may_borrow)
+                .map_or(Admission::Refused, |source| Admission::Loan { source });
+        }
+        if self.granted_bytes < limits.bytes && !self.granted().admits(taken, added, ReserveAccess::Ordinary)
+        {
+            self.grow(state, self.granted_bytes);
+            return Admission::Later;
+        }
+        if bytes > 0 { Admission::Reserve { bytes } } else { Admission::Ordinary }
     }
 
     /// Asks for a step more than this capacity, or for all if the file is not thin.
