@@ -72,9 +72,9 @@ impl<D: Device> Inspection<D> {
             .map(|(id, object)| (id, object.digest))
     }
 
-    /// Where the last frame of the ring lies, which seals the last commit.
+    /// Where the frame lies that seals the last commit, if one does.
     pub fn seal_offsets(&self) -> Vec<u64> {
-        self.log.last_frame().iter().map(|page| page * PAGE).collect()
+        self.log.last_seal().iter().map(|page| page * PAGE).collect()
     }
 
     /// Where the two copies of the leaf lie that the block's group needs, if it needs one.

@@ -6,7 +6,6 @@ use paddock_store_api::{Action, Device, OpenError};
 use paddock_types::{Losses, StoreId};
 
 use super::Settings;
-use super::space::MIN_STEP_BYTES;
 use super::space::limits::pages_for;
 use super::state::State;
 use super::upkeep::Checkpoints;
@@ -133,7 +132,7 @@ fn size(
         _ if max < needed => Err(OpenError::TooSmall { found: max * PAGE, needed: needed * PAGE }),
         Some(_) => Ok(max),
         None if recorded > 0 => Ok(recorded),
-        None if settings.is_thin => Ok(with(2 * MIN_STEP_BYTES)),
+        None if settings.is_thin => Ok(with(2 * settings.growth_bytes)),
         None => Ok(with(u64::MAX).min(max)),
     }
 }

@@ -21,6 +21,8 @@ pub struct Settings {
     /// small file system. It is off because another program can then take the space that the store has promised,
     /// so turn it on only for test clusters (journal/page-store.md).
     pub is_thin: bool,
+    /// A thin file keeps at least this far ahead of its data.
+    pub growth_bytes: u64,
     /// The most objects to hold, counting each layer's apart. Each takes 40 bytes of memory.
     pub max_objects: u64,
     /// Memory for the leaves that were used last.
@@ -48,6 +50,7 @@ impl Settings {
             keys,
             capacity_bytes,
             is_thin: false,
+            growth_bytes: 4 * MIB,
             max_objects: 64 << 20,
             cache_bytes: 32 * MIB,
             delta_bytes: 64 * MIB,
@@ -64,6 +67,7 @@ impl Settings {
     #[must_use]
     pub fn tiny(self) -> Self {
         Self {
+            growth_bytes: 64 * KIB,
             cache_bytes: 16 * KIB,
             delta_bytes: KIB,
             first_leaf_bytes: 0,

@@ -61,7 +61,7 @@ pub struct Log {
     /// What the start must write before anything else. `None` once it has.
     repairs: Option<Vec<(Page, Bytes)>>,
     has_lost_commits: bool,
-    last_frame: Vec<Page>,
+    last_seal: Vec<Page>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -123,7 +123,7 @@ impl Log {
             rewrites_superblocks: false,
             repairs: Some(SUPERBLOCKS.map(|page| (page, superblock.encode())).into()),
             has_lost_commits: false,
-            last_frame: Vec::new(),
+            last_seal: Vec::new(),
         }
     }
 
@@ -143,7 +143,7 @@ impl Log {
         let replayed =
             recovery::replay_ring(reader, superblock, &log.root, &mut log.journal, repairs, replay)?;
         log.commits = Commits::new(Ring::new(superblock, log.root.run), replayed.commit);
-        (log.has_lost_commits, log.last_frame) = (replayed.has_lost_commits, replayed.last_frame);
+        (log.has_lost_commits, log.last_seal) = (replayed.has_lost_commits, replayed.last_seal);
         Ok(log)
     }
 
@@ -153,9 +153,10 @@ impl Log {
         self.has_lost_commits
     }
 
-    /// The pages of the last frame that recovery has found. Nothing else shows that the commit before it was whole.
-    pub fn last_frame(&self) -> &[Page] {
-        &self.last_frame
+    /// The pages of the last frame that recovery has found, if it only seals. Nothing else shows that the last commit
+    /// was whole.
+    pub fn last_seal(&self) -> &[Page] {
+        &self.last_seal
     }
 
     /// Repairs what recovery found damaged, and begins a new run with a checkpoint. Draw `entropy` at random. The other

@@ -18,7 +18,7 @@ struct Found {
     sealed: u64,
     /// The first page of the ring that could not be read.
     unreadable: Option<Page>,
-    last_frame: Vec<Page>,
+    last_seal: Vec<Page>,
 }
 
 /// How far the replay of the ring has come.
@@ -26,8 +26,8 @@ pub(super) struct Replayed {
     pub(super) commit: u64,
     /// A later commit is known to have been durable, and both its frames are gone.
     pub(super) has_lost_commits: bool,
-    /// The pages of the last whole frame.
-    pub(super) last_frame: Vec<Page>,
+    /// The pages of the last whole frame, if it only seals.
+    pub(super) last_seal: Vec<Page>,
 }
 
 /// Gives the records of each commit that counts to `replay` and to the journal. Those are all the sealed commits, and
@@ -55,7 +55,7 @@ pub(super) fn replay_ring(
     let has_lost_commits = last < found.sealed;
     match found.unreadable {
         Some(page) if has_lost_commits => Err(OpenError::Unreadable { offset: page * PAGE }),
-        _ => Ok(Replayed { commit: last, has_lost_commits, last_frame: found.last_frame }),
+        _ => Ok(Replayed { commit: last, has_lost_commits, last_seal: found.last_seal }),
     }
 }
 
@@ -73,9 +73,10 @@ impl Found {
         for start in 0..pieces.len() {
             let Some((frame, pages)) = Frame::assemble(&pieces[start..])? else { continue };
             let newest = frame.commit.as_ref().map_or(frame.durable, |commit| commit.number);
+            let pages_of_seal = if frame.commit.is_none() { pages } else { 0 };
             found.add(frame)?;
-            found.last_frame =
-                (start..start + pages).map(|at| ring.page(root.ring_start + at as u64)).collect();
+            found.last_seal =
+                (start..start + pages_of_seal).map(|at| ring.page(root.ring_start + at as u64)).collect();
             while found.commits.contains_key(&(last + 1)) {
                 last += 1;
             }

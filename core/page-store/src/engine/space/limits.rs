@@ -104,15 +104,15 @@ impl Limits {
 
     /// Whether a write may add this much to what is taken. A limit to which it adds nothing never refuses it.
     pub(crate) fn admits(self, taken: Amount, added: Amount, reserve_access: ReserveAccess) -> bool {
-        let usable = |ceiling| match reserve_access {
+        let usable = match reserve_access {
             // A discard over a snapshot adds metadata alone, and must work when data is refused.
-            ReserveAccess::Ordinary if added.data_bytes == 0 => leaving_quarters(ceiling, 3),
-            ReserveAccess::HalfReserveForMetadata if added.data_bytes == 0 => leaving_quarters(ceiling, 2),
-            _ => usable(ceiling, reserve_access),
+            ReserveAccess::Ordinary if added.data_bytes == 0 => self.leaving_quarters(3),
+            ReserveAccess::HalfReserveForMetadata if added.data_bytes == 0 => self.leaving_quarters(2),
+            _ => self.usable(reserve_access),
         };
-        let fits = |before, after, ceiling| after == before || after <= usable(ceiling);
-        fits(self.level(taken), self.level(taken + added), self.bytes)
-            && fits(taken.objects, taken.objects + added.objects, self.objects)
+        let fits = |before, after, most| after == before || after <= most;
+        fits(self.level(taken), self.level(taken + added), usable.bytes)
+            && fits(taken.objects, taken.objects + added.objects, usable.objects)
     }
 
     /// Whether metadata has grown so far beyond the capacity that even an overwrite may add no more.
@@ -122,32 +122,40 @@ impl Limits {
 
     /// How much more data fits. An object that is left counts as a whole object's data.
     pub(crate) fn free_bytes(self, taken: Amount, reserve_access: ReserveAccess) -> u64 {
-        let objects = usable(self.objects, reserve_access).saturating_sub(taken.objects);
-        usable(self.bytes, reserve_access)
-            .saturating_sub(self.level(taken))
-            .min(objects.saturating_mul(OBJECT_BYTES))
+        let usable = self.usable(reserve_access);
+        let objects = usable.objects.saturating_sub(taken.objects);
+        usable.bytes.saturating_sub(self.level(taken)).min(objects.saturating_mul(OBJECT_BYTES))
     }
 
     /// How much of the reserve is taken, in the limit that has lost more of its own, and in the units of
     /// [`Self::free_bytes`].
     pub(crate) fn reserve_in_use(self, stored: Amount) -> u64 {
-        let beyond = |level: u64, ceiling| level.saturating_sub(usable(ceiling, ReserveAccess::Ordinary));
-        beyond(self.level(stored), self.bytes).max(beyond(stored.objects, self.objects) * OBJECT_BYTES)
+        let usable = self.usable(ReserveAccess::Ordinary);
+        let objects = stored.objects.saturating_sub(usable.objects);
+        self.level(stored).saturating_sub(usable.bytes).max(objects * OBJECT_BYTES)
     }
-}
 
-/// The level up to which a write with data may fill a limit.
-fn usable(ceiling: u64, reserve_access: ReserveAccess) -> u64 {
-    match reserve_access {
-        ReserveAccess::Backfill => ceiling * ReserveAccess::MAX_BACKFILL_PERCENT / 100,
-        ReserveAccess::Ordinary | ReserveAccess::HalfReserveForMetadata => leaving_quarters(ceiling, 4),
-        ReserveAccess::HalfReserve => leaving_quarters(ceiling, 2),
-        ReserveAccess::WholeReserve => ceiling,
+    /// How far a write with data may fill each limit.
+    fn usable(self, reserve_access: ReserveAccess) -> Self {
+        match reserve_access {
+            ReserveAccess::Backfill => {
+                let (ordinary, share) =
+                    (self.leaving_quarters(4), |it| it * ReserveAccess::MAX_BACKFILL_PERCENT / 100);
+                Self { bytes: ordinary.bytes.min(share(self.bytes)), objects: share(self.objects) }
+            }
+            ReserveAccess::Ordinary | ReserveAccess::HalfReserveForMetadata => self.leaving_quarters(4),
+            ReserveAccess::HalfReserve => self.leaving_quarters(2),
+            ReserveAccess::WholeReserve => self,
+        }
     }
-}
 
-fn leaving_quarters(ceiling: u64, quarters_of_reserve: u64) -> u64 {
-    ceiling - ceiling / 32 * quarters_of_reserve / 4
+    /// The limits without this many quarters of the reserve, which has at least one block.
+    fn leaving_quarters(self, quarters: u64) -> Self {
+        Self {
+            bytes: self.bytes.saturating_sub((self.bytes / 32).max(PAGE) * quarters / 4),
+            objects: self.objects - self.objects / 32 * quarters / 4,
+        }
+    }
 }
 
 impl Add for Amount {

@@ -28,8 +28,7 @@ use crate::index::change::Change;
 const MAX_HELD_BYTES: u64 = 32 << 20;
 /// The bounds on one gateway are never below this, or a very small store could not admit even one write.
 const MIN_SHARE_BYTES: u64 = 64 << 10;
-/// A thin file keeps between one and two steps ahead of its data. A step is a quarter of that, within these bounds.
-pub(super) const MIN_STEP_BYTES: u64 = 4 << 20;
+/// A thin file keeps between one and two steps ahead of its data. A step is a quarter of that, or at most this.
 const MAX_STEP_BYTES: u64 = 1 << 30;
 
 #[derive(Debug)]
@@ -39,6 +38,7 @@ pub(super) struct Space {
     /// The capacity that the device is large enough for now. It may be more than is configured.
     granted_bytes: u64,
     is_thin: bool,
+    growth_bytes: u64,
     growth: Growth,
     reservations: Reservations,
     loans: Loans,
@@ -79,6 +79,7 @@ impl Space {
             limits: Limits { bytes: settings.capacity_bytes.min(most), objects: settings.max_objects },
             granted_bytes: granted_bytes(state),
             is_thin: settings.is_thin,
+            growth_bytes: settings.growth_bytes,
             growth: Growth::default(),
             reservations: Reservations::default(),
             loans: Loans::default(),
@@ -185,8 +186,8 @@ impl Space {
     pub(super) fn poll_growth(&mut self, state: &State) -> Option<Action> {
         if self.granted_bytes < self.limits.bytes {
             let level = self.granted().level(Amount::stored(state));
-            if !self.is_thin || self.granted_bytes < level + step_bytes(level) {
-                self.grow(state, level + step_bytes(level));
+            if !self.is_thin || self.granted_bytes < level + self.step_bytes(level) {
+                self.grow(state, level + self.step_bytes(level));
             }
         }
         self.growth.poll()
@@ -242,9 +243,13 @@ impl Space {
 
     /// Asks for a step more than this capacity, or for all if the file is not thin.
     fn grow(&mut self, state: &State, bytes: u64) {
-        let bytes = if self.is_thin { bytes + step_bytes(bytes) } else { u64::MAX };
+        let bytes = if self.is_thin { bytes + self.step_bytes(bytes) } else { u64::MAX };
         let pages = pages_for(bytes.min(self.limits.bytes).next_multiple_of(crate::format::PAGE));
         self.growth.request(state.allocator.pages(), state.superblock.first_free_page() + pages);
+    }
+
+    fn step_bytes(&self, level: u64) -> u64 {
+        (level / 4).min(MAX_STEP_BYTES).max(self.growth_bytes)
     }
 
     /// The limits in force.
@@ -269,8 +274,4 @@ impl Space {
 
 fn granted_bytes(state: &State) -> u64 {
     capacity_for(state.allocator.pages() - state.superblock.first_free_page())
-}
-
-fn step_bytes(level: u64) -> u64 {
-    (level / 4).clamp(MIN_STEP_BYTES, MAX_STEP_BYTES)
 }
