@@ -104,6 +104,25 @@ fn a_fill_lowers_nothing_in_an_object_that_has_taken_a_write() {
 }
 
 #[test]
+fn a_fill_does_not_count_a_seat_that_has_lost_power_meanwhile() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let moving = begin_move(&mut cluster, block);
+    let (incoming, [unproven, partner]) = (moving.incoming_replica, moving.remaining_replicas);
+    let report = cluster.intercept(Traffic::ResyncReports, &[incoming], &cluster.everyone());
+    let partner_s_answers = cluster.intercept(Traffic::Resyncs, &[partner], &cluster.nodes());
+    cluster.release(moving.handover);
+    cluster.stop(unproven, Ending::PowerLoss);
+    cluster.start(unproven);
+    cluster.release(resyncs);
+
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_intercepted(report)));
+    assert_eq!(cluster.incoming_replica(block), Some(incoming));
+    cluster.release(partner_s_answers);
+    cluster.wait_until(|cluster| cluster.has_intercepted(report));
+}
+
+#[test]
 fn a_fill_fetches_only_what_its_drive_lacks_and_counts_that_by_its_cause() {
     const BLOCKS: u64 = 256;
     let bytes = |blocks| blocks * BLOCK_BYTES as u64;
@@ -187,8 +206,11 @@ fn remove_a_snapshot_after(
     steps: usize,
     is_logged: bool,
 ) -> (bool, [Option<&'static str>; 2]) {
-    let step_by_step =
-        seven_nodes().tune(|it| (it.replica.late_after, it.replica.max_steps_per_task) = (minutes(1), 1));
+    let step_by_step = seven_nodes().tune(|it| {
+        (it.replica.late_after, it.replica.max_steps_per_task) = (minutes(1), 1);
+        // Otherwise a repair would make up for the resync before its report.
+        it.replica.report_delay = Default::default();
+    });
     let (mut cluster, guest, block) = monday(step_by_step);
     take_snapshot(&mut cluster, block, "daily");
     let drive = scene(&mut cluster, guest, block);
