@@ -281,6 +281,7 @@ pub(crate) fn zeroed_and_deleted_data_leaves_the_device<E: Engine>() {
     assert!(bench.store.used_bytes() == 16 * MIB && bench.device_bytes() < 17 * MIB);
     for slot in 0..8 {
         bench.apply(Op::BeginAssignment { slot: SlotId(slot), assignment: Epoch(1) });
+        bench.apply(Op::DropSlot { slot: SlotId(slot), assignment: Epoch(1) });
     }
     assert!(bench.store.used_bytes() == 0 && bench.device_bytes() < MIB / 2);
 }

@@ -1,6 +1,6 @@
 //! A drive that has lost its seat returns by being made equal to two others. Its old copy is only a cache (fill rule).
 
-use paddock_membership::{Command, Intent, Standing};
+use paddock_membership::{Command, Intent, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::Refusal;
@@ -120,6 +120,24 @@ fn a_fill_does_not_count_a_seat_that_has_lost_power_meanwhile() {
     assert_eq!(cluster.incoming_replica(block), Some(incoming));
     cluster.release(partner_s_answers);
     cluster.wait_until(|cluster| cluster.has_intercepted(report));
+}
+
+#[test]
+fn a_node_whose_fill_awaits_a_levelling_is_up_once_the_disk_is_removed() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    let [wiped, ..] = cluster.replicas(block);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|it| it.incoming().is_none()));
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.run_for(MOMENT);
+
+    cluster.command(Command::RemoveDisk { disk: block.disk, force: true });
+
+    cluster.wait_until(|cluster| cluster.state().disk(block.disk).is_none());
+    cluster.wait_until(|cluster| cluster.member(wiped).state == MemberState::Up);
 }
 
 #[test]
