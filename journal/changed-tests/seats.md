@@ -16,9 +16,8 @@
 | `a_corrupt_orphan_on_a_replica_that_is_no_verifier…` | The block fails until `disk recover`. `a_corrupt_orphan_on_a_verifier_costs_no_block` is now in `recovering.rs`. |
 | `an_unacknowledged_write_that_is_corrupted_on_a_verifier…` | The third replica starts earlier, since its seat is not yet vacant. |
 | `waits_for_an_operator_when_a_drive_dies…`, `drives_that_are_put_back_after_a_loss_of_power…`, `drives_that_are_put_back_keep_their_data…`, `one_old_drive_beside_one_loss_of_power…`, `a_last_copy_that_goes_out…` | They need no operator, or no second acceptance. The first also runs with the levelling held. |
-| Two stories of `write_beside_a_late_report`, `…that_an_exclusion_has_ruled_out`, `an_excluded_orphan_write_stays_ruled_out…` | The levelling is held, or let through, to reach the same scene. |
+| Two stories of `write_beside_a_late_report`, three of a full unverified drive, `…that_an_exclusion_has_ruled_out`, `an_excluded_orphan_write_stays_ruled_out…` | The levelling is held, or let through, to reach the same scene. |
 | `right_although_a_backfill_is_lost…` | The other copy hangs. If it leaves, a levelling displaces the move. |
-| `verification_leaves_long_gaps…` | A drive makes one report, so the story counts the epochs of a real verification. |
 | `a_repair_that_a_gateway_starts_by_reading_damage…` | The damage is planted, since replicas refuse a gateway's. |
 | The three expected failures of drives that lose a write together | They are stated limits, and assert what happens. |
 | `core/membership/tests` of distrust, verifiers and stamps alone | Replaced by the tables in `seats.rs`. |

@@ -6,7 +6,7 @@
 //! their latest answers, that they have ample space. Only otherwise are they asked to reserve some first,
 //! which costs a round trip.
 
-use paddock_membership::MemberState;
+use paddock_membership::{MemberState, ReplicaSet};
 use paddock_types::{Blocks, LayerId, NodeId, ObjectIndex, ReserveAccess, Voucher};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
@@ -166,7 +166,9 @@ impl QuorumWrite {
         }
         let may_accept = |node| self.call.has_answered(node) || !self.found_corrupt.contains(&node);
         let Blocks { voucher, data, .. } = &self.write.blocks;
-        if !self.call.replicas().is_write_quorum(may_accept) && *voucher != Voucher::checksum(data) {
+        let is_turned_down =
+            !self.found_corrupt.is_empty() && !self.call.replicas().is_write_quorum(may_accept);
+        if is_turned_down && *voucher != Voucher::checksum(data) {
             return Some(Written::Corrupt);
         }
         let Write { token, index, ref blocks, cause } = self.write;
@@ -231,8 +233,17 @@ impl QuorumWrite {
             // A replica that may yet rejoin is waited for, because a reboot must cause no I/O error.
             _ => cx.view.member(node).is_some_and(|member| member.state != MemberState::Out),
         };
+        let is_full = |node| call.slot.all_replicas().any(|it| it == node) && call.is_full(node);
+        let may_store = |node| !is_full(node) && is_awaited(node);
+        // So is a home drive that has lost its seat meanwhile.
+        let awaits_home_drive = || {
+            self.write.cause == WriteCause::Guest
+                && call.slot.holders().count() < ReplicaSet::COPIES
+                && ReplicaSet::new(call.slot.homes()).is_write_quorum(may_store)
+        };
         call.slot.all_replicas().any(|node| call.is_full(node))
-            && !call.replicas().is_write_quorum(|node| !call.is_full(node) && is_awaited(node))
+            && !call.replicas().is_write_quorum(may_store)
+            && !awaits_home_drive()
     }
 
     fn enter(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker, stage: Stage) -> Option<Written> {

@@ -146,6 +146,26 @@ fn a_write_that_follows_an_accepted_loss_is_not_deleted_when_a_drive_that_was_gi
     }
 }
 
+/// The seat that is given up becomes vacant, so either of the others may be the only source of a fill.
+#[test]
+fn the_two_holders_that_an_operator_vouches_for_count_only_once_they_are_equal() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [intact, dead, behind] = cluster.replicas(block);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    cluster.write_to(&[intact, dead], guest, block, "tuesday");
+    cluster.stop_all(&[intact, dead], Ending::PowerLoss);
+    cluster.start(intact);
+    cluster.wait_until(|cluster| !cluster.member(dead).state.is_present());
+    cluster.accept_loss_of(&[dead]);
+    cluster.audit();
+    assert_eq!(cluster.standing(behind, block), Some(Standing::Unverified));
+
+    cluster.lose(resyncs);
+    cluster.wait_until(|cluster| cluster.standing(behind, block) == Some(Standing::Verified));
+    assert_eq!(cluster.copy_on(behind, block), Some("tuesday"));
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
 #[test]
 fn an_acceptance_that_arrives_after_a_further_loss_gives_up_nothing() {
     let (mut cluster, _, block) = monday(seven_nodes().grace(minutes(1)));

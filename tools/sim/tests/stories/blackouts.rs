@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Event, Intent, Proposal};
+use paddock_membership::{Event, Intent, Member, Proposal};
 use paddock_sim::story::{Cluster, Ending, HostId, Interception, Sim, Traffic};
 
 use crate::{monday, set_intent};
@@ -110,6 +110,28 @@ fn a_node_that_lags_behind_the_log_has_its_report_ordered_only_once() {
     assert_eq!(later.iter().flat_map(|entry| &entry.proposals).filter(is_report).count(), 0);
     cluster.lose(entries);
     cluster.wait_until(|cluster| unverified(cluster) == 0);
+}
+
+#[test]
+fn verification_leaves_long_gaps_between_epochs_in_a_large_cluster() {
+    let (mut cluster, resyncs) = after_a_blackout(30);
+    let node = learner(&cluster);
+    cluster.intercept_all(Traffic::Notices);
+    cluster.lose(resyncs);
+    cluster.run_for(5 * SECOND);
+    let (id, as_of, &Member { rejoin_epoch, watermark, .. }) =
+        (cluster.id(node), cluster.state().epoch(), cluster.member(node));
+    let slots = Vec::from_iter(cluster.state().slots_of(id));
+
+    // One node's reports come in three seconds as those of many would.
+    for done in 1..=60 {
+        let except = slots[done..].to_vec();
+        cluster.propose_as_node(node, Event::Verified { node: id, rejoin_epoch, as_of, except, watermark });
+        cluster.run_for(SECOND / 20);
+    }
+
+    let epochs = cluster.state().epoch().0 - as_of.0;
+    assert!((10..=21).contains(&epochs), "{epochs} epochs");
 }
 
 #[test]

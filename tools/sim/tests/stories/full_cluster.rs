@@ -2,7 +2,7 @@
 
 use paddock_gateway::IoError;
 use paddock_known_issue::expect_failure;
-use paddock_membership::{Command, MemberState};
+use paddock_membership::{Command, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
@@ -713,6 +713,21 @@ fn a_write_gets_no_error_while_one_replica_is_full_and_another_that_has_space_re
 
     let outcome = cluster.finish(write);
     expect_failure("a reboot fails a write", || assert_eq!(outcome, Ok(""), "a reboot fails a write"));
+}
+
+#[test]
+fn a_write_waits_for_the_home_drive_of_a_vacant_seat_if_another_holder_is_full() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [full, rebooting, _] = cluster.replicas(block);
+    cluster.set_capacity(full, SMALL_BYTES);
+    cluster.settle();
+    cluster.stop(rebooting, Ending::Goodbye);
+    cluster.wait_until(|cluster| cluster.standing(rebooting, block) == Some(Standing::Vacant));
+    let writes = Vec::from_iter((1..=100).map(|it| cluster.begin_write(guest, block.plus(it), "tuesday")));
+    cluster.run_for(cluster.lease());
+    cluster.start(rebooting);
+
+    assert!(writes.into_iter().all(|write| cluster.finish(write).is_ok()));
 }
 
 #[test]

@@ -94,6 +94,26 @@ fn a_wiped_node_regains_no_seat_for_having_restarted_again() {
 }
 
 #[test]
+fn a_discard_waits_while_only_one_seat_is_held() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [_, away, wiped] = cluster.replicas(block);
+    cluster.stop(away, Ending::Goodbye);
+    cluster.wait_until(|cluster| !holds_seat(cluster, away, block));
+    let fill = cluster.intercept_all(Traffic::ResyncReports);
+    let slow = cluster.intercept(Traffic::Writes, &[guest.gateway], &[wiped]);
+    let discard = cluster.begin_zero(guest, block);
+    cluster.wait_until(|cluster| cluster.has_intercepted(slow));
+    cluster.wipe(wiped);
+    cluster.lose(slow);
+    cluster.start(wiped);
+    let write = cluster.begin_write(guest, block.plus(1), "tuesday");
+    assert!(cluster.stalls(discard) && cluster.stalls(write));
+
+    cluster.release(fill);
+    assert_eq!([discard, write].map(|it| cluster.finish(it)), [Ok(""); 2]);
+}
+
+#[test]
 fn a_node_that_went_out_is_still_checked_when_it_rejoins() {
     let (mut cluster, _, block) = monday(Sim::new().grace(minutes(1)));
     let [wiped, ..] = cluster.replicas(block);
