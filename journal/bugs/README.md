@@ -52,6 +52,7 @@ What is open, or remains of a fix, is also [a known issue](../../docs/known-issu
 
 ## Fixed
 
+- [A rebuilt host was emptied and exited, for the removal of the host before it](removal-outlives-its-host.md)
 - [A corrupt orphan write gave `EIO`, although two replicas had the acknowledged one](corrupt-orphan-fails-a-read.md)
 - [One broken link between two nodes made reads of new snapshots wait for ever](one-link-stalls-new-snapshots.md)
 - [A drive that was put back brought other data into a reconciled snapshot](put-back-drive-changes-a-snapshot.md)

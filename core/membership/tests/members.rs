@@ -469,6 +469,30 @@ fn a_removed_node_stays_gone_with_a_credential_that_the_log_never_saw_and_return
 }
 
 #[test]
+fn a_removal_that_waits_for_another_node_ends_when_the_host_is_rebuilt_and_enrolled_again() {
+    for (is_wiped, is_enrolled_again, intent) in
+        [(true, true, Intent::Serve), (true, false, Intent::Remove), (false, true, Intent::Remove)]
+    {
+        let mut cluster = Cluster::new(3, 3).with_disks(2);
+        cluster.stop("n1");
+        cluster.command(Command::RemoveNode { node: id("n1"), force: true, clock: 1000 }).unwrap();
+        assert!(cluster.state.slot_count(id("n1")) > 0);
+        if is_wiped {
+            cluster.wipe("n1");
+        }
+        let mut arrival = cluster.arrival("n1", "z1");
+        if is_enrolled_again {
+            cluster.command(Command::MakeToken { invited: Some("node/n1".into()), clock: 0 }).unwrap();
+            arrival.serial = cluster.state.highest_serial();
+        }
+
+        cluster.arrive(arrival).unwrap();
+
+        assert_eq!(cluster.member("n1").intent, intent);
+    }
+}
+
+#[test]
 fn a_forced_removal_gives_a_node_up_only_until_it_rejoins_or_the_removal_is_cancelled() {
     let mut cluster = Cluster::new(6, 3).with_disks(8);
     let node = id("n1");
