@@ -44,6 +44,21 @@ The gateway sends the socket and the log over a link of their own, and the keepe
 descriptor store need hold only the link, and a new keeper finds everything in it. `FDPOLL=0` is needed, or systemd drops the link when the gateway ends.
 A socket unit starts the keeper, and it ends after ten idle seconds. Hosts that never migrate so run none, and an upgrade needs no restart of it.
 
+## Random trials
+
+An emulated guest of 64 MiB kept reading under QEMU 10.0, with one disk or two, and its buffers were compared on both sides after each migration. The fault came at a random
+moment: within 4 ms of the start, during the copy, or near the switch-over. There was no systemd.
+
+| The source's gateway | Migrations | Wrong memory |
+| --- | --- | --- |
+| runs on | 42 | 0 |
+| is killed, or stopped, and stays away | 147 | 0, and the one abort above |
+| is killed and started again | 49 | 0 |
+| is killed, after the keeper was killed and started again | 51 | 0 |
+| is killed together with the keeper, as a control | 46 | 35 |
+
+With the abort mended, 221 more migrations were all right. In 190 of them the gateway was killed within 2 ms of the start. The abort had shown in only one of 24 such kills, so its test is the better evidence.
+
 ## A VM that reconnects without a quorum
 
 QEMU awaits each answer with its main lock held, and the gateway gave none before the voters had admitted the client. So the whole VM froze.
