@@ -51,6 +51,15 @@ impl State {
         let has_installed = |node| store_of(reports, node).is_some_and(|store| store.installed >= position);
         self.members().filter(|&(node, member)| member.may_have_lease() && !has_installed(node)).count() > 1
     }
+
+    /// The latest epoch under which no node can serve any more, since each has left it or lost its lease.
+    pub fn retired_epoch(&self, reports: &Reports) -> Epoch {
+        let leased = self.members().filter(|(_, member)| member.may_have_lease());
+        let installed = leased.map(|(node, member)| {
+            store_of(reports, node).map_or(member.rejoin_epoch, |store| store.epoch.max(member.rejoin_epoch))
+        });
+        Epoch(installed.fold(self.epoch(), Epoch::min).0.saturating_sub(1))
+    }
 }
 
 /// What a process says about itself in each heartbeat.

@@ -7,6 +7,8 @@ use super::VoterState;
 super::json! {
     pub struct Status {
         pub epoch: u64,
+        /// No node can serve under this epoch or an earlier one, since each has left it or lost its lease.
+        pub retired_epoch: u64,
         /// Decides which features can be used. It rises by itself once every process understands the next.
         pub format: u16,
         pub health: Health,
@@ -185,6 +187,7 @@ mod tests {
             capacity_bytes: 0,
             bytes_to_move: 0,
             seconds_to_move: None,
+            retired_epoch: 0,
             operations_per_second: 0,
             copied_bytes_per_second: 0,
             catch_up_bytes_per_second: 0,

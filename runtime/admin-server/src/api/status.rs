@@ -183,6 +183,7 @@ fn describe(report: &ClusterReport, health: paddock_health::Health, admin: Optio
     let paddock_health::SlotCounts { in_use, degraded, moving, stalled, lost } = health.slots;
     Status {
         epoch: health.epoch.0,
+        retired_epoch: report.view.retired_epoch(&report.reports).0,
         format: report.view.format().0,
         health: match level {
             Level::Ok => Health::Ok,

@@ -25,6 +25,29 @@ fn replicas_that_have_not_heard_of_the_newest_epoch_still_acknowledge_a_write() 
     });
 }
 
+#[test]
+fn an_epoch_is_retired_only_once_a_node_that_is_cut_off_in_it_has_lost_its_lease() {
+    let (mut cluster, ..) = monday(seven_nodes());
+    cluster.run_for(cluster.lease());
+    let leader = cluster.leader().unwrap();
+    let (epoch, cut_off) = (cluster.state().epoch(), cluster.nodes_but(&[leader])[0]);
+    let retired = |cluster: &mut Cluster| {
+        let reports = cluster.reports(leader);
+        cluster.state().retired_epoch(&reports)
+    };
+    for traffic in [Traffic::Events, Traffic::Heartbeats] {
+        cluster.intercept(traffic, &cluster.everyone(), &[cut_off]);
+        cluster.intercept(traffic, &[cut_off], &cluster.everyone());
+    }
+    cluster.command(Command::SetWeight { node: cluster.id(leader), weight: 7 });
+    cluster.run_for(cluster.lease() / 2);
+    assert!(cluster.state().epoch() > epoch);
+    assert_eq!(retired(&mut cluster).next(), epoch);
+
+    cluster.wait_until(|cluster| !cluster.member(cut_off).state.is_present());
+    assert!(retired(&mut cluster) >= epoch);
+}
+
 /// A node that is no replica of the block, and is neither the leader nor in the zone of `other`.
 fn bystander(cluster: &Cluster, block: Block, other: HostId) -> HostId {
     let mut nodes = cluster.nodes_but(&cluster.replicas(block)).into_iter();
