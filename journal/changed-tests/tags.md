@@ -26,3 +26,5 @@
 | `no_mix_of_unreadable_and_corrupt_copies_*`, `a_reconciled_snapshot_has_one_content_although_two_copies_rot_during_a_move` | Nodes are killed where they said goodbye, and the fetches from both sources are held. | A goodbye costs the seat, and a resync hears its sources together. |
 | `a_gateway_cannot_use_a_stamp_that_a_reconciliation_could_not_supersede` | The highest stamp is accepted, and the snapshot must have one content. | No reconciliation draws a stamp. |
 | Three stories of damage that a host forges on many disks | Deleted, with the sharing of the list among hosts. | The forgery is refused, which another story asserts. Stories that only needed a mark plant it through a node. |
+
+`a_stamp_that_ties_with_a_sealed_one_cannot_make_a_coalesce_change_a_snapshot` now also demands the refusal. Tags break the tie, so its mutant survived whenever the forgery's tag lost.

@@ -174,7 +174,7 @@ pub(super) fn await_snapshot(client: &Client, disk: Disk, name: &SnapshotName) -
     let is_pending = |disk: &Disk| disk.pending_snapshot.as_ref() == Some(&name.snapshot);
     if is_pending(&disk) {
         let cause = if disk.unclean {
-            "its last gateway stopped uncleanly, so its replicas must first pass a consistency check"
+            "its last gateway stopped uncleanly or was on another host, so its replicas must first pass a consistency check"
         } else {
             "its gateway has to finish the writes in flight"
         };

@@ -40,21 +40,16 @@ impl State {
         self.damage_lists().flat_map(|(_, blocks)| blocks)
     }
 
-    /// The node's last list, with the stamps. That of a node that is out counts here until the node is removed, since it
-    /// may be all that keeps a replaced drive from deleting a last good copy.
-    pub fn stamped_damage_on(&self, node: NodeId) -> impl Iterator<Item = (BlockId, Stamp)> {
-        let stamps = self.damaged_stamps.get(&node).into_iter().flatten();
-        self.damage.get(&node).into_iter().flatten().copied().zip(stamps.copied())
+    /// Whether this is the node's last list, even if the node is out.
+    pub fn lists_damage(&self, node: NodeId, blocks: &[BlockId]) -> bool {
+        self.damage.get(&node).map_or(&[][..], Vec::as_slice) == blocks
     }
 
-    pub(crate) fn list_damage(&mut self, node: NodeId, blocks: &[(BlockId, Stamp)]) {
+    pub(crate) fn list_damage(&mut self, node: NodeId, blocks: &[BlockId]) {
         if blocks.is_empty() {
             self.damage.remove(&node);
-            self.damaged_stamps.remove(&node);
         } else {
-            let (blocks, stamps) = blocks.iter().copied().unzip();
-            self.damage.insert(node, blocks);
-            self.damaged_stamps.insert(node, stamps);
+            self.damage.insert(node, blocks.to_vec());
         }
     }
 

@@ -66,7 +66,7 @@ fn a_plan_names_the_slots_in_which_the_third_seat_may_have_the_last_data_of_a_bl
 
     let (disk, index) = (cluster.disk("d1"), ObjectIndex(0));
     let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
-    let blocks = vec![(BlockId { object, block: 0 }, Stamp::default())];
+    let blocks = vec![BlockId { object, block: 0 }];
     cluster.order(Event::Damaged { node: id("n1"), blocks }).unwrap();
     let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
     assert!(plan.unverified_slots.contains(&object.slot));
@@ -78,7 +78,7 @@ fn a_plan_names_the_slots_whose_damage_no_list_shows() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, node, index) = (cluster.disk("d1").clone(), id("n1"), ObjectIndex(0));
     let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
-    let blocks = (0..).map(|block| (BlockId { object, block }, Stamp::default()));
+    let blocks = (0..).map(|block| BlockId { object, block });
     cluster.order(Event::Damaged { node, blocks: blocks.take(BlockId::MAX_LISTED).collect() }).unwrap();
     black_out(&mut cluster, &["n2"]);
     let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();

@@ -377,12 +377,12 @@ fn listed_damage_holds_a_wait_up_for_the_grace_period_and_a_lost_block_is_never_
     let block = BlockId { object: ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, block: 0 };
     let health = |cluster: &Cluster, waited| Health::after_waiting(&cluster.state, &cluster.reports, waited);
     for node in ["n1", "n2"] {
-        cluster.order(Event::Damaged { node: id(node), blocks: vec![(block, Stamp::default())] }).unwrap();
+        cluster.order(Event::Damaged { node: id(node), blocks: vec![block] }).unwrap();
         assert_eq!(health(&cluster, grace / 2).slots.degraded, 1);
         assert!(health(&cluster, grace).is_settled(grace), "a gateway may have forged it");
     }
 
-    cluster.order(Event::Damaged { node: id("n3"), blocks: vec![(block, Stamp::default())] }).unwrap();
+    cluster.order(Event::Damaged { node: id("n3"), blocks: vec![block] }).unwrap();
 
     assert!(!health(&cluster, grace).is_settled(grace));
     assert_eq!(cluster.health().level, Level::Degraded);

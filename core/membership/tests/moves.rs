@@ -57,7 +57,7 @@ fn status_says_that_a_move_may_wait_for_a_node_that_is_out_while_another_copy_is
     cluster.run_for(seconds(600));
     assert_eq!(advice(&cluster), Code::NodesOut.next_step());
 
-    cluster.order(Event::Damaged { node: damaged, blocks: vec![(block, Stamp::default())] }).unwrap();
+    cluster.order(Event::Damaged { node: damaged, blocks: vec![block] }).unwrap();
 
     assert!(advice(&cluster).starts_with(&format!("start {name}: ")), "{}", advice(&cluster));
 

@@ -9,7 +9,7 @@ use std::mem;
 
 use paddock_membership::{BlockId, Event, State};
 use paddock_store_api::{BlockStore, Done};
-use paddock_types::{BlockRange, Content, ObjectId, SlotId, Stamp, Time, whole_slot};
+use paddock_types::{BlockRange, Content, ObjectId, SlotId, Time, whole_slot};
 
 use crate::context::{Context, StoreResult, read_one_layer};
 use crate::job::Job;
@@ -17,7 +17,7 @@ use crate::job::Job;
 #[derive(Debug, Default)]
 pub(crate) struct DamageTracker {
     /// The damaged blocks that the last recheck found.
-    found: Vec<(BlockId, Stamp)>,
+    found: Vec<BlockId>,
     recheck: Option<Recheck>,
     due: Option<Time>,
     /// No repair was running when the last recheck began, so what it found could not be repaired.
@@ -28,7 +28,7 @@ pub(crate) struct DamageTracker {
 #[derive(Debug)]
 struct Recheck {
     objects: BTreeSet<ObjectId>,
-    found: Vec<(BlockId, Stamp)>,
+    found: Vec<BlockId>,
     is_final: bool,
     /// The last list was full, so objects that it does not name may have damage too.
     may_miss_objects: bool,
@@ -52,7 +52,7 @@ impl DamageTracker {
         is_outdated
             || (cx.suspects_are_new && !cx.suspects.is_empty())
             || self.recheck.as_ref().is_some_and(|recheck| recheck.has_new_suspects)
-            || self.found.iter().any(|(block, _)| !listed.contains(block))
+            || self.found.iter().any(|block| !listed.contains(block))
     }
 
     pub(crate) fn deadline(&self) -> Time {
@@ -66,7 +66,7 @@ impl DamageTracker {
         } else if *self.due.get_or_insert(cx.now + cx.tuning.resend_interval) <= cx.now {
             // The cluster's list survives a restart of this node and `found` does not, so both are checked.
             let mut objects = mem::take(&mut cx.suspects);
-            objects.extend(self.found.iter().map(|(block, _)| block).chain(listed).map(|block| block.object));
+            objects.extend(self.found.iter().chain(listed).map(|block| block.object));
             let may_miss_objects = self.found.len().max(listed.len()) == BlockId::MAX_LISTED;
             let recheck = Recheck {
                 objects,
@@ -88,8 +88,8 @@ impl DamageTracker {
     ) {
         if let (Some(recheck), Ok(Done::Blocks(blocks))) = (&mut self.recheck, result) {
             let damaged = blocks.iter().filter(|(_, version, _)| version.content == Content::Damaged);
-            for (block, version, _) in damaged.take(BlockId::MAX_LISTED) {
-                add_fairly(&mut recheck.found, (BlockId { object, block }, version.stamp), &cx.view);
+            for (block, ..) in damaged.take(BlockId::MAX_LISTED) {
+                add_fairly(&mut recheck.found, BlockId { object, block }, &cx.view);
             }
         }
         self.check_next_object(cx);
@@ -121,17 +121,17 @@ impl DamageTracker {
         }
         (self.found, self.is_final) = (mem::take(&mut recheck.found), recheck.is_final);
         self.recheck = None;
-        if !cx.view.stamped_damage_on(cx.me).eq(self.found.iter().copied()) {
+        if !cx.view.lists_damage(cx.me, &self.found) {
             cx.propose(Event::Damaged { node: cx.me, blocks: self.found.clone() });
         }
     }
 }
 
 /// Adds a block to the list. If that is full, the most listed disk loses its last, so that it hides no other's.
-fn add_fairly(list: &mut Vec<(BlockId, Stamp)>, block: (BlockId, Stamp), state: &State) {
+fn add_fairly(list: &mut Vec<BlockId>, block: BlockId, state: &State) {
     list.push(block);
     if list.len() > BlockId::MAX_LISTED {
-        let lineage = |index: usize| state.layer(list[index].0.object.layer).map(|layer| layer.lineage);
+        let lineage = |index: usize| state.layer(list[index].object.layer).map(|layer| layer.lineage);
         let last = largest_group(0..list.len(), lineage).pop().expect("no group is empty");
         list.remove(last);
     }

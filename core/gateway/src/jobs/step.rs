@@ -86,7 +86,7 @@ impl RunningStep {
         self.turn = call.turn_in_next_epoch();
         match (self.call_to(cx, self.transfer.into), &mut self.phase) {
             (Ok(new_call), Phase::Writing(QuorumWrite { call, .. }) | Phase::Pruning(Prune { call, .. }))
-                if !self.transfer.from.is_comparison() =>
+                if !self.transfer.from.is_reconciliation() =>
             {
                 *call = new_call
             }

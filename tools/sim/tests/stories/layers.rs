@@ -82,7 +82,7 @@ fn a_stamp_that_ties_with_a_sealed_one_cannot_make_a_coalesce_change_a_snapshot(
 
     let forgery = Forgery { version, ..cluster.forgery(block, "forged") };
     for node in replicas {
-        cluster.forge(guest.gateway, node, forgery);
+        assert_eq!(cluster.forge(guest.gateway, node, forgery), ReplyBody::Refused(Refusal::Invalid));
     }
     let second = take_snapshot(&mut cluster, block, "second");
     let before = replicas.map(|node| cluster.layer_at(node, second, block));
