@@ -43,7 +43,8 @@ simulator, and were not needed. The last row, *homing*, is not built.
 | Leaves and images | The flush and the sweep are apart | One sweep did both. But an image has the deltas, so the sweep needs no I/O, and a leaf that cannot be read does not make the journal grow. |
 | A small slot | Has no leaf below 2 KiB | Leaves never span slots, so 4,096 slots would take 32 MiB. |
 | A bad copy of a leaf | Is flushed to new pages | Writing it in place is a second mechanism, and races with the page's reuse. |
-| A lost or unreadable leaf | Its objects become *doubtful*: their digests are ones that no other copy has, across restarts, until they are added up again | It said only that they must differ. Adding them up at once needs other leaves, which may be bad too. |
+| A lost leaf | Its objects become *doubtful*: their digests are ones that no other copy has, until they are added up again | It said only that they must differ. Adding them up at once needs other leaves, which may be bad too. |
+| An unreadable leaf | Its objects are listed, across restarts, and keep their digests. The replica's own fill treats them as different. | Their digests were to differ too, and at first did. Two stories then hung: with two such drives, a fill from the third needs their true digests, since it cannot read their stamps. |
 | The pages of a lost leaf | A search begins by itself, once the counts show a leak | A scrub was to find them, and they would be missing until then. |
 | The watermark | The engine counts the commits that have an operation | The log's count would advance with background work, and let an old drive catch up with its own watermark. |
 | The seal of an idle commit | At once | After 100 ms. See below. |

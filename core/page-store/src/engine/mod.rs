@@ -25,7 +25,7 @@ use paddock_store_api::{
 };
 use paddock_types::{
     BlockRange, Digest, DigestKey, DriveProof, Epoch, HistoryMark, Losses, ObjectId, ReserveAccess, SlotId,
-    Time, Utilization, Watermark,
+    Time, Utilization, Watermark, whole_slot,
 };
 use slab::Slab;
 
@@ -39,8 +39,8 @@ use self::space::Space;
 use self::state::State;
 use self::upkeep::{Chore, Upkeep};
 use crate::format::{PAGE, Page, SUPERBLOCKS};
-use crate::index::Status;
 use crate::index::cache::LeafRead;
+use crate::index::{Standing, Status};
 use crate::log;
 
 /// How often a file that was refused space asks again, and freed space is looked at.
@@ -284,7 +284,11 @@ impl BlockStore for Store {
     }
 
     fn unreadable(&self, slot: SlotId) -> impl Iterator<Item = (ObjectId, BlockRange)> {
-        self.upkeep.lost_leaves.unreadable(&self.state, slot)
+        let index = &self.state.map.index;
+        let untidy = index.untidy().range(whole_slot(slot));
+        untidy
+            .filter(|&&id| index.object(id).standing == Standing::Unreadable)
+            .map(|&id| (id, BlockRange::OBJECT))
     }
 
     fn used_bytes(&self) -> u64 {

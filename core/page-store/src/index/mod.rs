@@ -79,9 +79,10 @@ const _: () = assert!(size_of::<(ObjectId, Object)>() == 40, "a TiB with snapsho
 pub(crate) enum Standing {
     #[default]
     Sound,
-    /// One of its leaves was lost or unreadable. Until its entries have been added up again, its digest is one
-    /// that no other copy has.
+    /// One of its leaves was lost. Until its entries have been added up again, its digest is one that no other copy has.
     Doubtful,
+    /// One of its leaves could not be read. Its entries are added up again once it can be.
+    Unreadable,
     /// It no longer exists, but its pages have yet to be freed.
     Dropped,
 }

@@ -159,7 +159,7 @@ impl Run {
         }
     }
 
-    /// Scrubs, and then replaces the objects whose digests differ. What lay beneath their marks may be gone.
+    /// Scrubs, and then replaces the objects that differ or cannot be read. What lay beneath their marks may be gone.
     fn fill(&mut self) {
         for (slot, model) in SLOTS.into_iter().zip(&mut self.models) {
             for object in model.digests().into_keys() {
@@ -167,7 +167,8 @@ impl Run {
                     self.bench.apply(Op::Boot { epoch: Epoch(1) });
                 }
             }
-            let found = self.bench.digests(slot);
+            let mut found = self.bench.digests(slot);
+            self.bench.store.unreadable(slot).for_each(|(object, _)| _ = found.remove(&object));
             let different =
                 Vec::from_iter(model.digests().into_iter().filter(|(id, it)| found.get(id) != Some(it)));
             for &(object, _) in &different {

@@ -1,4 +1,4 @@
-//! Frees the pages of dropped objects, and adds doubtful ones up again. Both need the object's leaves.
+//! Frees the pages of dropped objects, and adds up again those that had a bad leaf. Both need the object's leaves.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ const OBJECTS_PER_DEPTH: u64 = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Tidier {
-    /// Doubtful objects that need an unreadable leaf.
+    /// The objects that need an unreadable leaf.
     stuck: BTreeSet<ObjectId>,
 }
 
@@ -58,7 +58,7 @@ impl Tidier {
     }
 }
 
-/// Removes a dropped object, or makes a doubtful one sound. It also reports a lack of room as
+/// Removes a dropped object, or makes any other sound. It also reports a lack of room as
 /// [`Obstacle::Loading`]. A dropped object gives up its unreadable leaves, and leaks the pages that they name.
 pub(crate) fn tidy(state: &mut State, id: ObjectId) -> Result<(), Obstacle> {
     let object = state.map.index.object(id);
