@@ -86,8 +86,8 @@ impl State {
     pub fn disks_to_attach_at(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
         let mut to_check = BTreeSet::from_iter(self.damaged_disks().map(|disk| disk.id));
         to_check.extend(self.owners.index().disks_with_standby());
-        to_check.retain(|disk| !self.background_jobs.contains(disk));
-        let disks = self.background_jobs.iter().copied().chain(to_check).filter_map(|disk| self.disk(disk));
+        to_check.retain(|disk| !self.disks.with_jobs().contains(disk));
+        let disks = self.disks.with_jobs().iter().copied().chain(to_check).filter_map(|disk| self.disk(disk));
         disks.filter(move |disk| {
             self.needs_background_attachment(disk) && self.background_node(disk) == Some(node)
         })

@@ -185,7 +185,8 @@ impl State {
 
     /// The slots in which an operator has accepted a loss since the `earlier` state.
     pub fn losses_accepted_since(&self, earlier: &State) -> Vec<SlotId> {
-        self.accepted_losses
+        self.slots
+            .accepted_losses()
             .iter()
             .filter(|&(_, loss)| loss.at > earlier.epoch())
             .map(|(&slot, _)| slot)
@@ -199,7 +200,7 @@ impl State {
 
     /// The epoch in which an operator last accepted that the slot's data is lost.
     pub fn data_given_up_at(&self, slot: SlotId) -> Option<Epoch> {
-        self.accepted_losses.get(&slot)?.data_given_up_at
+        self.slots.accepted_losses().get(&slot)?.data_given_up_at
     }
 
     /// The lineages that store objects in any of these slots.

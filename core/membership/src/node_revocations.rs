@@ -73,17 +73,17 @@ impl From<NodeRevocations> for Vec<NodeRevocation> {
 impl State {
     /// The nodes' revocations up to and including `position`.
     pub fn revocations_at(&self, position: Position) -> RevocationDigest {
-        let mut history = self.credentials.node_revocations.history.iter();
+        let mut history = self.credentials.node_revocations().history.iter();
         history.rfind(|(it, _)| it.position <= position).map(|&(_, digest)| digest).unwrap_or_default()
     }
 
     pub fn has_revoked_any_node(&self) -> bool {
-        !self.credentials.node_revocations.history.is_empty()
+        !self.credentials.node_revocations().history.is_empty()
     }
 
     /// Whether the node's credential with this serial is revoked.
     pub fn has_revoked(&self, node: NodeId, serial: u64) -> bool {
-        self.credentials.node_revocations.through.get(&node).is_some_and(|&through| serial <= through)
+        self.credentials.node_revocations().through.get(&node).is_some_and(|&through| serial <= through)
     }
 
     /// Another name that hashes to the same id, and is revoked through this serial.

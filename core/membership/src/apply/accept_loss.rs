@@ -4,7 +4,6 @@
 use paddock_types::{NodeId, SlotId};
 
 use super::{Change, Outcome};
-use crate::loss::AcceptedLoss;
 use crate::{LossPlan, Refusal, SeatChange, Standing};
 
 impl Change<'_> {
@@ -52,8 +51,7 @@ impl Change<'_> {
             );
         }
         self.open_home_fill(slot);
-        let loss = AcceptedLoss { at: self.epoch, data_given_up_at: self.state.data_given_up_at(slot) };
-        self.state.accepted_losses.insert(slot, loss);
+        self.state.slots.note_acceptance(slot, self.epoch, false);
         self.causes.count("slot", "taken without its third seat");
     }
 
@@ -75,9 +73,7 @@ impl Change<'_> {
             };
             self.change_seat_of(node, slot, change);
         }
-        self.state
-            .accepted_losses
-            .insert(slot, AcceptedLoss { at: self.epoch, data_given_up_at: Some(self.epoch) });
+        self.state.slots.note_acceptance(slot, self.epoch, true);
         self.causes.count("slot", "accepted as lost");
     }
 

@@ -70,7 +70,7 @@ impl Change<'_> {
     pub(super) fn give_up_hints_of(&mut self, host: GatewayId) {
         let state = &*self.state;
         let in_background =
-            state.background_jobs.iter().copied().chain(state.damaged_disks().map(|it| it.id));
+            state.disks.with_jobs().iter().copied().chain(state.damaged_disks().map(|it| it.id));
         let is_attached = |&id: &DiskId| {
             state.disk(id).and_then(|disk| disk.attachment).is_some_and(|it| it.gateway == host)
         };

@@ -97,7 +97,7 @@ impl State {
     /// Whether anything has happened after `seen` that voids the command.
     pub fn has_overtaken(&self, command: &Command, seen: Position) -> bool {
         if let Command::RevokeAll { subject, .. } = command {
-            return self.credentials.all_revoked.get(subject).is_some_and(|last| last.position > seen);
+            return self.credentials.were_all_revoked_after(subject, seen);
         }
         let mut later = self.outcomes.after(seen).filter_map(|record| record.command.as_ref());
         command.disk().and_then(|disk| self.disk(disk)).is_some_and(|disk| disk.created > seen)

@@ -20,7 +20,7 @@ impl Change<'_> {
         self.state.mark = HistoryMark { era_term: term, term, position };
         self.state.eras.push(EraStart { term, position, epoch: self.epoch, follows });
         // The stores may have data of disks and layers that this log has never heard of.
-        self.state.last_id = self.state.last_id.max(era.first_number());
+        self.state.disks.skip_ids_through(era.first_number());
         // Any drive may have served under the entries that were given up, and any move may have ended among them.
         for node in Vec::from_iter(self.state.members().map(|(node, _)| node)) {
             self.state.slots.doubt_drive(node.drive(), self.epoch, true);

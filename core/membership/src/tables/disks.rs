@@ -1,19 +1,26 @@
-//! The disks, by id and by name.
+//! The disks, by id and by name, and the numbers that name them and their layers.
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use paddock_types::DiskId;
 use serde::{Deserialize, Serialize};
 
 use crate::Disk;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<Arc<Disk>>", into = "Vec<Arc<Disk>>")]
+#[serde(from = "Encoded", into = "Encoded")]
 pub(crate) struct Disks {
     by_id: OrdMap<DiskId, Arc<Disk>>,
     by_name: OrdMap<Box<str>, DiskId>,
+    /// The disks that wait for a seal, or have a transfer.
+    with_jobs: OrdSet<DiskId>,
+    /// The last number given to a disk, a layer or a lineage.
+    last_id: u64,
 }
+
+/// The indexes are left out.
+type Encoded = (Vec<Arc<Disk>>, u64);
 
 impl Disks {
     pub(crate) fn len(&self) -> usize {
@@ -24,6 +31,32 @@ impl Disks {
         assert_eq!(self.by_name.len(), self.by_id.len(), "the index of disks' names has the wrong size");
         for (id, disk) in &self.by_id {
             assert_eq!(self.by_name.get(disk.name.as_str()), Some(id), "{} is not found by name", disk.name);
+            assert!(id.0.max(disk.top.0) <= self.last_id, "an id of {} could be given out again", disk.name);
+            assert!(disk.probes_answered <= disk.probes, "{} has more answers than probes", disk.name);
+        }
+        let with_jobs = self.by_id.values().filter(|disk| disk.history.needs_background_job());
+        assert!(with_jobs.map(|disk| &disk.id).eq(&self.with_jobs), "the index of background jobs is wrong");
+    }
+
+    pub(crate) fn draw_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub(crate) fn skip_ids_through(&mut self, id: u64) {
+        self.last_id = self.last_id.max(id);
+    }
+
+    pub(crate) fn with_jobs(&self) -> &OrdSet<DiskId> {
+        &self.with_jobs
+    }
+
+    /// Call this after a change to the disk's history.
+    pub(crate) fn review_job(&mut self, id: DiskId) {
+        if self.get(id).is_some_and(|disk| disk.history.needs_background_job()) {
+            self.with_jobs.insert(id);
+        } else {
+            self.with_jobs.remove(&id);
         }
     }
 
@@ -51,19 +84,22 @@ impl Disks {
 
     pub(crate) fn insert(&mut self, disk: Arc<Disk>) {
         self.by_name.insert(disk.name.as_str().into(), disk.id);
-        self.by_id.insert(disk.id, disk);
+        let id = disk.id;
+        self.by_id.insert(id, disk);
+        self.review_job(id);
     }
 
     pub(crate) fn remove(&mut self, disk: DiskId) -> Option<Arc<Disk>> {
         let disk = self.by_id.remove(&disk)?;
         self.by_name.remove(disk.name.as_str());
+        self.with_jobs.remove(&disk.id);
         Some(disk)
     }
 }
 
-impl From<Vec<Arc<Disk>>> for Disks {
-    fn from(list: Vec<Arc<Disk>>) -> Self {
-        let mut disks = Self::default();
+impl From<Encoded> for Disks {
+    fn from((list, last_id): Encoded) -> Self {
+        let mut disks = Self { last_id, ..Self::default() };
         for disk in list {
             disks.insert(disk);
         }
@@ -71,8 +107,8 @@ impl From<Vec<Arc<Disk>>> for Disks {
     }
 }
 
-impl From<Disks> for Vec<Arc<Disk>> {
+impl From<Disks> for Encoded {
     fn from(disks: Disks) -> Self {
-        disks.by_id.values().cloned().collect()
+        (disks.by_id.values().cloned().collect(), disks.last_id)
     }
 }

@@ -5,12 +5,12 @@ use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
 use paddock_placement::{Candidate, Placement};
-use paddock_types::{Digest, NodeId};
+use paddock_types::{Digest, Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::share;
-use crate::{Member, ReplicaSet};
+use crate::{Member, MemberState, ReplicaSet};
 
 type ById = OrdMap<NodeId, Arc<Member>>;
 
@@ -61,7 +61,23 @@ impl Members {
         }
     }
 
-    pub(crate) fn check_invariants(&self) {
+    pub(crate) fn check_invariants(&self, epoch: Epoch) {
+        for (node, member) in self.iter() {
+            let name = &member.name;
+            assert_eq!(node, NodeId::of(name), "{name} is listed under another id");
+            assert!(member.rejoin_epoch <= epoch, "{name} rejoined without an epoch");
+            match member.state {
+                MemberState::Up => assert!(
+                    member.absence.is_none() && member.rejoins_while_behind == 0,
+                    "{name} is up, but counts as absent or behind"
+                ),
+                MemberState::CatchingUp => {
+                    assert!(member.absence.is_none(), "{name} is back, but counts as absent")
+                }
+                MemberState::Away => assert!(member.absence.is_some(), "{name} is away with no grace period"),
+                MemberState::Out => assert!(member.maintenance.is_none(), "{name} is out, but is reserved"),
+            }
+        }
         assert_eq!(self.digest, Self::from(self.by_id.clone()).digest, "the members' digest is wrong");
         if let Some(placement) = self.placement.get() {
             assert_eq!(*placement, placement_of(&self.by_id), "the placement is out of date");

@@ -1,4 +1,5 @@
-//! The state's larger tables. Each keeps its own indexes and digest up to date.
+//! The state's larger tables. Each has private fields, keeps its own indexes and digest up to date, and checks its own
+//! invariants.
 
 mod disks;
 mod doubts;

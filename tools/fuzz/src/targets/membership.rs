@@ -11,8 +11,8 @@ use std::time::Duration;
 use paddock_balancer::{Balancer, Tuning};
 use paddock_health::{Health, Preview};
 use paddock_membership::{
-    Command, Disk, Entry, Event, Proposal, ProposalId, ReceivedReport, Report, Reports, Role, Session, State,
-    StoreReport, Traffic,
+    Command, Disk, Entry, Event, Member, Proposal, ProposalId, ReceivedReport, Report, Reports, Role,
+    Session, State, StoreReport, Traffic,
 };
 use paddock_types::{DriveProof, GatewayId, Losses, Peer, StoreId, Time, Watermark};
 
@@ -54,6 +54,11 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
         let events = balancer.poll(Time::ZERO + Duration::from_secs(seconds), &state, &reports);
         apply(&mut state, events);
     }
+    // One move has been reported, and waits for the balancer.
+    let (slot, filled) = state.moves().next().expect("slots move to the new nodes");
+    let (node, moves) = (filled.incoming().expect("a fill"), vec![(slot, filled.epoch)]);
+    let &Member { rejoin_epoch, watermark, .. } = state.member(node).expect("it has joined");
+    assert!(apply(&mut state, [Event::Backfilled { node, rejoin_epoch, moves, watermark }]));
     let (moving, disk) = (state.clone(), state.disk_named("own").expect("the fixture has it").id);
     apply(
         &mut state,
