@@ -235,11 +235,14 @@ impl QuorumWrite {
         };
         let is_full = |node| call.slot.all_replicas().any(|it| it == node) && call.is_full(node);
         let may_store = |node| !is_full(node) && is_awaited(node);
-        // So is a home drive that has lost its seat meanwhile.
+        // So is a home drive that has lost its seat meanwhile, unless it is back and keeps refusing.
+        let may_return =
+            |node| call.slot.is_holder(node) || !cx.view.is_present(node) || !call.has_refused(node);
         let awaits_home_drive = || {
             self.write.cause == WriteCause::Guest
                 && call.slot.holders().count() < ReplicaSet::COPIES
-                && ReplicaSet::new(call.slot.homes()).is_write_quorum(may_store)
+                && ReplicaSet::new(call.slot.homes())
+                    .is_write_quorum(|node| may_store(node) && may_return(node))
         };
         call.slot.all_replicas().any(|node| call.is_full(node))
             && !call.replicas().is_write_quorum(may_store)
