@@ -66,4 +66,5 @@ QEMU awaits each answer with its main lock held, and the gateway gave none befor
 Hanging up after a moment was the obvious cure. But QEMU tries only four times when it starts, so a VM that starts during an election would fail, and a running VM
 would lose that moment at each attempt. Since rings can now be paused, the gateway instead answers after one second, with the rings paused until the disk is open.
 Only the disk's size waits. QEMU asks for that when it starts, and not when it reconnects, so a refused VM still fails to start.
-The second lets a refusal come first, for clients that take any answer for an admission.
+The second lets a refusal come first, for clients that take any answer for an admission. But a refusal takes 400 ms, so a barred VM stood still for 28% of its time.
+A client whose last attempt was refused is therefore answered at once.

@@ -141,6 +141,28 @@ fn a_gateway_that_sees_no_process_demands_a_token_with_which_a_vm_migrates_back(
     hypervisor.reconnect(&second).unwrap();
 }
 
+/// QEMU tries again every second, and its guest stands still until the gateway has answered or hung up.
+#[test]
+fn a_hypervisor_that_was_refused_does_not_wait_for_its_next_refusal_and_is_served_nothing() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let socket = rig.vhost_socket("g1", "vm");
+    let mut hypervisor = Hypervisor::connect(&socket);
+    rig.run("disk take-over vm --yes");
+    shut_socket(&mut hypervisor);
+    assert!(hypervisor.reconnect(&socket).is_err());
+    hypervisor.queue(true);
+    hypervisor.kick();
+
+    hypervisor.stream = UnixStream::connect(&socket).unwrap();
+    hypervisor.stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    hypervisor.start_queues().unwrap();
+
+    await_hang_up(&mut hypervisor.stream);
+    assert_eq!(hypervisor.bytes_at(hypervisor::USED + 2, 1), [0], "its write was answered");
+}
+
 #[test]
 fn a_socket_that_is_asked_for_while_the_gateway_is_out_of_descriptors_appears_afterwards() {
     let rig = small_cluster(1);

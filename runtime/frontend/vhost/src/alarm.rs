@@ -19,7 +19,7 @@ impl Alarm {
         Ok(Self(timer))
     }
 
-    /// Raises one event after `delay`, in place of any that was set before.
+    /// Raises one event after `delay`, in place of any that was set before. A delay of zero raises none.
     pub(crate) fn set(&self, delay: Duration) -> io::Result<()> {
         let it_value = delay.try_into().map_err(io::Error::other)?;
         let once = Itimerspec { it_interval: Timespec::default(), it_value };

@@ -27,8 +27,6 @@ use crate::device::Device;
 use crate::messages::Messages;
 use crate::queue::Queue;
 
-/// How long the first message waits for the disk to be opened or refused. Later it is answered all the same.
-const OPENING_WAIT: Duration = Duration::from_secs(1);
 /// How long the stop of a device waits for its requests in flight. The rest are repeated when it is started again.
 const DRAIN_WAIT: Duration = Duration::from_millis(200);
 /// How often a device looks at what raises no event of its own, such as its link to the keeper.
@@ -45,8 +43,9 @@ pub(crate) struct Control {
     registry: Arc<Registry>,
     /// The socket's token. The alarm and the kicks of all queues share the secondary token.
     token: Token,
-    /// Since when the disk is being opened. `None` once it is open.
-    opening_since: Option<Instant>,
+    is_open: bool,
+    /// Until when no message is answered, unless the disk is open.
+    held_until: Instant,
     /// Since when the hypervisor has been stopping the device. `None` once it has started a queue.
     stopping_since: Option<Instant>,
     /// The socket may hold a message.
@@ -77,9 +76,8 @@ impl Control {
         let registry = Arc::new(registry.try_clone()?);
         let guess = Export { size: 0, read_only: disk.contains('@') };
         let device = Arc::new(Mutex::new(Device::new(guess, registry.clone(), secondary_token(token))));
-        let (messages, opening_since) = (Messages::new(stream, device.clone())?, Some(Instant::now()));
+        let messages = Messages::new(stream, device.clone())?;
         let alarm = Alarm::new(&registry, secondary_token(token))?;
-        alarm.set(OPENING_WAIT)?;
         registry.register(&mut SourceFd(&messages.stream.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
             device,
@@ -88,7 +86,8 @@ impl Control {
             alarm,
             registry,
             token,
-            opening_since,
+            is_open: false,
+            held_until: Instant::now(),
             stopping_since: None,
             has_message: true,
             are_rings_paused: true,
@@ -105,9 +104,15 @@ impl Control {
         self.messages.has_hung_up()
     }
 
+    /// Answers nothing for this long, unless the disk is opened.
+    pub(crate) fn hold_messages(&mut self, wait: Duration) -> io::Result<()> {
+        self.held_until = Instant::now() + wait;
+        self.alarm.set(wait)
+    }
+
     /// Lets a VM that reconnects while the voters are away set its device up, and so run on without its disk.
     pub(crate) fn serve_while_pending(&mut self) -> Result<(), Disconnect> {
-        if self.opening_since.is_some_and(|since| since.elapsed() < OPENING_WAIT) {
+        if Instant::now() < self.held_until {
             return Ok(());
         }
         for _ in 0..MAX_MESSAGES_PER_EVENT {
@@ -124,14 +129,14 @@ impl Control {
         if device.has_offered_features && device.export.read_only != export.read_only {
             return Err(VhostError::WrongFeatures);
         }
-        (device.export, self.opening_since, self.has_message) = (export, None, true);
+        (device.export, self.is_open, self.has_message) = (export, true, true);
         Ok(())
     }
 
     /// Answers one message at most, and then lets the rings run or pauses them.
     pub(crate) fn step(&mut self, has_io_in_flight: bool) -> Result<Progress, Disconnect> {
         let had_message = self.has_message;
-        let progress = if self.opening_since.is_none() && lock(&self.device).log.catch_up() {
+        let progress = if self.is_open && lock(&self.device).log.catch_up() {
             Progress::More
         } else if had_message {
             self.answer_one(has_io_in_flight)?
@@ -162,7 +167,7 @@ impl Control {
     fn answer_one(&mut self, has_io_in_flight: bool) -> Result<Progress, Disconnect> {
         let Some(message) = self.messages.waiting()? else { return Ok(Progress::Idle) };
         match message.request {
-            Some(FrontendReq::GET_CONFIG) if self.opening_since.is_some() => return Ok(Progress::Idle),
+            Some(FrontendReq::GET_CONFIG) if !self.is_open => return Ok(Progress::Idle),
             Some(FrontendReq::GET_VRING_BASE) => {
                 let is_busy =
                     has_io_in_flight || lock(&self.device).queues.iter().any(|it| !it.ring.is_idle());
@@ -186,7 +191,7 @@ impl Control {
 
     fn run_or_pause_rings(&mut self) -> Result<(), VhostError> {
         let device = &mut *lock(&self.device);
-        let must_pause = !self.custody.follow(&self.messages.stream, device) || self.opening_since.is_some();
+        let must_pause = !self.custody.follow(&self.messages.stream, device) || !self.is_open;
         let were_paused = mem::replace(&mut self.are_rings_paused, must_pause);
         if !must_pause {
             Queue::run_all(&mut device.queues, &device.memory, &device.log)?;
@@ -197,7 +202,7 @@ impl Control {
         // The disk may have grown while the device was stopped or the gateway was down, and QEMU does not read the
         // size again by itself.
         let is_started = self.stopping_since.is_none() && device.queues.iter().any(Queue::is_started);
-        if is_started && self.opening_since.is_none() && !self.has_announced {
+        if is_started && self.is_open && !self.has_announced {
             self.has_announced = self.messages.announce_change();
         }
         Ok(())
