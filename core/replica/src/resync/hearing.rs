@@ -115,7 +115,12 @@ impl Hearing {
             }
         }
         self.unsent = awaited.iter().copied().filter(|node| !self.asked.contains(node)).collect();
-        if !self.is_enough(cx, goal, slot, &chosen) {
+        // A request must not wait for a hung source, while the one that has refused may be ready by now.
+        let should_start_over = goal.priority == Priority::Request
+            && !self.refused.is_empty()
+            && !self.is_enough(cx, goal, slot, &self.heard())
+            && awaited.iter().any(|&node| sources.is_late(cx, node));
+        if should_start_over || !self.is_enough(cx, goal, slot, &chosen) {
             Progress::Impossible
         } else if awaited.is_empty() {
             Progress::Heard
