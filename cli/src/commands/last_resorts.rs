@@ -31,7 +31,7 @@ pub(crate) struct ForceQuorum {
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-A slot stalls when fewer than two of its three copies can be trusted, or when a drive that lost power
+A slot stalls when fewer than two of its three copies are left, or when a drive that lost power
 waits to be verified by a node that is gone. If those copies will never come back, this lets its disks
 go on with what is left. It says what it assumes and what may be lost, and asks.
 

@@ -5,7 +5,7 @@ super::json! {
     pub struct Loss {
         /// The nodes that would no longer be waited for, because they are out or have lost data.
         pub nodes: Vec<String>,
-        /// The slots that have too few trusted replicas left, even if every node that is away rejoins. Their
+        /// The slots that have too few copies left, even if every node that is away rejoins. Their
         /// blocks may go back to older data or to zeroes.
         pub slots: Vec<u32>,
         /// The disks that read from those slots, clones included. Their clients would get an error.

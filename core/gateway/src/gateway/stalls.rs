@@ -1,6 +1,6 @@
 //! Keeps a request that must wait for one slot from holding up requests for other slots.
 //!
-//! An operation has *stalled* if it waits for a fault to end: for a verifier, a second replica or a good
+//! An operation has *stalled* if it waits for a fault to end: for a verification, a second replica or a good
 //! copy. That may take hours. It could hold up its whole disk in two ways: by filling the scheduler's window,
 //! or by keeping the disk from being quiesced for a snapshot while all new I/O is held back. So a stalled
 //! piece leaves the window, and a snapshot holds back no I/O while the disk has such a piece.

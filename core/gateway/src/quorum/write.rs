@@ -233,11 +233,15 @@ impl QuorumWrite {
             // A replica that may yet rejoin is waited for, because a reboot must cause no I/O error.
             _ => cx.view.member(node).is_some_and(|member| member.state != MemberState::Out),
         };
-        let is_full = |node| call.slot.all_replicas().any(|it| it == node) && call.is_full(node);
+        let is_asked = |node| call.slot.all_replicas().any(|it| it == node);
+        let is_full = |node| is_asked(node) && call.is_full(node);
         let may_store = |node| !is_full(node) && is_awaited(node);
-        // So is a home drive that has lost its seat meanwhile, unless it is back and keeps refusing.
-        let may_return =
-            |node| call.slot.is_holder(node) || !cx.view.is_present(node) || !call.has_refused(node);
+        // So is a home drive that has lost its seat meanwhile, unless it is back and its fill may never fit.
+        let is_stuck = |node| {
+            call.has_refused(node)
+                || (is_asked(node) && call.has_answered(node) && !tracker.has_ample_space(node))
+        };
+        let may_return = |node| call.slot.is_holder(node) || !cx.view.is_present(node) || !is_stuck(node);
         let awaits_home_drive = || {
             self.write.cause == WriteCause::Guest
                 && call.slot.holders().count() < ReplicaSet::COPIES

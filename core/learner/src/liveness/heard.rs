@@ -5,7 +5,7 @@
 //! process counts that as heard.
 //!
 //! A note says only that a process once sent a heartbeat, which stays true. A voter that had been paused instead of
-//! restarted would know the same. So an old or missing note can only omit a check, and never gets a sound drive distrusted.
+//! restarted would know the same. So an old or missing note can only omit a check, and never costs a sound drive its seats.
 
 use paddock_membership::Session;
 use paddock_types::NodeId;
