@@ -30,6 +30,8 @@ Both are tested on every combination. A drive that the others have done without 
 - When the operator vouches for two drives, what the third has left is ignored. Before, it was merged, with its orphan writes.
 - A corrupt orphan write on any holder fails its block while another is unverified. `disk recover` brings the older data back.
 
+Seeds also found that code which asked whether no quorum was left had assumed three replicas. With one holder a discard failed as corrupt, and beside a vacant seat a write got `ENOSPC` during a reboot.
+
 ## The simulator's oracle
 
 The oracle had a record for each mechanism: who was whose verifier, which write each rollback took, which copies an acceptance erased. Each fix added an excuse.
