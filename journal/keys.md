@@ -26,7 +26,8 @@ revoked once the disk changes. So no guess is needed, and a wrong one costs a re
 - **A program's key includes the socket that it used.** With the process alone, a test program or a backup tool that talks to two gateways was one client, and losing a disk at one
   locked it out at the other for life. A hypervisor's key is its process alone, since its host may join again under another name.
   Plain `readmit` lets such a program back in, as it did before.
-- **A lapsed key is revoked by the next write, and not by the next open.** Otherwise `qemu-img info` would end a VM whose hold has run out. That costs one event before the first write, and only if lapsed keys exist.
+- **A client that only reads does not revoke a lapsed key for good.** Otherwise `qemu-img info` would end a client that could still resume. At first the next *write* revoked it, and waited for that event.
+  The simulator then paused the leader just before such a write, which waited for an election. Now the open revokes it, and a close with no write undoes that.
 - **A standby is promoted whenever its writer goes.** Before, a disk could have a destination and no source, and most of the migration's rules were about that state.
   So `--cancel` is refused once the source has closed.
 - **The limit of 64 names counts per host,** so that one host cannot lock out another. It counts absent names too, since they can all become revoked at once.

@@ -34,10 +34,12 @@ fn is_revoked(cluster: &Cluster, key: Key) -> bool {
     cluster.state.owners().revocations("d1").iter().any(|it| it.key == key)
 }
 
-/// What a gateway says before its first write.
-fn write(cluster: &mut Cluster, by: GatewayProcess) -> Outcome {
-    let Disk { id: disk, ownership_changed: version, .. } = *cluster.disk("d1");
-    cluster.order(OwnerEvent::Writing { disk, by, version }.into())
+/// The gateway says that its VM has ended, and has never written.
+fn close_unwritten(cluster: &mut Cluster, by: GatewayProcess) {
+    let Event::Owner(mut event) = cluster.step(by, vm_on(by), Step::End) else { unreachable!() };
+    let OwnerEvent::Report(report) = &mut *event else { unreachable!() };
+    report.is_unwritten = true;
+    cluster.order(Event::Owner(event)).unwrap();
 }
 
 fn issue(cluster: &mut Cluster, at: GatewayProcess, role: Role, label: &str) -> Result<Token, Refusal> {
@@ -65,11 +67,17 @@ fn a_disk_admits_no_second_key_until_its_client_has_closed_and_no_late_report_at
 
 #[test]
 fn a_lapsed_key_keeps_nobody_out_and_resumes_until_the_disk_is_changed() {
-    let changes: [fn(&mut Cluster, GatewayProcess); 4] = [
+    let changes: [fn(&mut Cluster, GatewayProcess); 5] = [
         |cluster, other| {
             cluster.open(other).unwrap();
-            write(cluster, other).unwrap();
             cluster.close(other).unwrap();
+        },
+        // Only the last of two successors has left the disk as it found it.
+        |cluster, other| {
+            cluster.open(other).unwrap();
+            cluster.close(other).unwrap();
+            cluster.open(other).unwrap();
+            close_unwritten(cluster, other);
         },
         |cluster, _| roll_back(cluster).unwrap(),
         |cluster, _| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
@@ -84,8 +92,8 @@ fn a_lapsed_key_keeps_nobody_out_and_resumes_until_the_disk_is_changed() {
             |cluster: &mut Cluster| cluster.order(cluster.step(first, vm_on(first), Step::Lapse)).unwrap();
         lapse(&mut cluster);
         cluster.open(second).unwrap();
-        assert!(cluster.open(first).is_err() && write(&mut cluster, third).is_err());
-        cluster.close(second).unwrap();
+        assert!(cluster.open(first).is_err());
+        close_unwritten(&mut cluster, second);
         cluster.open(first).unwrap();
 
         lapse(&mut cluster);
@@ -235,7 +243,18 @@ fn no_host_attaches_a_name_that_read_a_removed_snapshot_at_another() {
             cluster.state.export_status("d1@monday", by.gateway).unwrap();
         let steps = vec![KeyStep { key, step: Step::Connect, bases: Vec::new() }];
         cluster
-            .order(OwnerEvent::Report(KeyReport { disk, snapshot, by, replaces, serial: 1, steps }).into())
+            .order(
+                OwnerEvent::Report(KeyReport {
+                    disk,
+                    snapshot,
+                    by,
+                    replaces,
+                    serial: 1,
+                    steps,
+                    is_unwritten: false,
+                })
+                .into(),
+            )
             .unwrap();
         cluster.state.export_status("d1@monday", by.gateway).unwrap().record(key).is_some()
     };
@@ -283,7 +302,6 @@ fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
         |cluster, [_, second, _]| {
             cluster.run_for(seconds(122));
             cluster.open(second).unwrap();
-            write(cluster, second).unwrap();
             cluster.close(second).unwrap();
         },
         |cluster, _| {

@@ -229,7 +229,7 @@ impl Admissions {
     /// Until when the key's client may be a mere inspection that happened to come first, and that is about to close.
     fn may_be_inspecting_until(&self, cx: &Context, key: Key) -> Option<Time> {
         let first_came = self.connections_of(key).map(|it| it.arrived).min().filter(|_| !key.is_token())?;
-        let has_written = self.connections_of(key).any(|it| it.has_written);
+        let has_written = self.clients[&key].has_written;
         (!has_written).then(|| first_came + cx.view.settings().lease)
     }
 

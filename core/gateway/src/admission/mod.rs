@@ -49,7 +49,6 @@ struct Connection {
     base: Option<String>,
     /// What that name meant when the connection was admitted.
     admitted_base: Option<BitmapBase>,
-    has_written: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +66,7 @@ enum ConnectionState {
 #[derive(Clone, Copy, Debug, Default)]
 struct Client {
     has_lost: bool,
+    has_written: bool,
     /// The step to report when it has no connection, if it has lost one and has not come back.
     absence: Option<Step>,
     /// The serial of the newest connection that it has lost. It may have given older ones up, so their closes say
@@ -124,7 +124,6 @@ impl Admissions {
             arrived: cx.now,
             base: base.map(str::to_owned),
             admitted_base: None,
-            has_written: false,
         });
     }
 
@@ -160,8 +159,8 @@ impl Admissions {
     }
 
     pub(crate) fn note_write(&mut self, id: ClientId) {
-        if let Some(connection) = self.connections.iter_mut().find(|connection| connection.id == id) {
-            connection.has_written = true;
+        if let Some(&Connection { key, .. }) = self.connection(id) {
+            self.clients.get_mut(&key).expect("a connection has a client").has_written = true;
         }
     }
 

@@ -35,7 +35,17 @@ impl Admissions {
             let steps = Vec::from_iter(due.chain(arrivals).take(KeyReport::MAX_STEPS));
             if must_void || !steps.is_empty() {
                 let (disk, snapshot, replaces) = version;
-                let report = KeyReport { disk, snapshot, by: cx.me, replaces, serial: self.serial, steps };
+                let is_unwritten =
+                    status.disk.ownership.writer().is_some_and(|it| self.has_only_read(it.key));
+                let report = KeyReport {
+                    disk,
+                    snapshot,
+                    by: cx.me,
+                    replaces,
+                    serial: self.serial,
+                    steps,
+                    is_unwritten,
+                };
                 events.push(OwnerEvent::Report(report).into());
                 self.reported_under = Some(version);
             }
@@ -46,6 +56,12 @@ impl Admissions {
         events.extend(self.probe(cx));
         self.proposals.want(cx, events);
         self.proposals.deadline()
+    }
+
+    /// Whether the key is done, and this process has seen all its requests, and none was a write.
+    fn has_only_read(&self, key: Key) -> bool {
+        let is_done = self.connections_of(key).all(Connection::is_opening);
+        is_done && self.clients.get(&key).is_some_and(|it| !it.has_lost && !it.has_written)
     }
 
     /// One step for each key with a connection that may be admitted once the state knows of it.

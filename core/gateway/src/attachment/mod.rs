@@ -12,7 +12,7 @@ mod stage;
 
 use std::mem;
 
-use paddock_membership::{Disk, Event, GatewayProcess, OwnerEvent};
+use paddock_membership::{Disk, Event, GatewayProcess};
 use paddock_types::{DiskId, Time};
 use paddock_wire::FencingToken;
 
@@ -154,8 +154,7 @@ impl DiskAttachment {
         let awaits_seal = may_seal(disk) && !self.is_quiesce_postponed;
         let is_writable = self.stage.may_write() && !cx.view.is_switching_over(disk) && !awaits_seal;
         if disk.ownership.is_owned_by(cx.me) {
-            // A client that has lapsed may resume until the disk is changed.
-            return is_writable && !(piece.purpose.writes() && disk.ownership.has_lapsed());
+            return is_writable;
         }
         // A migration's target reads under whatever generation the disk has, and writes nothing before the
         // switch-over.
@@ -268,9 +267,8 @@ impl DiskAttachment {
             _ => event,
         };
         let switch_over = self.switch_over(cx, disk);
-        let writing = self.writing(cx, disk);
         let drain = self.request_drain(cx, disk).or_else(|| self.drain.confirmation(disk));
-        self.proposals.want(cx, event.into_iter().chain(switch_over).chain(drain).chain(writing));
+        self.proposals.want(cx, event.into_iter().chain(switch_over).chain(drain));
         let answer_at = self.probed.map(|(_, at)| at).filter(|&at| at > cx.now);
         let backoff_at = self.backoff.map(|it| it.deadline(cx.now));
         [self.proposals.deadline(), answer_at, backoff_at, self.drain.deadline(cx.now)]
@@ -313,14 +311,6 @@ impl DiskAttachment {
             let has_asked = disk.ownership.migration()?.switch_over == Some(cx.me.session);
             has_asked.then_some(Event::WithdrawSwitchOver(request))
         }
-    }
-
-    /// The event that revokes the keys that have lapsed, once a write waits for that.
-    fn writing(&self, cx: &Context, disk: &Disk) -> Option<Event> {
-        let is_due =
-            disk.ownership.has_lapsed() && disk.ownership.is_owned_by(cx.me) && self.has_deferred_write();
-        is_due
-            .then(|| OwnerEvent::Writing { disk: disk.id, by: cx.me, version: disk.ownership_changed }.into())
     }
 
     /// The event by which a migration's target asks whether it may start the reads that wait.

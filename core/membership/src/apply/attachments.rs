@@ -42,6 +42,7 @@ impl Change<'_> {
         disk.unclean |= disk.attachment.is_some();
         (disk.generation, disk.attachment) = (generation, Some(to));
         self.note_writer(id);
+        self.displace_lapsed(id);
         Ok(())
     }
 

@@ -29,12 +29,6 @@ impl Change<'_> {
                 self.state.owners.step_revoked(export, host, Step::End, Some(key));
                 Ok(())
             }
-            OwnerEvent::Writing { disk: id, by, version } => {
-                let disk = self.disk(id)?;
-                require(disk.ownership_changed == version && disk.ownership.is_owned_by(by))?;
-                self.step_keys(id, Step::Revoke, |it| it.state == KeyState::Lapsed);
-                Ok(())
-            }
         }
     }
 
@@ -57,6 +51,9 @@ impl Change<'_> {
             let is_meant = |it: &Attachment| (it.host, it.key) == (by.gateway, step.key);
             match snapshot {
                 Some(id) => self.step_readers((id, name), by.gateway, step.step, is_meant),
+                None if report.is_unwritten && step.step == Step::End => {
+                    self.end_unwritten(export, by, step.key)
+                }
                 None => self.step_keys(disk, step.step, is_meant),
             }
         }
@@ -89,6 +86,36 @@ impl Change<'_> {
                 }
             }
         });
+        if export.snapshot.is_none() {
+            self.displace_lapsed(export.disk);
+        }
+    }
+
+    /// Revokes the lapsed keys of a disk that its writer can change at any moment.
+    pub(super) fn displace_lapsed(&mut self, id: DiskId) {
+        let is_lapsed = |it: &Attachment| it.state == KeyState::Lapsed;
+        let disk = self.disk_mut(id);
+        let lapsed = Vec::from_iter(disk.ownership.records().iter().filter(|it| is_lapsed(it)).cloned());
+        if disk.is_writable() && !lapsed.is_empty() {
+            // A standby's migration may be over by the time that the writer ends.
+            let kept = lapsed.into_iter().filter(|it| it.role == Role::Writer);
+            self.change_ownership(id, |ownership| ownership.displaced_mut().extend(kept));
+            self.step_keys(id, Step::Revoke, is_lapsed);
+        }
+    }
+
+    /// Ends a key. If that is the writer, it has changed nothing, and so the keys that it displaced may resume.
+    fn end_unwritten(&mut self, Export { disk: id, name, .. }: Export, by: GatewayProcess, key: Key) {
+        let ownership = &self.disk_mut(id).ownership;
+        let is_writer = ownership.writer().is_some_and(|it| (it.key, it.process()) == (key, Some(by)));
+        let is_last = is_writer && ownership.standby().is_none();
+        let displaced = if is_last { ownership.displaced().to_vec() } else { Vec::new() };
+        self.step_keys(id, Step::End, |it| (it.host, it.key) == (by.gateway, key));
+        for record in displaced {
+            if self.state.owners.lift_revocation(name, &record) {
+                self.change_ownership(id, |ownership| ownership.records_mut().push(record));
+            }
+        }
     }
 
     /// Clears a role for a key that may have it. Whoever else has that role no longer protects the disk.
@@ -156,6 +183,7 @@ impl Change<'_> {
         if ownership.standby().is_some() && ownership.writer().is_none() {
             self.complete_migration(id);
         }
+        self.displace_lapsed(id);
     }
 
     /// Takes the chosen readers of a snapshot at one host through a step.
@@ -233,6 +261,10 @@ impl Change<'_> {
         for record in after.records_mut() {
             record.hold = self.state.next_hold(record);
             record.was_shared |= has_standby && record.role == Role::Writer;
+        }
+        let use_of_writer = |it: &Ownership| it.active_writer().map(|it| (it.host, it.key, it.since));
+        if use_of_writer(&after) != use_of_writer(&before) {
+            after.displaced_mut().clear();
         }
         let use_of_standby = |it: &Ownership| it.standby().map(|standby| (standby.key, standby.since));
         if use_of_standby(&after) != use_of_standby(&before)

@@ -31,7 +31,7 @@ impl Change<'_> {
         let is_concerned = |disk: &&Disk| {
             disk.attached_to() == Some(host)
                 || disk.ownership.is_destination(host)
-                || disk.ownership.records().iter().any(|it| it.host == host)
+                || disk.ownership.records().iter().chain(disk.ownership.displaced()).any(|it| it.host == host)
                 || disk.attachment.is_some_and(|attachment| attachment.gateway == host)
         };
         for disk in Vec::from_iter(self.state.disks().filter(is_concerned).cloned()) {
@@ -171,6 +171,7 @@ impl Change<'_> {
                 self.disk_mut(id).last_owner_change = OwnerChange::Taken;
             }
         }
+        self.change_ownership(id, |ownership| ownership.displaced_mut().retain(|it| !which(it)));
         self.step_keys(id, Step::Revoke, which);
     }
 

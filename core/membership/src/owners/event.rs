@@ -15,12 +15,6 @@ pub enum OwnerEvent {
         key: Key,
         since: Position,
     },
-    /// The disk's writer has a write waiting, so the keys that had lapsed at this version must be revoked.
-    Writing {
-        disk: DiskId,
-        by: GatewayProcess,
-        version: Position,
-    },
 }
 
 /// What has become of some of a host's clients of one export.
@@ -40,6 +34,8 @@ pub struct KeyReport {
     pub serial: u64,
     /// Applied in order. A step that may not happen is skipped.
     pub steps: Vec<KeyStep>,
+    /// The process has had the disk's writer connected throughout its present use, and that has never written.
+    pub is_unwritten: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +52,16 @@ impl KeyReport {
     /// The event that reports one step of one key, under the disk's present version.
     pub fn of_one(disk: &Disk, by: GatewayProcess, key: Key, step: Step) -> Event {
         let (replaces, steps) = (disk.ownership_changed, vec![KeyStep { key, step, bases: Vec::new() }]);
-        OwnerEvent::Report(Self { disk: disk.id, snapshot: None, by, replaces, serial: 1, steps }).into()
+        OwnerEvent::Report(Self {
+            disk: disk.id,
+            snapshot: None,
+            by,
+            replaces,
+            serial: 1,
+            steps,
+            is_unwritten: false,
+        })
+        .into()
     }
 }
 
@@ -72,7 +77,6 @@ impl OwnerEvent {
             Self::RevokedEnded { export, host, .. } => {
                 *host == gateway && export.splitn(2, '@').all(is_plain_name)
             }
-            Self::Writing { by, .. } => by.gateway == gateway,
         }
     }
 
@@ -81,7 +85,6 @@ impl OwnerEvent {
         match self {
             Self::Report(report) => report.steps.iter().map(|it| 34 + it.bases.len() * 15).sum(),
             Self::RevokedEnded { export, .. } => export.len(),
-            Self::Writing { .. } => 0,
         }
     }
 }

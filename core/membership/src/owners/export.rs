@@ -156,9 +156,12 @@ impl<'a> ExportStatus<'a> {
             return Err(Obstacle::InUse(standby));
         }
         match ownership.writer() {
-            // A copy shares its disk with nobody.
+            // A copy shares its disk with nobody, and a key that has lapsed expects no other writer.
             Some(writer)
-                if ownership.is_destination(self.host) && !key.is_copy() && !writer.key.is_copy() =>
+                if ownership.is_destination(self.host)
+                    && self.record(key).is_none()
+                    && !key.is_copy()
+                    && !writer.key.is_copy() =>
             {
                 Ok(Role::Standby)
             }

@@ -32,7 +32,7 @@ impl State {
         }
     }
 
-    fn check_ownership(&self, Disk { name, ownership, access, .. }: &Disk) {
+    fn check_ownership(&self, disk @ Disk { name, ownership, access, .. }: &Disk) {
         let keys = BTreeSet::from_iter(ownership.records().iter().map(|it| (it.host, it.key)));
         assert_eq!(keys.len(), ownership.records().len(), "{name} has two records of one key");
         for role in [Role::Writer, Role::Standby] {
@@ -41,6 +41,12 @@ impl State {
                 "{name} has two {role:?}s"
             );
         }
+        let has_lapsed = ownership.records().iter().any(|it| it.state == KeyState::Lapsed);
+        assert!(!(has_lapsed && disk.is_writable()), "{name} can change under a key that may resume");
+        assert!(
+            ownership.displaced().is_empty() || ownership.active_writer().is_some(),
+            "{name} keeps the keys that a former writer displaced"
+        );
         let owner = ownership.owner().map(|owner| owner.host);
         for record in ownership.records() {
             // Otherwise a dead host's disk would never come free, or a running guest's could be taken.

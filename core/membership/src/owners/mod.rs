@@ -8,7 +8,8 @@
 //!
 //! An admin attaches a token, and any other key attaches itself by opening a free disk. The state forgets such a key
 //! only on proof that its client will never reconnect. In doubt the key *lapses*, and the next change of the disk
-//! *revokes* it. Time alone ends nothing: when a hold expires, the disk merely may be taken.
+//! *revokes* it. No write may wait for that, so a new writer revokes it at once, and that is undone if it only reads.
+//! Time alone ends nothing: when a hold expires, the disk merely may be taken.
 //!
 //! | Module | What it says |
 //! | --- | --- |
@@ -214,6 +215,13 @@ impl Owners {
         if !all.is_empty() {
             self.revocations.insert(name.to_owned(), all);
         }
+    }
+
+    /// Returns whether the key was still revoked.
+    pub(crate) fn lift_revocation(&mut self, name: &str, &Attachment { host, key, .. }: &Attachment) -> bool {
+        let was_revoked = self.revocations(name).iter().any(|it| (it.host, it.key) == (host, key));
+        self.step_revoked(name, host, Step::Forget, Some(key));
+        was_revoked
     }
 
     pub(crate) fn bar(&mut self, name: &str, host: GatewayId, now: Position) {

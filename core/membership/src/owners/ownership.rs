@@ -92,6 +92,8 @@ pub enum OwnerChange {
 pub struct Ownership {
     /// The attached keys, and those that have lapsed.
     records: Vec<Attachment>,
+    /// The lapsed keys that were revoked for the present writer. They lapse again if it ends without having written.
+    displaced: Vec<Attachment>,
     migration: Option<Box<Migration>>,
 }
 
@@ -140,6 +142,14 @@ impl Attachment {
     }
 }
 
+impl Disk {
+    /// Whether the writer's host can change the disk without a further event.
+    pub(crate) fn is_writable(&self) -> bool {
+        let host = self.attachment.map(|process| process.gateway);
+        self.ownership.active_writer().is_some_and(|writer| Some(writer.host) == host)
+    }
+}
+
 impl Ownership {
     pub fn attachments(&self) -> impl Iterator<Item = &Attachment> {
         self.records.iter().filter(|it| it.state.is_attached())
@@ -177,9 +187,17 @@ impl Ownership {
         self.writer().into_iter().chain(self.attachments()).find(|it| it.protects())
     }
 
-    /// Whether a write must wait until the keys that have lapsed are revoked.
-    pub fn has_lapsed(&self) -> bool {
-        self.records.iter().any(|it| it.state == KeyState::Lapsed)
+    /// The writer, unless that is a token without a client.
+    pub(crate) fn active_writer(&self) -> Option<&Attachment> {
+        self.writer().filter(|it| it.state != KeyState::Idle)
+    }
+
+    pub(crate) fn displaced(&self) -> &[Attachment] {
+        &self.displaced
+    }
+
+    pub(crate) fn displaced_mut(&mut self) -> &mut Vec<Attachment> {
+        &mut self.displaced
     }
 
     pub fn is_destination(&self, host: GatewayId) -> bool {

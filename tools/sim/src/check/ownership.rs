@@ -124,7 +124,7 @@ impl Step<'_> {
                     self.later.disk(disk.id).into_iter().flat_map(|disk| disk.ownership.records());
                 let stays =
                     self.later.owners().revocations(name).iter().any(|it| (it.host, it.key) == (host, key))
-                        || ((state != KeyState::Revoked || key.is_name())
+                        || ((state != KeyState::Revoked || key.is_name() || self.is_unwritten(disk.id))
                             && later.any(|it| (it.host, it.key) == (host, key)));
                 let has_ended = self.reports(host, key, KeyStep::End)
                     || self
@@ -207,6 +207,12 @@ impl Step<'_> {
     fn has_reported(&self, disk: DiskId, host: GatewayId) -> bool {
         self.owner_events().any(|it| matches!(it, OwnerEvent::Report(it) if (it.disk, it.by.gateway) == (disk, host)))
             || self.any(|it| matches!(it, Event::Command(Command::CreateToken { token, .. }, _) if token.host == host))
+    }
+
+    /// Whether a writer may have ended that changed nothing. The check of continuity judges that.
+    fn is_unwritten(&self, disk: DiskId) -> bool {
+        self.owner_events()
+            .any(|it| matches!(it, OwnerEvent::Report(it) if it.disk == disk && it.is_unwritten))
     }
 
     fn reports(&self, host: GatewayId, key: Key, step: KeyStep) -> bool {

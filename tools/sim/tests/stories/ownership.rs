@@ -875,6 +875,39 @@ fn a_client_that_closes_after_a_loss_finds_its_disk_unchanged_or_is_refused() {
     }
 }
 
+/// Returns a guest that has closed after a loss.
+fn lapsed() -> (Cluster, Guest, Block) {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let again = restart_and_reconnect(&mut cluster, guest).unwrap();
+    cluster.disconnect(again);
+    cluster.run_for(MOMENT);
+    (cluster, guest, block)
+}
+
+#[test]
+fn a_lapsed_client_stays_out_after_a_writer_whose_writes_only_an_earlier_gateway_process_saw() {
+    let (mut cluster, guest, block) = lapsed();
+    let successor = cluster.open(cluster.gateway(2), block);
+    cluster.write(successor, block, "tuesday");
+
+    let successor = restart_and_reconnect(&mut cluster, successor).unwrap();
+    cluster.close(successor);
+    cluster.run_for(MOMENT);
+
+    assert!(matches!(cluster.reconnect(guest, "web-1"), Err(OpenError::Revoked { .. })));
+}
+
+#[test]
+fn the_first_write_after_a_client_has_lapsed_does_not_wait_for_the_voters() {
+    let (mut cluster, _, block) = lapsed();
+    let successor = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(successor, block), "monday");
+
+    cluster.intercept(Traffic::Events, &[successor.gateway], &cluster.nodes());
+
+    cluster.write(successor, block, "tuesday");
+}
+
 #[test]
 fn a_client_that_has_never_lost_a_connection_opens_its_disk_again_after_others_have_changed_it() {
     for (mut cluster, guest, block) in [monday(Sim::new()), monday_in_a_program(), monday_over_tcp()] {
