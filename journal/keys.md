@@ -37,6 +37,7 @@ revoked once the disk changes. So no guess is needed, and a wrong one costs a re
 
 - That a new client always shows as a new attachment. One key can be used again, and a take-over that came late did not notice that. The simulator found it.
   Each use of an attachment now has its own position in the log.
+- That a client which is displaced by another of its own host needs no new generation. A read that it had in flight returned its successor's write, in one seed of 1,470.
 - That nothing would need the search for proxies any more. Without it a proxy's process is a key, and the commonest mistake would lose data in silence.
 
 ## What remains

@@ -132,8 +132,8 @@ impl Change<'_> {
         };
         for displaced in ownership.attachments().filter(|it| is_in_the_way(it)) {
             self.bar_if_absent(id, displaced);
-            // A host that is thought to be gone may be only cut off, and still writing.
-            if displaced.host != host {
+            // A host that is thought to be gone may be only cut off, and still serving that client.
+            if displaced.host != host || displaced.state == KeyState::Connected {
                 self.fence_host(id, displaced.host);
             }
         }

@@ -875,6 +875,22 @@ fn a_client_that_closes_after_a_loss_finds_its_disk_unchanged_or_is_refused() {
     }
 }
 
+/// The read could otherwise be answered with what the successor writes.
+#[test]
+fn a_read_in_flight_fails_when_a_client_of_the_same_gateway_takes_the_disk_after_the_hold() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.command(Command::SetHold(cluster.lease()));
+    cluster.intercept(Traffic::Heartbeats, &[guest.gateway], &cluster.nodes());
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.protector().is_none());
+    let replies = cluster.intercept(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
+    let read = cluster.begin_read(guest, block);
+
+    cluster.open(guest.gateway, block);
+    cluster.release(replies);
+
+    assert_eq!(cluster.finish(read).err(), Some(IoError::Fenced));
+}
+
 /// Returns a guest that has closed after a loss.
 fn lapsed() -> (Cluster, Guest, Block) {
     let (mut cluster, guest, block) = monday(Sim::new());
