@@ -24,6 +24,8 @@ struct OldCopy {
     move_epoch: Epoch,
     /// `None` until a barrier has made the store show every earlier write.
     uncompared: Option<BTreeSet<WholeObject>>,
+    /// Those whose comparison has failed for lack of space. No request waits for them.
+    too_large: BTreeSet<WholeObject>,
 }
 
 impl OldCopies {
@@ -31,7 +33,7 @@ impl OldCopies {
     pub(super) fn begin_fill(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, move_epoch: Epoch) {
         if self.copies.get(&slot).is_none_or(|copy| copy.move_epoch != move_epoch) {
             let uncompared = cx.store.assignment(slot).is_none().then(BTreeSet::new);
-            self.copies.insert(slot, OldCopy { move_epoch, uncompared });
+            self.copies.insert(slot, OldCopy { move_epoch, uncompared, too_large: BTreeSet::new() });
         }
     }
 
@@ -59,6 +61,16 @@ impl OldCopies {
         let copy = self.copies.get_mut(&slot).filter(|copy| copy.move_epoch == move_epoch);
         if let Some(uncompared) = copy.and_then(|copy| copy.uncompared.as_mut()) {
             uncompared.remove(&whole);
+        }
+    }
+
+    pub(super) fn is_too_large(&self, slot: SlotId, whole: WholeObject) -> bool {
+        self.copies.get(&slot).is_some_and(|copy| copy.too_large.contains(&whole))
+    }
+
+    pub(super) fn did_not_fit(&mut self, slot: SlotId, move_epoch: Epoch, whole: WholeObject) {
+        if let Some(copy) = self.copies.get_mut(&slot).filter(|copy| copy.move_epoch == move_epoch) {
+            copy.too_large.insert(whole);
         }
     }
 

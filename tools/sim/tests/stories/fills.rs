@@ -1,10 +1,13 @@
 //! A drive that has lost its seat returns by being made equal to two others. Its old copy is only a cache (fill rule).
 
+use paddock_gateway::IoError;
 use paddock_membership::{Command, Intent, MemberState, Standing};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Interception, Sim, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::Refusal;
 
+use crate::damage::corrupt;
+use crate::full_cluster::SMALL_BYTES;
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 /// The first replica stops with an orphan write of "tuesday" to `block`. Another gateway checks the disk without it, and
@@ -138,6 +141,30 @@ fn a_node_whose_fill_awaits_a_levelling_is_up_once_the_disk_is_removed() {
 
     cluster.wait_until(|cluster| cluster.state().disk(block.disk).is_none());
     cluster.wait_until(|cluster| cluster.member(wiped).state == MemberState::Up);
+}
+
+#[test]
+fn an_old_copy_whose_comparison_does_not_fit_holds_up_no_read() {
+    let (mut cluster, dead, block) = monday(seven_nodes());
+    for number in 1..=100 {
+        cluster.write(dead, block.plus(number), "monday");
+        let zeroing = cluster.begin_zero(dead, block.plus(number));
+        assert_eq!(cluster.finish(zeroing), Ok(""));
+    }
+    let (home, guest) = leave_with_an_orphan(&mut cluster, dead, block);
+    let [_, holders @ ..] = cluster.replicas(block);
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "wednesday");
+    }
+    // Damage makes a read hear every drive.
+    corrupt(&mut cluster, &holders, block.plus(99), |_| {});
+    cluster.launch_with_capacity(home, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.incoming_replica(block) == Some(home));
+
+    let read = cluster.begin_read(guest, block.plus(99));
+
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+    assert_eq!(cluster.read(guest, block), "monday");
 }
 
 #[test]
