@@ -16,3 +16,5 @@ The stories of drives that are put back are now in `last_copies.rs`, and those o
 | The story of a forged mark on an incoming drive | Deleted. | A fill replaces whatever the drive had. |
 | `a_fill_that_spans_a_handover_…` | It no longer waits for the drive to be emptied. | It is not. |
 | The simulator's check for needless moves | It passes over levellings, and fills of a seat's own drive. | They move nothing. |
+| `zeroed_and_deleted_data_leaves_the_device` | It drops the slots after it has assigned them. | An assignment no longer empties a slot. |
+| The mutant `full_old_copy_holds_requests` | Replaced by `old_copy_without_space_holds_requests`. | It no longer makes a request hang, since a comparison that does not fit releases them. |
