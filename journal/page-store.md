@@ -6,7 +6,7 @@ On a whole drive the extent engine gives each object 4 MiB, however little it ha
 took six times the data. It also writes most data twice, and has three routes for data and five mechanisms for space.
 
 The page store writes each block once, to any free page, and keeps a paged map of versions and places. [Its log](page-store-log.md) has an entry of its own.
-This one is about the allocator, the index and the engine. The product does not use it yet, and nothing in it is tuned.
+This one is about the allocator, the index and the engine. Nothing in it is tuned. The extent engine was deleted when the product switched.
 
 ## Why redirect on write
 
@@ -54,7 +54,7 @@ simulator, and were not needed. The last row, *homing*, is not built.
 ### Sealing at once
 
 With a delay of 100 ms, three conformance tests failed: one bad page then made an answered commit look torn, and the start dropped it without listing a loss.
-The extent engine sends its marker at once, and the store keeps that promise. It costs a lone write one more page: 12.4 KiB instead of 8.4, which misses the target of 9.
+The extent engine sends its marker at once, and the store keeps that promise. It costs a lone write one more page: 12.6 KiB instead of 8.5, which misses the target of 9.
 `seal_after` turns the delay on. A delay of a few milliseconds would have the gain and a twentieth of the risk, but needs those tests to let time pass. That is a decision for tuning.
 
 ## First figures
@@ -64,9 +64,9 @@ Counts, on the simulated device, from `tests/engine/costs.rs`. The store has 64 
 | | Extent engine | Page store | Target |
 | --- | --- | --- | --- |
 | KiB of space for a lone block over a snapshot; in an object of its own | 4,096 | 4.04; 4.09 | 4.1 |
-| KiB written for a 4 KiB write, one after another | 20 | 12.4, or 8.4 if sealed late | 9 |
-| The same, 32 at a time | 8.6 | 4.5 | 5 |
-| KiB written for a random 64 KiB write | 131 | 65.8 | 70 |
+| KiB written for a 4 KiB write, one after another | 20 | 12.6, or 8.5 if sealed late | 9 |
+| The same, 32 at a time | 8.6 | 4.6 | 5 |
+| KiB written for a random 64 KiB write | 131 | 66.3 | 70 |
 | Device reads for a cold block under seven snapshots | | 2.15 | 2 |
 | Data copied when a snapshot is removed | all | none | none |
 
@@ -90,6 +90,8 @@ or skip those that a later image covers. A prototype that sorted them took 5 to 
   already been dealt with. The conformance suite stays within a few leaves, and did not find that. One seed of 24 in `many_objects.rs` did.
 - **Discarding 50 GiB touched 5.7 MB,** where the suite allows 4 MiB. We guessed that freed pages waited too long, and earlier checkpoints changed nothing. The leaves were half empty, and
   repeated each object's key 16 times. Leaves that grow at their end are now packed full, and a repeated group takes one byte.
+- **A node of a full cluster could not catch up.** Reads had stored stamps until half of the reserve was gone, and the returning node needed a little more for the same stamps, since
+  its leaves were cut differently. The extent engine's charge depended on the contents alone. A catch-up's stamps now count leaves as if they were full, and no deltas.
 - **The simulator took 66 GB** on its first run with this engine. Its stores claim a vast capacity, and a store that is not thin has a bitmap for all of it.
 
 ## Left for later

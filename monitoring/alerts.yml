@@ -110,7 +110,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "A node is over 80% of its capacity, its file system, its objects or its extents."
+          summary: "A node is over 80% of its capacity, its file system or its objects."
           runbook: operating.md#near_full
 
       - alert: PaddockTooFewZones

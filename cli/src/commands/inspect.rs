@@ -9,7 +9,7 @@ use std::sync::Arc;
 use paddock_admin_types::{Kind, Problem};
 use paddock_device::{FileError, StoreFile};
 use paddock_membership::View;
-use paddock_store::{InspectedBlock, Inspection};
+use paddock_page_store::{InspectedBlock, Inspection};
 use paddock_types::{BLOCK_BYTES, BlockRange, Content, Losses, ObjectId, ObjectIndex};
 use serde::Serialize;
 
@@ -66,7 +66,7 @@ struct BlockCopy {
     /// Generation and sequence.
     stamp: Option<String>,
     sha256: Option<String>,
-    /// Where its bytes lie in the store's file, or will lie once they have left its overflow area.
+    /// Where its bytes lie in the store's file.
     file_offset: Option<u64>,
 }
 
@@ -165,14 +165,15 @@ impl StoppedNode {
             node,
             content,
             stamp: Some(format!("{}.{}", version.stamp.generation, version.stamp.sequence)),
-            sha256: offset.map(|offset| self.sha256_at(offset)).transpose().map_err(failed("bad_store"))?,
+            sha256: offset.map_or(Ok(None), |offset| self.sha256_at(offset)).map_err(failed("bad_store"))?,
             file_offset: offset,
         })
     }
 
-    fn sha256_at(&mut self, offset: u64) -> std::io::Result<String> {
+    /// `None` if the drive cannot read the block.
+    fn sha256_at(&mut self, offset: u64) -> std::io::Result<Option<String>> {
         let bytes = self.store.page_at(offset)?;
-        Ok(hex::encode(ring::digest::digest(&ring::digest::SHA256, &bytes)))
+        Ok(bytes.map(|bytes| hex::encode(ring::digest::digest(&ring::digest::SHA256, &bytes))))
     }
 }
 

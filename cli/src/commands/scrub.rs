@@ -61,7 +61,6 @@ impl Args {
             text += &format!("; damaged blocks found and repaired: {damaged}");
         }
         drop(waiting);
-        check_indexes(&scrubs)?;
         context.show(
             &json!({ "scrubbed_bytes": bytes(&scrubs), "damaged_blocks": damaged, "nodes": scrubs }),
             text,
@@ -97,17 +96,6 @@ impl Args {
         };
         self.nodes.iter().map(|name| named(name).cloned()).collect()
     }
-}
-
-fn check_indexes(scrubs: &[Scrub]) -> Outcome {
-    let nodes = Vec::from_iter(scrubs.iter().filter(|it| it.has_skipped_index).map(|it| it.node.as_str()));
-    if nodes.is_empty() {
-        return Ok(());
-    }
-    let message = format!("the store's index was not scrubbed on {}", nodes.join(", "));
-    Err(Problem::new(Kind::Failed, "scrub_incomplete", message)
-        .because("the file system has no space for a new copy of it")
-        .next("free some space there, and scrub again"))
 }
 
 fn check_repaired(scrubs: &[Scrub]) -> Outcome {
@@ -160,7 +148,6 @@ mod tests {
             scrubbed_bytes: 0,
             damaged_blocks,
             earlier_damaged_blocks,
-            has_skipped_index: false,
             repairing: false,
             unrepaired_blocks: 0,
         }
@@ -171,12 +158,6 @@ mod tests {
         let ours = counted_from(&scrub(5, 0), scrub(37, 0));
         assert_eq!(ours.damaged_blocks, 32);
         assert_eq!(counted_from(&ours, scrub(37, 1)).damaged_blocks, 33);
-    }
-
-    #[test]
-    fn a_scrub_that_has_skipped_an_index_fails_and_names_the_node() {
-        let scrubs = [scrub(0, 0), Scrub { node: "n2".into(), has_skipped_index: true, ..scrub(0, 0) }];
-        assert_eq!(check_indexes(&scrubs).unwrap_err().message, "the store's index was not scrubbed on n2");
     }
 
     #[test]

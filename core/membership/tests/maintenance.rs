@@ -99,7 +99,7 @@ fn a_wave_is_advised_against_while_another_replica_is_full_or_misses_writes() {
     assert_eq!(reason(|_| {}), "");
     assert_eq!(reason(|it| it.store("n2").slots_behind = 1), "", "n2 is in the wave's zone");
     assert_eq!(reason(|it| it.store("n4").slots_behind = 1), "n4, in another zone, has missed writes");
-    assert_eq!(reason(|it| it.store("n4").utilization.extents = 97), "n4, in another zone, is full");
+    assert_eq!(reason(|it| it.store("n4").utilization.objects = 97), "n4, in another zone, is full");
     let owe_a_hint = |cluster: &mut Cluster| {
         let gateway = cluster.hello("g1", 1).gateway;
         cluster.reports.entry(Peer::Gateway(gateway)).or_default().report.gateway.hints_owed = 1;

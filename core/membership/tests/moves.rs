@@ -268,7 +268,6 @@ fn a_node_that_nears_a_limit_other_than_its_capacity_is_named_and_given_nothing(
     for (limit, fill) in [
         ("file system", Utilization { file_system: 91, ..Utilization::default() }),
         ("objects", Utilization { objects: 91, ..Utilization::default() }),
-        ("extents", Utilization { extents: 91, ..Utilization::default() }),
     ] {
         let mut cluster = Cluster::new(3, 3).with_disks(8);
         cluster.join("n4", "z1");

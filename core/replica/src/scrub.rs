@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use paddock_placement::SLOT_COUNT;
-use paddock_store_api::{BlockStore, Done, ScrubPreparation};
+use paddock_store_api::{BlockStore, Done};
 use paddock_types::{BLOCK_BYTES, BlockRange, Content, ObjectId, SlotId, Time, whole_slot};
 
 use crate::context::{Context, StoreResult, after, read_one_layer};
@@ -46,8 +46,6 @@ pub struct ScrubProgress {
     pub damaged_blocks: u64,
     /// What the passes that operators had asked of this process before have found.
     pub earlier_damaged_blocks: u64,
-    /// The store has had no space to write its index anew, so damage to that may remain.
-    pub has_skipped_index: bool,
     /// Damaged blocks for which no good copy was found. `None` until their repairs have been tried.
     pub blocks_left: Option<u64>,
 }
@@ -95,13 +93,9 @@ impl Scrub {
             self.begin_pass(cx);
         }
         // An operator may stop the node as soon as the pass has ended.
-        if self.progress.running {
-            let preparation = cx.store.scrub_preparation();
-            self.progress.has_skipped_index = preparation == ScrubPreparation::AwaitsSpace;
-            if preparation == ScrubPreparation::Running {
-                self.due = Some(cx.now + PREPARATION_POLL_INTERVAL);
-                return;
-            }
+        if self.progress.running && cx.store.is_preparing_scrub() {
+            self.due = Some(cx.now + PREPARATION_POLL_INTERVAL);
+            return;
         }
         while let Some(range) = self.remaining.pop() {
             let end = *range.end();

@@ -75,22 +75,21 @@ impl Action {
     }
 }
 
-/// How an operation ended. A failed sync has no outcome, and neither has a write that failed for any reason
-/// but space. Nobody can know what the device holds after such a failure, so the driver must drop the store.
+/// How an operation ended. A failed sync has no outcome, and neither has a failed write.
+/// Nobody can know what the device holds after such a failure, so the driver must drop the store.
 #[derive(Clone, Debug)]
 pub enum Outcome {
     Done,
     Read(Bytes),
     /// The read failed. That may pass, and may concern only one of its pages.
     Unreadable,
-    /// The file system had no space for this write or growth, and may have done a part of it. The store hands a
-    /// write out again after the next [`set_file_system_space`](crate::BlockStore::set_file_system_space).
-    NoSpace(Action),
+    /// The file system had no space for this growth, and may have granted a part of it.
+    NoSpace,
 }
 
 /// A device with blocking operations, as used while a store is opened or inspected.
 pub trait Device {
-    /// A write or growth that finds no space is an error here, and not an outcome.
+    /// A growth that finds no space is an error here, and not an outcome.
     fn perform(&mut self, action: &Action) -> io::Result<Outcome>;
 
     /// Reads these ranges of bytes, side by side if the device can. The outcomes are in the same order.
@@ -110,14 +109,4 @@ pub trait Device {
     fn may_be_formatted(&self) -> io::Result<bool> {
         Ok(true)
     }
-}
-
-/// What a driver knows about the file system under a store's file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct FileSystemSpace {
-    /// How much the store's file may still grow.
-    pub free_bytes: u64,
-    /// The free part of the overflow area: space that the driver keeps allocated for writes that get
-    /// `ENOSPC`.
-    pub overflow_bytes: u64,
 }

@@ -14,8 +14,8 @@ mod op;
 mod store;
 
 pub use chosen_data::crc_neutral_word;
-pub use device::{Action, Device, FileSystemSpace, Io, IoId, Outcome, PAGE_BYTES, SECTOR_BYTES};
+pub use device::{Action, Device, Io, IoId, Outcome, PAGE_BYTES, SECTOR_BYTES};
 pub use error::{Identity, OpenError};
 pub use memory::MemoryDevice;
 pub use op::{Done, Op, OpError, Requester};
-pub use store::{BlockStore, ScrubPreparation};
+pub use store::BlockStore;

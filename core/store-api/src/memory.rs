@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use fastrand::Rng;
 use paddock_types::Time;
 
-use crate::{Action, BlockStore, Device, FileSystemSpace, Io, IoId, Outcome, PAGE_BYTES, SECTOR_BYTES};
+use crate::{Action, BlockStore, Device, Io, IoId, Outcome, PAGE_BYTES, SECTOR_BYTES};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 
@@ -47,10 +47,8 @@ pub struct MemoryDevice {
 /// The file system under a sparse device, and the driver's part in watching it.
 #[derive(Clone, Copy, Debug)]
 struct FileSystem {
-    /// What other programs have left for the store's file and its overflow area together.
+    /// What other programs have left for the store's file.
     pages: u64,
-    /// The overflow area is used up too.
-    is_exhausted: bool,
     /// How often the store is told of the free space, and when next.
     period: Duration,
     next_report: Time,
@@ -113,29 +111,22 @@ impl MemoryDevice {
     }
 
     /// Another program takes all of the file system but this much. The store hears of it within the period.
-    pub fn fill_file_system(&mut self, now: Time, left: FileSystemSpace, period: Duration) {
-        let pages = self.taken_pages() + (left.free_bytes + left.overflow_bytes) / PAGE;
+    pub fn fill_file_system(&mut self, now: Time, free_bytes: u64, period: Duration) {
+        let pages = self.taken_pages() + free_bytes / PAGE;
         let next_report = now + period.mul_f64(self.random.f64());
-        self.file_system =
-            Some(FileSystem { pages, is_exhausted: left.overflow_bytes == 0, period, next_report });
+        self.file_system = Some(FileSystem { pages, period, next_report });
     }
 
     /// The other program deletes its files.
     pub fn free_file_system(&mut self) {
         if let Some(file_system) = &mut self.file_system {
-            (file_system.pages, file_system.is_exhausted) = (u64::MAX / PAGE, false);
+            file_system.pages = u64::MAX / PAGE;
         }
     }
 
     /// Whether another program has filled the file system, and not deleted its files since.
     pub fn is_filled(&self) -> bool {
         self.file_system.is_some_and(|file_system| file_system.pages < u64::MAX / PAGE)
-    }
-
-    /// Whether another program has filled the file system, overflow area included, and not deleted its files
-    /// since.
-    pub fn is_exhausted(&self) -> bool {
-        self.file_system.is_some_and(|file_system| file_system.is_exhausted)
     }
 
     /// Takes the store's operations and finishes those that are due. Call it after every submission,
@@ -183,7 +174,7 @@ impl MemoryDevice {
         }
         for InFlight { io, .. } in std::mem::take(&mut self.in_flight) {
             if matches!(io.action, Action::Write { .. } | Action::Discard { .. }) && self.random.bool() {
-                self.change(&self.cut_short(&io.action).unwrap_or(io.action));
+                self.change(&io.action);
             }
         }
     }
@@ -259,7 +250,7 @@ impl MemoryDevice {
         self.current.0.keys().map(|page| page * PAGE).collect()
     }
 
-    /// Refills the overflow area, and reports the remaining free space to the store.
+    /// Reports the free space to the store.
     fn report_space(&mut self, now: Time, store: &mut impl BlockStore) {
         if self.file_system.is_none_or(|it| it.next_report > now) {
             return;
@@ -267,29 +258,7 @@ impl MemoryDevice {
         let unused = self.unused_pages();
         let file_system = self.file_system.as_mut().expect("a report is due");
         file_system.next_report = now + file_system.period;
-        let overflow_bytes = store.wanted_overflow_bytes().min(unused * PAGE);
-        store.set_file_system_space(FileSystemSpace {
-            free_bytes: unused * PAGE - overflow_bytes,
-            overflow_bytes,
-        });
-    }
-
-    /// The part of a write that fits, if the whole does not fit even into the overflow area. Otherwise
-    /// `None`.
-    fn cut_short(&self, action: &Action) -> Option<Action> {
-        let (Action::Write { offset, .. }, Some(_)) = (action, self.file_system) else { return None };
-        let mut unused = self.unused_pages();
-        let mut parts = smallvec::SmallVec::new();
-        for (number, page) in self.current.effects(action) {
-            if number >= self.allocated && !self.current.0.contains_key(&number) {
-                let Some(rest) = unused.checked_sub(1) else {
-                    return Some(Action::Write { offset: *offset, parts, is_durable: false });
-                };
-                unused = rest;
-            }
-            parts.extend(page);
-        }
-        None
+        store.set_file_system_space(unused * PAGE);
     }
 
     /// What the file takes of its file system.
@@ -342,15 +311,11 @@ impl MemoryDevice {
                 assert!(offset <= self.allocated_bytes(), "a growth leaves a hole in the file");
                 let pages = (offset + length) / PAGE;
                 if pages.saturating_sub(self.taken_pages()) > self.unused_pages() {
-                    return Ok(Outcome::NoSpace(action.clone()));
+                    return Ok(Outcome::NoSpace);
                 }
                 self.allocated = self.allocated.max(pages);
             }
             Action::Write { .. } | Action::Discard { .. } => {
-                if let Some(front) = self.cut_short(action) {
-                    self.change(&front);
-                    return Ok(Outcome::NoSpace(action.clone()));
-                }
                 self.change(action);
                 if matches!(action, Action::Write { is_durable: true, .. }) {
                     self.unsynced.pop_back();
@@ -386,7 +351,7 @@ impl MemoryDevice {
 impl Device for MemoryDevice {
     fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
         match self.finish(action, self.covered())? {
-            Outcome::NoSpace(_) => Err(io::ErrorKind::StorageFull.into()),
+            Outcome::NoSpace => Err(io::ErrorKind::StorageFull.into()),
             outcome => Ok(outcome),
         }
     }

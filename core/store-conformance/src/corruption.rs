@@ -11,7 +11,7 @@ use crate::seeds::for_each_seed;
 use crate::workload::{SLOTS, Workload};
 
 pub(crate) fn a_flipped_bit_costs_at_most_one_block_and_never_a_stamp<E: Engine>() {
-    for_each_seed::<E>(150, |seed| {
+    for_each_seed(150, |seed| {
         let (mut random, device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::lose_power);
         for _ in 0..8 {
             let mut device = device.clone();
@@ -25,7 +25,7 @@ pub(crate) fn a_flipped_bit_costs_at_most_one_block_and_never_a_stamp<E: Engine>
 }
 
 pub(crate) fn a_corrupt_or_misplaced_page_costs_at_most_one_slot<E: Engine>() {
-    for_each_seed::<E>(150, |seed| {
+    for_each_seed(150, |seed| {
         let (mut random, device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::kill);
         for _ in 0..8 {
             let mut device = device.clone();
@@ -39,7 +39,7 @@ pub(crate) fn a_corrupt_or_misplaced_page_costs_at_most_one_slot<E: Engine>() {
 }
 
 pub(crate) fn a_badly_corrupted_store_starts_returns_no_wrong_data_and_works_again<E: Engine>() {
-    for_each_seed::<E>(400, |seed| {
+    for_each_seed(400, |seed| {
         let (mut random, mut device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::kill);
         let (pages, one_in, markers) = (device.pages(), random.u32(2..40), E::commit_marker_offsets(&device));
         // Without its commit marker, a corrupt last commit looks torn. Only the watermark can show that loss
@@ -81,7 +81,7 @@ pub(crate) fn a_badly_corrupted_store_starts_returns_no_wrong_data_and_works_aga
 }
 
 pub(crate) fn corruption_under_a_running_store_never_reaches_a_reader<E: Engine>() {
-    for_each_seed::<E>(200, |seed| {
+    for_each_seed(200, |seed| {
         let mut workload = Workload::<E>::new(seed);
         for _ in 0..10 {
             workload.run(20).unwrap();

@@ -16,7 +16,7 @@ use crate::workload::{SLOTS, Workload};
 type History = [(Op, Option<Result<Done, OpError>>)];
 
 pub(crate) fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp<E: Engine>() {
-    for_each_seed::<E>(300, |seed| {
+    for_each_seed(300, |seed| {
         let mut workload = Workload::<E>::new(seed);
         let mut models = SLOTS.map(|_| SlotModel::default());
         for _ in 0..6 {
@@ -51,7 +51,7 @@ pub(crate) fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_st
 /// One page is corrupt as well. If that page belongs to the last commit, the commit looks torn and is
 /// dropped, and the watermark shows the loss (rejoin rule).
 pub(crate) fn a_crash_and_a_corrupt_page_together_lose_no_stamp_silently<E: Engine>() {
-    for_each_seed::<E>(300, |seed| {
+    for_each_seed(300, |seed| {
         let mut workload = Workload::<E>::new(seed);
         for _ in 0..8 {
             workload.run(12).unwrap();

@@ -15,9 +15,6 @@ pub trait Engine {
     /// How many commits may turn out to be durable after a crash, beyond those that the watermark showed.
     const MAX_COMMITS_IN_FLIGHT: u64;
 
-    /// Whether the engine has [`Op::Merge`](paddock_store_api::Op::Merge).
-    const MERGES: bool;
-
     /// The pages that record that the last commit was whole. If such a page is lost together with that
     /// commit, no engine can tell the loss from a torn write, so the test of widespread corruption spares
     /// them.

@@ -29,21 +29,21 @@ pub use seeds::for_seeds;
 
 /// Lists the suite. The test functions are private, so one that is missing here is reported as dead code.
 macro_rules! suite {
-    ($(#[$doc:meta])* $name:ident: $($module:ident::$test:ident,)*) => {
+    ($($module:ident::$test:ident,)*) => {
         #[doc(hidden)]
-        pub mod $name {
+        pub mod tests {
             $(pub fn $test<E: crate::Engine>() {
                 crate::$module::$test::<E>();
             })*
         }
 
-        $(#[$doc])*
+        /// Defines a `#[test]` for each test of the suite, on the given [`Engine`].
         #[macro_export]
-        macro_rules! $name {
+        macro_rules! conformance_tests {
             ($engine:ty) => {
                 $(#[test]
                 fn $test() {
-                    $crate::$name::$test::<$engine>();
+                    $crate::tests::$test::<$engine>();
                 })*
             };
         }
@@ -51,8 +51,6 @@ macro_rules! suite {
 }
 
 suite! {
-    /// Defines a `#[test]` for each test that every [`Engine`] must pass.
-    conformance_tests:
     races::background_work_does_not_write_under_a_slow_read,
     races::damage_found_late_does_not_mark_a_newer_write_as_damaged,
     races::recovering_a_zero_write_does_not_erase_a_later_write,
@@ -97,20 +95,6 @@ suite! {
     space::a_block_that_is_copied_and_pruned_shows_in_one_of_its_layers_all_the_time,
     space::an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coalesce_interleave,
     space::discarding_a_whole_disk_takes_next_to_no_space,
-}
-
-suite! {
-    /// Defines the tests of an [`Engine`] that keeps a sparse file.
-    sparse_file_tests:
-    space::stamps_without_data_count_against_the_file_system,
-    space::heavy_overwriting_on_a_full_file_system_leaves_enough_overflow_space_to_delete,
-    space::a_store_is_full_before_its_file_system_is_and_grows_again_with_it,
-    space::zeroed_and_deleted_data_leaves_the_device,
-}
-
-suite! {
-    /// Defines the tests of an [`Engine`] that [merges](Engine::MERGES).
-    merge_tests:
     merges::a_merge_keeps_each_block_s_higher_version_and_frees_the_other,
     merges::a_merge_neither_reads_nor_writes_data,
     merges::a_full_store_merges,

@@ -87,7 +87,7 @@ pub(crate) fn a_drive_that_fails_all_reads_for_an_hour_costs_no_stamp<E: Engine>
 }
 
 pub(crate) fn reads_that_fail_now_and_then_lose_nothing<E: Engine>() {
-    for_each_seed::<E>(150, |seed| {
+    for_each_seed(150, |seed| {
         let mut workload = Workload::<E>::new(seed);
         for _ in 0..8 {
             workload.run(12).unwrap();
@@ -101,7 +101,7 @@ pub(crate) fn reads_that_fail_now_and_then_lose_nothing<E: Engine>() {
 }
 
 pub(crate) fn a_page_of_data_that_some_starts_cannot_read_loses_nothing<E: Engine>() {
-    for_each_seed::<E>(60, |seed| {
+    for_each_seed(60, |seed| {
         let mut workload = Workload::<E>::new(seed);
         for _ in 0..8 {
             workload.run(12).unwrap();
@@ -149,7 +149,7 @@ impl Device for Flaky<'_> {
 }
 
 pub(crate) fn reads_that_fail_on_and_off_during_starts_lose_nothing_silently<E: Engine>() {
-    for_each_seed::<E>(60, |seed| {
+    for_each_seed(60, |seed| {
         let mut workload = Workload::<E>::new(seed);
         for _ in 0..8 {
             workload.run(12).unwrap();
@@ -190,7 +190,7 @@ fn assert_unlisted_slots_are_whole<E: Engine>(mut workload: Workload<E>) {
 /// Whichever pages cannot be read, the store either refuses to start and writes nothing, or is the same store
 /// with all its commits.
 pub(crate) fn a_store_that_cannot_be_read_is_neither_formatted_nor_cut_short<E: Engine>() {
-    for_each_seed::<E>(150, |seed| {
+    for_each_seed(150, |seed| {
         let mut workload = Workload::<E>::new(seed);
         workload.run(40).unwrap();
         workload.run_until_idle();

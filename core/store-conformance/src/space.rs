@@ -1,13 +1,11 @@
 //! Everything that takes space is counted, a full store stays usable, and no single gateway can take the
 //! space that the others need.
 
-use std::time::Duration;
-
 use fastrand::Rng;
-use paddock_store_api::{BlockStore, Done, FileSystemSpace, MemoryDevice, Op, OpError, Requester};
+use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpError, Requester};
 use paddock_types::Content::{Data, Zero};
 use paddock_types::{
-    BlockRange, Epoch, GatewayId, LayerId, ObjectId, ObjectIndex, Peer, ReserveAccess, SlotId, Time,
+    BlockRange, GatewayId, LayerId, ObjectId, ObjectIndex, Peer, ReserveAccess, SlotId, Time,
 };
 
 use crate::Engine;
@@ -22,9 +20,8 @@ fn attempt_for<E: Engine>(bench: &mut Bench<E>, gateway: &str, op: Op) -> Result
 }
 
 /// Zeroes one block in each of many objects, and returns how many fit.
-fn scatter_zeroes<E: Engine>(bench: &mut Bench<E>, mut before_each: impl FnMut(&mut Bench<E>)) -> u32 {
+fn scatter_zeroes<E: Engine>(bench: &mut Bench<E>) -> u32 {
     let is_refused = |&index: &u32| {
-        before_each(bench);
         bench.attempt(write(object(0, 0, index), 0..1, version(1, Zero))) == Err(OpError::Full)
     };
     (0..100_000).find(is_refused).expect("the store refuses at last")
@@ -32,23 +29,11 @@ fn scatter_zeroes<E: Engine>(bench: &mut Bench<E>, mut before_each: impl FnMut(&
 
 pub(crate) fn stamps_without_data_count_against_the_capacity<E: Engine>() {
     let mut bench = Bench::<E>::new(settings::<E>(8 * MIB));
-    scatter_zeroes(&mut bench, |_| {});
+    scatter_zeroes(&mut bench);
     assert!(bench.device_bytes() < 12 * MIB && bench.store.fill().capacity > 95);
 
     bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
     assert_eq!((bench.store.fill().capacity, bench.store.capacity_bytes()), (0, 8 * MIB));
-}
-
-pub(crate) fn stamps_without_data_count_against_the_file_system<E: Engine>() {
-    let mut bench = Bench::<E>::new(E::tiny(settings::<E>(1024 * MIB)));
-    let size = 32 * MIB;
-    let stored = scatter_zeroes(&mut bench, |bench| {
-        bench.store.set_file_system_space(FileSystemSpace {
-            free_bytes: size - bench.device_bytes(),
-            overflow_bytes: 0,
-        });
-    });
-    assert!(stored > 1000 && bench.device_bytes() < size && bench.store.fill().file_system > 95);
 }
 
 pub(crate) fn one_gateway_s_reservations_leave_most_of_the_free_space_to_the_others<E: Engine>() {
@@ -99,28 +84,6 @@ pub(crate) fn a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter
     assert_eq!(bench.store.free_bytes(ReserveAccess::WholeReserve), MIB / 2);
 
     assert_eq!(attempt_for(&mut bench, "reader", claim(1, 0)), Ok(Done::Ok));
-}
-
-pub(crate) fn heavy_overwriting_on_a_full_file_system_leaves_enough_overflow_space_to_delete<E: Engine>() {
-    let mut bench = Bench::<E>::new(settings::<E>(1024 * MIB));
-    (0..16).for_each(|index| bench.apply(write(object(0, 0, index), 0..1024, version(1, Data))));
-    let left = FileSystemSpace { free_bytes: 0, overflow_bytes: bench.store.wanted_overflow_bytes() };
-    bench.device.fill_file_system(Time::ZERO, left, Duration::ZERO);
-    bench.lose_power();
-    // `Driver::open` tells the store about its file system before any write. This device does so at its first
-    // step.
-    bench.run_until_idle();
-    let before = bench.device_bytes();
-
-    for (index, start) in (0..16).flat_map(|index| [0, 256, 512, 768].map(|start| (index, start))) {
-        bench.store.submit(0, write(object(0, 0, index), start..start + 256, version(2, Data)));
-        bench.device.step(Time::ZERO, &mut bench.store).unwrap();
-    }
-    bench.run_until_idle();
-    assert_eq!(std::iter::from_fn(|| bench.store.poll_done()).filter(|(_, done)| done.is_ok()).count(), 64);
-    assert!(bench.device_bytes() < before + 6 * MIB, "the file grew by {}", bench.device_bytes() - before);
-    bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
-    assert!(bench.device_bytes() < 6 * MIB);
 }
 
 pub(crate) fn a_full_store_still_overwrites_writes_back_zeroes_and_deletes<E: Engine>() {
@@ -220,7 +183,7 @@ pub(crate) fn a_block_that_is_copied_and_pruned_shows_in_one_of_its_layers_all_t
 
 /// The steps of a coalesce, a guest's overwrite and the device's work interleave at random, until the power fails.
 pub(crate) fn an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coalesce_interleave<E: Engine>() {
-    for_each_seed::<E>(200, |seed| {
+    for_each_seed(200, |seed| {
         let mut random = Rng::with_seed(seed);
         let mut bench = Bench::<E>::on(MemoryDevice::new(seed), settings::<E>(64 * MIB));
         let (source, into, steps) = (object(0, 1, 0), object(0, 0, 0), [0..1, 1..3, 500..564]);
@@ -245,45 +208,6 @@ pub(crate) fn an_object_shows_in_one_of_its_layers_however_the_steps_of_its_coal
         bench.lose_power();
         assert!(is_listed(&bench), "the object is lost");
     });
-}
-
-pub(crate) fn a_store_is_full_before_its_file_system_is_and_grows_again_with_it<E: Engine>() {
-    let mut bench = Bench::<E>::new(settings::<E>(256 * MIB));
-    let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
-    let mut refused_at = |file_system_bytes: u64, from| {
-        let refused = (from..).find(|&index| {
-            bench.store.set_file_system_space(FileSystemSpace {
-                free_bytes: file_system_bytes - bench.device_bytes(),
-                overflow_bytes: 0,
-            });
-            bench.attempt(fill(index)) == Err(OpError::Full)
-        });
-        assert!(bench.store.used_bytes() > bench.store.capacity_bytes() / 10 * 8, "nobody was warned");
-        for index in 0..refused.unwrap() {
-            bench.apply(write(object(0, 0, index), 0..1024, version(file_system_bytes, Data)));
-        }
-        assert!(bench.device_bytes() < file_system_bytes);
-        refused.unwrap()
-    };
-    let first = refused_at(128 * MIB, 0);
-    assert!(first > 0 && refused_at(192 * MIB, first) > first);
-}
-
-pub(crate) fn zeroed_and_deleted_data_leaves_the_device<E: Engine>() {
-    let mut bench = Bench::<E>::new(settings::<E>(1024 * MIB));
-    for index in 0..8 {
-        bench.apply(write(object(index, 0, 0), 0..1024, version(1, Data)));
-    }
-    assert!(bench.device_bytes() < 33 * MIB, "large writes to fresh space are stored only once");
-    for index in 0..8 {
-        bench.apply(write(object(index, 0, 0), 0..512, version(2, Zero)));
-    }
-    assert!(bench.store.used_bytes() == 16 * MIB && bench.device_bytes() < 17 * MIB);
-    for slot in 0..8 {
-        bench.apply(Op::BeginAssignment { slot: SlotId(slot), assignment: Epoch(1) });
-        bench.apply(Op::DropSlot { slot: SlotId(slot), assignment: Epoch(1) });
-    }
-    assert!(bench.store.used_bytes() == 0 && bench.device_bytes() < MIB / 2);
 }
 
 pub(crate) fn discarding_a_whole_disk_takes_next_to_no_space<E: Engine>() {

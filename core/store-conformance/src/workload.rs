@@ -48,7 +48,7 @@ impl<E: Engine> Workload<E> {
             streams,
             prunes,
             replaces: seed >= SEEDS_WITH_REPLACEMENTS,
-            merges: E::MERGES && seed >= SEEDS_WITH_MERGES,
+            merges: seed >= SEEDS_WITH_MERGES,
             random,
             bench: Bench::<E>::on(device, settings),
             history: Vec::new(),
@@ -191,7 +191,7 @@ impl<E: Engine> Workload<E> {
         }
     }
 
-    /// Near the ends of the object, or around block 140, where the extent engine's metadata crosses a page.
+    /// Near the ends of the object, or around block 140, where an engine may cut its metadata.
     fn range(&mut self) -> BlockRange {
         let start = self.random.choice([0, 0, 132, 1008]).unwrap() + self.random.u16(..16);
         let longest = self.random.choice([1, 1, 1, 3, 8, 8, 24]).unwrap();

@@ -126,9 +126,6 @@ super::json! {
         /// What the earlier scrubs of the node's process have found. If it grows, another has followed yours.
         #[serde(default)]
         pub earlier_damaged_blocks: u64,
-        /// The node's file system was too full for it to write its store's index anew.
-        #[serde(default)]
-        pub has_skipped_index: bool,
         /// Whether damaged blocks are still being repaired or checked again.
         #[serde(default)]
         pub repairing: bool,

@@ -11,7 +11,7 @@ fn a_gateway_needs_neither_raft_nor_a_store_nor_the_daemon() {
     let crates = Vec::from_iter(tree.lines().filter_map(|line| line.split(' ').next()));
 
     assert!(crates.contains(&"paddock-client"), "{}", String::from_utf8_lossy(&output.stderr));
-    for unwanted in ["raft", "paddock-consensus", "paddock-replica", "paddock-store", "paddock-daemon"] {
+    for unwanted in ["raft", "paddock-consensus", "paddock-replica", "paddock-page-store", "paddock-daemon"] {
         assert!(!crates.contains(&unwanted), "a gateway links {unwanted}");
     }
 }

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use paddock_credentials::Credential;
-use paddock_device::{Ballast, StoreFile};
 use paddock_durable::{Displaced, displaced};
 use paddock_membership::{Settings, View};
 use paddock_types::{ClusterId, NodeId};
@@ -100,7 +99,7 @@ pub fn data_files(node: &NodeConfig) -> impl Iterator<Item = PathBuf> {
     let store = store_in(&node.data);
     let [log, spare, trail, heard] =
         [event_log::CURRENT, event_log::SPARE, TRAIL, HEARD].map(|name| node.data.join(name));
-    [heard, trail, spare, log, StoreFile::overflow_path(&store), store].into_iter()
+    [heard, trail, spare, log, store].into_iter()
 }
 
 /// Whether some process has the node's data folder locked.
@@ -183,11 +182,6 @@ impl DataFolder {
     /// Where a voter saves what it has heard from the other nodes.
     pub(crate) fn heard_path(&self) -> PathBuf {
         self.path.join(HEARD)
-    }
-
-    /// The ballast of a store in this folder. A node that stores on a device has none to give up.
-    pub(crate) fn ballast(&self) -> Ballast {
-        Ballast::beside(&store_in(&self.path))
     }
 
     /// Fails if the log is of another cluster or format.

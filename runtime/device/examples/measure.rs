@@ -14,7 +14,7 @@ use bytes::Bytes;
 use common::{Loop, settings, write};
 use fastrand::Rng;
 use paddock_device::Backend;
-use paddock_store::Settings;
+use paddock_page_store::Settings;
 use paddock_store_api::{BlockStore, Op};
 use paddock_types::{BlockRange, LayerId, ObjectId, ObjectIndex, SlotId};
 
@@ -27,7 +27,7 @@ fn main() {
     let count = rest.first().map(|count| count.parse().expect("COUNT is a number of objects"));
     let backend = rest.get(1).map(|_| Backend::Threads);
     let file = tempfile::NamedTempFile::new_in(folder).unwrap();
-    // A full node's cache holds next to none of its tables.
+    // A full node's cache holds next to none of its leaves.
     let cache_bytes = if scenario == "cold" { 0 } else { settings(CAPACITY).cache_bytes };
     let node = Loop::open(file.path(), Settings { cache_bytes, ..settings(CAPACITY) }, backend);
     println!("{:?} backend; empty: {}", node.driver.backend(), footprint(file.path()));

@@ -6,8 +6,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use bytes::Bytes;
@@ -18,18 +17,13 @@ use rustix::fs::{FallocateFlags, FsWord};
 use rustix::io::{Errno, ReadWriteFlags};
 use smallvec::{SmallVec, smallvec};
 
-use crate::ballast::Ballast;
 use crate::block_device;
 use crate::direct::{self, AlignedBuffer};
-use crate::overflow::Overflow;
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
-/// Copying this many pages back from the overflow area holds up the event loop for a few milliseconds.
-const COPIED_PAGES: usize = 256;
 /// A batch of reads is shared among threads. Fewer reads than this take less time than starting one.
 const READS_A_THREAD: usize = 4;
 const MAX_READ_THREADS: usize = 16;
-pub(crate) const PUNCH_HOLE: FallocateFlags = FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
 
 /// Performs device operations with ordinary, blocking system calls, and [past the page cache](direct).
 #[derive(Debug)]
@@ -42,14 +36,6 @@ pub struct StoreFile {
     /// How far a block device has been found blank, before any store was opened on it.
     blank_bytes: u64,
     in_memory: bool,
-    /// The store has its file allocated, and so cannot wait for space. A copy-on-write file system may still refuse it.
-    is_allocated: AtomicBool,
-    /// `None` on a block device, and until the overflow file could be created.
-    overflow: Mutex<Option<Overflow<File>>>,
-    /// Whether the overflow area is in use. In normal running, operations test this and take no lock.
-    is_overflowing: AtomicBool,
-    /// A write has gone to the overflow area, and the store has not been told yet.
-    has_overflowed: AtomicBool,
 }
 
 /// Whether a write failed only because the file system or the user's quota is full.
@@ -89,10 +75,7 @@ impl StoreFile {
         }
         let mut options = OpenOptions::new();
         let file = Self::open_with(path, options.read(true).write(true).create(true).mode(0o600))?;
-        let failed = |cause| FileError::Io { path: path.into(), cause };
-        sync_name(path).map_err(failed)?;
-        file.with_ballast(|| file.with_overflow(|overflow| overflow.recover(&file.file)).transpose())
-            .map_err(failed)?;
+        sync_name(path).map_err(|cause| FileError::Io { path: path.into(), cause })?;
         Ok(file)
     }
 
@@ -110,9 +93,9 @@ impl StoreFile {
         true
     }
 
-    /// The open files of the store that the next start would not find. Fails if the file or device has shrunk, which no
+    /// Whether the next start would not find this file. Fails if the file or device has shrunk, which no
     /// store makes it do.
-    pub fn displaced(&self) -> io::Result<Vec<Displaced>> {
+    pub fn displaced(&self) -> io::Result<Option<Displaced>> {
         let bytes = block_device::size(&self.file)?;
         let largest = self.largest_bytes.fetch_max(bytes, Ordering::Relaxed);
         if bytes < self.fixed_bytes.unwrap_or(largest) {
@@ -121,31 +104,20 @@ impl StoreFile {
                 self.path.display()
             )));
         }
-        let mut found = Vec::from_iter(displaced(&self.file, &self.path)?);
-        if self.is_overflowing() {
-            let overflow =
-                self.with_overflow(|area| displaced(area.file(), &Self::overflow_path(&self.path)));
-            found.extend(overflow.transpose()?.flatten());
-        }
-        Ok(found)
-    }
-
-    /// Where the overflow area of the store in this file lies.
-    pub fn overflow_path(path: &Path) -> PathBuf {
-        path.with_added_extension("overflow")
+        displaced(&self.file, &self.path)
     }
 
     fn open_with(path: &Path, options: &OpenOptions) -> Result<Self, FileError> {
         let failed = |cause| FileError::Io { path: path.into(), cause };
         let file = options.open(path).map_err(failed)?;
         match file.try_lock() {
-            Ok(()) => Self::describe(file, path, options).map_err(failed),
+            Ok(()) => Self::describe(file, path).map_err(failed),
             Err(TryLockError::WouldBlock) => Err(FileError::InUse { path: path.into() }),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
     }
 
-    fn describe(file: File, path: &Path, options: &OpenOptions) -> io::Result<Self> {
+    fn describe(file: File, path: &Path) -> io::Result<Self> {
         let is_device = file.metadata()?.file_type().is_block_device();
         if is_device {
             block_device::check_sectors(&file)?;
@@ -156,135 +128,25 @@ impl StoreFile {
         if !in_memory {
             direct::bypass_page_cache(&file)?;
         }
-        let overflow_path = Self::overflow_path(path);
-        let mut overflow = None;
-        if !is_device && overflow_path.try_exists()? {
-            overflow = Some(load_overflow(options.open(&overflow_path)?, &file, in_memory)?);
-        }
         Ok(Self {
             file,
             fixed_bytes: is_device.then_some(bytes),
             largest_bytes: AtomicU64::new(bytes),
             blank_bytes: 0,
-            is_allocated: AtomicBool::new(false),
             in_memory,
             path: path.into(),
-            is_overflowing: AtomicBool::new(overflow.as_ref().is_some_and(Overflow::is_in_use)),
-            overflow: Mutex::new(overflow),
-            has_overflowed: AtomicBool::new(false),
         })
     }
 
-    /// `None` if there is no overflow area.
-    fn with_overflow<T>(&self, act: impl FnOnce(&mut Overflow<File>) -> T) -> Option<T> {
-        let mut guard = self.overflow.lock().expect("no thread panics while it holds the lock");
-        let overflow = guard.as_mut()?;
-        let result = act(overflow);
-        self.is_overflowing.store(overflow.is_in_use(), Ordering::Release);
-        Some(result)
-    }
-
-    /// Repeats a step of a start for as long as it finds no space and there is ballast to give up.
-    fn with_ballast<T>(&self, act: impl Fn() -> io::Result<T>) -> io::Result<T> {
-        loop {
-            match act() {
-                Err(error) if is_no_space(&error) && Ballast::beside(&self.path).release_for_start() => {}
-                outcome => return outcome,
-            }
-        }
-    }
-
-    pub(crate) fn is_overflowing(&self) -> bool {
-        self.is_overflowing.load(Ordering::Acquire)
-    }
-
-    /// Whether any write has gone to the overflow area since this was last asked.
-    pub(crate) fn take_overflowed(&self) -> bool {
-        self.has_overflowed.swap(false, Ordering::Relaxed)
-    }
-
-    pub(crate) fn free_overflow_bytes(&self) -> u64 {
-        self.with_overflow(|overflow| overflow.free_bytes()).unwrap_or(0)
-    }
-
-    /// Creates the overflow area if it is missing, and brings it as close to this size as the file system
-    /// allows.
-    pub(crate) fn resize_overflow(&self, wanted_bytes: u64) -> io::Result<()> {
-        let mut overflow = self.overflow.lock().expect("no thread panics while it holds the lock");
-        if overflow.is_none() && wanted_bytes > 0 {
-            let mut options = OpenOptions::new();
-            let path = Self::overflow_path(&self.path);
-            let file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
-            sync_name(&path)?;
-            *overflow = Some(load_overflow(file, &self.file, self.in_memory)?);
-        }
-        overflow.as_mut().map_or(Ok(()), |overflow| overflow.resize(wanted_bytes))
-    }
-
-    /// Moves some pages from the overflow area to the store's file. Says whether it moved any.
-    pub(crate) fn copy_back(&self) -> io::Result<bool> {
-        match self.with_overflow(|overflow| overflow.copy_back(&self.file, COPIED_PAGES)) {
-            Some(Err(error)) if is_no_space(&error) => Ok(false),
-            outcome => outcome.unwrap_or(Ok(false)),
-        }
-    }
-
-    /// Whether the operation must go through [`Self::execute_with_overflow`].
-    pub(crate) fn needs_overflow(&self, action: &Action) -> bool {
-        if !self.is_overflowing() {
-            return false;
-        }
-        let (offset, length) = match action {
-            Action::Read { offset, length } => (*offset, *length as u64),
-            Action::Grow { .. } => return false,
-            Action::Write { offset, parts, .. } => {
-                (*offset, parts.iter().map(|part| part.len() as u64).sum())
-            }
-            Action::Discard { offset, length } => (*offset, *length),
-            Action::Sync => return true,
-        };
-        self.with_overflow(|overflow| overflow.maps_any(offset..offset + length)) == Some(true)
-    }
-
-    /// For an operation that needs the overflow area, and for a write that got `ENOSPC`. It aligns its own
-    /// buffers.
-    pub(crate) fn execute_with_overflow(&self, action: &Action) -> io::Result<Outcome> {
-        let outcome = self.with_overflow(|overflow| {
-            match action {
-                Action::Read { offset, length } => return overflow.read(&self.file, *offset, *length),
-                Action::Grow { .. } => unreachable!("a growth never overflows"),
-                Action::Write { offset, parts, .. } => {
-                    overflow.write(&self.file, *offset, &parts.concat())?;
-                    self.has_overflowed.store(true, Ordering::Relaxed);
-                }
-                Action::Discard { offset, length } => {
-                    overflow.discard(*offset..offset + length);
-                    self.discard(*offset, *length);
-                }
-                Action::Sync => {
-                    overflow.sync(&self.file)?;
-                    self.file.sync_data().map_err(io::Error::other)?;
-                }
-            }
-            Ok(Outcome::Done)
-        });
-        match outcome.unwrap_or(Err(Errno::NOSPC.into())) {
-            Err(error) if is_no_space(&error) => Ok(Outcome::NoSpace(action.clone())),
-            outcome => outcome,
-        }
-    }
-
-    /// How a write ends that got `ENOSPC`.
-    pub(crate) fn found_no_space(&self, action: &Action) -> io::Result<Outcome> {
-        if self.fixed_bytes.is_some() {
-            return Err(block_device::ended_early());
-        }
-        if self.is_allocated.load(Ordering::Relaxed) {
-            return Err(io::Error::other(
+    /// Why a write has failed. A store writes only where it has been granted space, so it cannot wait for more.
+    pub(crate) fn failed_write(&self, error: io::Error) -> io::Error {
+        match (is_no_space(&error), self.fixed_bytes) {
+            (false, _) => error,
+            (true, Some(_)) => block_device::ended_early(),
+            (true, None) => io::Error::other(
                 "its file system is full, and refuses even the space that it has granted; free some, and start again",
-            ));
+            ),
         }
-        self.execute_with_overflow(action)
     }
 
     /// How a read ends that has filled this much of a zeroed buffer.
@@ -305,20 +167,17 @@ impl StoreFile {
     }
 
     pub(crate) fn execute(&self, action: &Action) -> io::Result<Outcome> {
-        if self.needs_overflow(action) {
-            return self.execute_with_overflow(action);
-        }
         match action {
             Action::Read { offset, length } => return self.read(*offset, *length),
-            Action::Write { offset, parts, is_durable } => match self.write(*offset, parts, *is_durable) {
-                Err(error) if is_no_space(&error) => return self.found_no_space(action),
-                outcome => outcome?,
-            },
+            Action::Write { offset, parts, is_durable } => {
+                self.write(*offset, parts, *is_durable).map_err(|error| self.failed_write(error))?;
+            }
             Action::Grow { offset, length } => match self.grow(*offset, *length) {
-                Err(error) if is_no_space(&error) => return Ok(Outcome::NoSpace(action.clone())),
+                Err(error) if is_no_space(&error) => return Ok(Outcome::NoSpace),
                 outcome => outcome?,
             },
-            Action::Discard { offset, length } => self.discard(*offset, *length),
+            // A drive that cannot discard keeps the bytes, and the store reuses their space all the same.
+            Action::Discard { offset, length } => _ = block_device::discard(&self.file, *offset, *length),
             Action::Sync if self.in_memory => {}
             Action::Sync => self.file.sync_data()?,
         }
@@ -366,7 +225,6 @@ impl StoreFile {
     /// A refused `fallocate` keeps what it has got, which is all that the file system had. So the file gets its new size
     /// only afterwards, and what lies beyond the old one is given back otherwise.
     fn grow(&self, offset: u64, length: u64) -> io::Result<()> {
-        self.is_allocated.store(true, Ordering::Relaxed);
         let (size, end) = (block_device::size(&self.file)?, offset + length);
         let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, offset, length);
         let allocated = rustix::io::retry_on_intr(allocate);
@@ -380,15 +238,6 @@ impl StoreFile {
             _ => errno.into(),
         })
     }
-
-    fn discard(&self, offset: u64, length: u64) {
-        // Where that is not possible the space stays taken, and the store reuses it all the same.
-        if self.fixed_bytes.is_some() {
-            let _ = block_device::discard(&self.file, offset, length);
-        } else {
-            let _ = rustix::fs::fallocate(&self.file, PUNCH_HOLE, offset, length);
-        }
-    }
 }
 
 pub(crate) fn write_flags(is_durable: bool) -> ReadWriteFlags {
@@ -397,13 +246,6 @@ pub(crate) fn write_flags(is_durable: bool) -> ReadWriteFlags {
 
 fn is_block_device(path: &Path) -> bool {
     path.metadata().is_ok_and(|found| found.file_type().is_block_device())
-}
-
-fn load_overflow(file: File, store: &File, in_memory: bool) -> io::Result<Overflow<File>> {
-    if !in_memory {
-        direct::bypass_page_cache(&file)?;
-    }
-    Overflow::load(file, store)
 }
 
 /// A bad medium costs the blocks on it. Any other error says nothing about the data, and stops the store.
@@ -422,15 +264,9 @@ impl AsFd for StoreFile {
 
 impl Device for StoreFile {
     fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
-        let perform = || match self.execute(action)? {
-            Outcome::NoSpace(_) => Err(Errno::NOSPC.into()),
+        match self.execute(action)? {
+            Outcome::NoSpace => Err(Errno::NOSPC.into()),
             outcome => Ok(outcome),
-        };
-        // Nobody knows what a failed sync of the store's file has lost, so it is not repeated.
-        if matches!(action, Action::Sync) && !self.is_overflowing() {
-            perform()
-        } else {
-            self.with_ballast(perform)
         }
     }
 

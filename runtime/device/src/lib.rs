@@ -5,7 +5,6 @@
 //! [`Driver::drive_background`] just before it sleeps. When either call returns a [`Batch`], the loop
 //! performs the batch and repeats the call.
 
-mod ballast;
 mod batch;
 mod block_device;
 mod candidate;
@@ -13,7 +12,6 @@ pub mod direct;
 mod driver;
 mod file;
 mod lone_retries;
-mod overflow;
 mod pool;
 mod progress;
 mod queue;
@@ -23,7 +21,6 @@ mod space_monitor;
 mod split;
 mod timings;
 
-pub use ballast::Ballast;
 pub use batch::{Batch, Outcomes};
 pub use candidate::{Candidate, CandidateError, MIN_DEVICE_BYTES};
 pub use driver::{Backend, Driver, Slice};

@@ -10,14 +10,12 @@ use crate::queue::Queue;
 pub(crate) struct Split<Q, D> {
     pub(crate) queue: Q,
     pub(crate) second: D,
-    pub(crate) is_block_device: bool,
 }
 
 impl<Q: Queue, D: Queue> Queue for Split<Q, D> {
     fn push(&mut self, io: Io) {
         match io.action {
-            Action::Grow { .. } => self.second.push(io),
-            Action::Discard { .. } if self.is_block_device => self.second.push(io),
+            Action::Grow { .. } | Action::Discard { .. } => self.second.push(io),
             _ => self.queue.push(io),
         }
     }

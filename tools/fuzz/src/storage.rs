@@ -13,8 +13,8 @@ use paddock_membership::{
     self as membership, Access, Arrival, Command, Entry, Event, GatewayProcess, Key, Process, Proposal,
     ProposalId, Session, State, View,
 };
+use paddock_page_store::Store;
 use paddock_replica::{self as replica, Caller, Replica};
-use paddock_store::Store;
 use paddock_store_api::{BlockStore, Identity, MemoryDevice};
 use paddock_types::{
     BLOCK_BYTES, DiskId, DriveProof, GatewayId, Losses, NodeId, OBJECT_BYTES, Peer, StoreId, Time, Watermark,
@@ -266,10 +266,10 @@ impl Cluster {
     fn start_node(&mut self, index: usize, mut device: MemoryDevice) {
         let (id, session) = (NodeId::of(NODES[index]), Session(self.next_number()));
         let owner = Identity { cluster: 1, node: id };
-        let settings = paddock_store::Settings::new(
+        let settings = paddock_page_store::Settings::new(
             owner,
             StoreId(id.0.into()),
-            paddock_store::Keys::PREDICTABLE,
+            paddock_page_store::Keys::PREDICTABLE,
             1 << 30,
         )
         .tiny();

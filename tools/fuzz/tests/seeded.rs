@@ -20,7 +20,6 @@ targets! {
     log: 5000,
     membership: 300,
     nbd: 3000,
-    page_store: 200,
     replica: 300,
     store: 200,
     virtqueue: 1000,

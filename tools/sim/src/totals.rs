@@ -137,8 +137,6 @@ pub enum Fault {
     SmallStores,
     /// Another program takes all of a file system's free space.
     FullDrive,
-    /// The node's overflow area is used up too, so that its writes get `ENOSPC` and wait.
-    ExhaustedDrive,
     Wipe,
     DriveRollback,
     /// A wipe or a drive rollback that takes a voter's log with it. This also counts as the wipe or the rollback.

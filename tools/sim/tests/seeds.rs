@@ -85,9 +85,7 @@ fn a_full_cluster_stays_readable_through_every_kind_of_fault() {
 #[test]
 fn nodes_whose_file_systems_fill_keep_running_and_keep_every_promise_through_every_kind_of_fault() {
     let totals = run_all(&[Feature::FullDrives], SEEDS);
-    for fault in [Fault::FullDrive, Fault::ExhaustedDrive] {
-        assert!(totals.faults[&fault] > SEEDS / 4, "too few {fault:?}");
-    }
+    assert!(totals.faults[&Fault::FullDrive] > SEEDS / 4, "too few file systems have filled");
     for work in [Work::FailedAsFull, Work::FullStoreTrials] {
         assert!(totals.work[&work] > SEEDS / 2, "too few {work:?}");
     }

@@ -7,7 +7,6 @@ use std::process::Command;
 use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::Credential;
 use paddock_daemon::notes;
-use paddock_device::Ballast;
 use rustix::fs::{Gid, Uid};
 
 use super::run::load;
@@ -43,10 +42,6 @@ impl Prepare {
         }
         for path in paddock_daemon::data_files(node).filter(|path| path.symlink_metadata().is_ok()) {
             give(&path)?;
-        }
-        for path in Ballast::beside(&paddock_daemon::store_in(&node.data)).paths() {
-            // A node works without its ballast, and may have none.
-            _ = give(&path);
         }
         let first_note = Credential::load(&config.credential).ok().map(|it| notes::founder::folder(&it));
         for folder in node.notes.iter().chain(&first_note.filter(|folder| folder.exists())) {

@@ -10,14 +10,14 @@ use std::thread;
 use std::time::Duration;
 
 use paddock_admin_client::AdminConfig;
-use paddock_admin_types::{NodeState, Status, VoterState};
+use paddock_admin_types::{Status, VoterState};
 use paddock_dev::{Options, Partition};
-use paddock_known_issue::expect_failure;
+use paddock_load::Client;
 use paddock_load::nbd::{Errno, Error};
 use rustix::fs::FallocateFlags;
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::rig::{Background, LoopDevice, PADDOCK, Rig, options, succeed, until};
+use crate::rig::{LoopDevice, Rig, USED_BYTES, options, succeed, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -69,21 +69,33 @@ fn warns(status: &Status) -> bool {
 }
 
 #[test]
-fn a_store_is_full_before_it_outgrows_the_largest_file_of_its_file_system_as_root() {
-    // A file ends at 16 GiB here, where on an ordinary ext4 it ends at 16 TiB.
-    let options_of_mkfs = ["-q", "-F", "-b", "1024", "-O", "^extent,^64bit"];
-    let mount = Mount::formatted_by(Command::new("mkfs.ext4").args(options_of_mkfs), 1024 * MIB);
-    let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 128 * MIB, ..options() });
-    rig.run("disk create vm 20G");
-    let mut guest = rig.client("vm");
+fn a_node_refuses_a_file_system_that_cannot_allocate_ahead_as_root() {
+    let mount =
+        Mount::formatted_by(Command::new("mkfs.ext4").args(["-q", "-F", "-O", "^extent,^64bit"]), 512 * MIB);
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    start_empty_on(&mount, &rig, "n1");
+    let log = rig.process("n1").log;
+    until("it says why", || fs::read_to_string(&log).unwrap().contains("cannot allocate space ahead"));
+}
 
-    // Each object takes 4 MiB of the file's length, however little it holds.
-    let refusal = (0..5000).find_map(|object| guest.write(object * 4 * MIB, &[7; 4096]).err());
-    assert!(matches!(refusal, Some(Error::Failed(Errno::NO_SPACE))), "{refusal:?}");
-    rig.until_status("the full nodes warn", warns);
-    rig.stop(&["n1"]).and_then(|()| rig.start(&["n1"])).unwrap();
-    rig.settle();
-    assert_eq!(guest.read(0, 4096).unwrap(), [7; 4096]);
+/// Writes one MiB after another from here on, until the cluster is full. Returns where that was.
+fn write_until_full(guest: &mut Client, from: u64) -> u64 {
+    let (end, refusal) =
+        (from..).find_map(|nth| Some((nth, guest.write(nth * MIB, &piece(nth)).err()?))).unwrap();
+    assert!(matches!(refusal, Error::Failed(Errno::NO_SPACE)), "{refusal} after {end} MiB");
+    end
+}
+
+/// Wipes the node, and starts it in a new folder on the file system. Returns that folder.
+fn start_empty_on(mount: &Mount, rig: &Rig, node: &str) -> PathBuf {
+    let (data, folder) =
+        (rig.manifest().unwrap().node(node).unwrap().data.clone(), mount.0.path().join(node));
+    rig.stop(&[node]).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::create_dir(&folder).unwrap();
+    symlink(&folder, data).unwrap();
+    rig.start(&[node]).unwrap();
+    folder
 }
 
 #[test]
@@ -92,20 +104,22 @@ fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root()
     let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
     rig.run("disk create vm 1G");
     let mut guest = rig.client("vm");
-    for nth in 0..32 {
+    for nth in 0..48 {
         guest.write(nth * MIB, &piece(nth)).unwrap();
     }
+    rig.settle();
     assert!(!warns(&rig.status()));
 
     let foreign = mount.0.path().join("foreign");
-    fs::write(&foreign, vec![1; 300 << 20]).unwrap();
+    let space = rustix::fs::statvfs(mount.0.path()).unwrap();
+    // It leaves a sixty-fourth of the file system, so nothing has been refused yet.
+    fs::write(&foreign, vec![1; (space.f_bavail * space.f_frsize - 8 * MIB).try_into().unwrap()]).unwrap();
     rig.until_status("the idle nodes warn", warns);
     fs::remove_file(foreign).unwrap();
     rig.until_status("the warning ends", |status| !warns(status));
 
-    let (end, refusal) =
-        (32..).find_map(|nth| Some((nth, guest.write(nth * MIB, &piece(nth)).err()?))).unwrap();
-    assert!(matches!(refusal, Error::Failed(Errno::NO_SPACE)) && end > 64, "{refusal} after {end} MiB");
+    let end = write_until_full(&mut guest, 48);
+    assert!(end > 64, "only {end} MiB fit");
     rig.until_status("the full nodes warn", warns);
     for nth in 0..end {
         assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth));
@@ -159,16 +173,18 @@ fn nodes_on_a_file_system_with_no_free_block_start_serve_reads_and_remove_a_disk
     assert_eq!(foreign.unwrap_err().kind(), ErrorKind::StorageFull);
     rig.start(&nodes).unwrap();
 
+    // The stores use up what they have been granted.
+    let end = write_until_full(&mut kept, 8);
     rig.until_status("the nodes warn", warns);
-    for nth in 0..8 {
+    for nth in 0..end {
         assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(nth));
     }
     for nth in 0..8 {
         kept.write(nth * MIB, &piece(!nth)).unwrap();
     }
-    assert!(matches!(kept.write(8 * MIB, &piece(8)), Err(Error::Failed(Errno::NO_SPACE))));
+    assert!(matches!(kept.write(end * MIB, &piece(end)), Err(Error::Failed(Errno::NO_SPACE))));
     rig.run("disk remove doomed --yes");
-    until("there is space again", || kept.write(8 * MIB, &piece(8)).is_ok());
+    until("there is space again", || kept.write(end * MIB, &piece(end)).is_ok());
     for nth in 0..8 {
         assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(!nth));
     }
@@ -190,9 +206,7 @@ fn a_program_that_takes_every_free_block_under_a_writing_guest_stops_no_node_as_
     // In one step, so that the nodes have no time to see it coming.
     let space = rustix::fs::fstatvfs(&file).unwrap();
     rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, space.f_bavail * space.f_frsize - MIB).unwrap();
-    let (end, refusal) =
-        (16..).find_map(|nth| Some((nth, guest.write(nth * MIB, &piece(nth)).err()?))).unwrap();
-    assert!(matches!(refusal, Error::Failed(Errno::NO_SPACE)), "{refusal} after {end} MiB");
+    let end = write_until_full(&mut guest, 16);
     for nth in 0..end {
         assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth));
     }
@@ -220,15 +234,9 @@ fn nodes_beside_a_program_that_keeps_filling_btrfs_start_serve_reads_and_remove_
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
     let mut folders = Vec::new();
     // Only files that a node has made itself are overwritten in place, so each node begins there with an empty folder.
-    for node in rig.manifest().unwrap().nodes {
-        let (name, folder) = ([&node.process.name], mount.0.path().join(&node.process.name));
-        rig.stop(&name).unwrap();
-        fs::remove_dir_all(&node.data).unwrap();
-        fs::create_dir(&folder).unwrap();
-        symlink(&folder, node.data).unwrap();
-        rig.start(&name).unwrap();
+    for node in rig.nodes() {
+        folders.push(start_empty_on(&mount, &rig, &node));
         rig.settle();
-        folders.push(folder);
     }
     fill_beside(&mount, &rig, &folders);
 }
@@ -247,7 +255,6 @@ fn nodes_start_again_after_their_file_system_has_filled_at_once_under_scattered_
     let mut fio = Command::new("fio");
     fio.args(job.split(' ')).arg(uri).stdout(Stdio::null()).stderr(Stdio::null());
     let load = Started(fio.spawn().unwrap());
-    // The checkpoints have fallen behind by then, so the write-ahead log holds much that has no place yet.
     until("the stores have grown", || folders[0].join("store").metadata().unwrap().blocks() * 512 > 48 * MIB);
 
     let file = File::create(mount.0.path().join("sudden")).unwrap();
@@ -294,7 +301,7 @@ fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
     }
     drop(to_remove);
     rig.settle();
-    // These are still in the write-ahead log when the nodes die, so each start must write them to new pages.
+    // No checkpoint has covered these when the nodes die, so the next start must write one.
     let block = |nth: u64| (nth + 1).to_le_bytes().repeat(512);
     for nth in 0..WRITES {
         kept.write(nth * MIB, &block(nth)).unwrap();
@@ -327,22 +334,18 @@ fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
         let digest = hex::encode(ring::digest::digest(&ring::digest::SHA256, &block(7)));
         assert!(inspected.matches(&digest).count() >= 2, "{inspected}");
         rig.start(&nodes).unwrap();
+        write_until_full(&mut rig.client("doomed"), 32);
         rig.until_status("the nodes warn", warns);
         assert!(reserved_bytes() >= before, "the other program was given space");
         rig.run("disk remove doomed --yes");
-        let store_bytes = |folder: &PathBuf| folder.join("store").metadata().unwrap().blocks() * 512;
-        until("the disk's space is free", || folders.iter().all(|folder| store_bytes(folder) < 24 * MIB));
+        until("the disk's space is free", || rig.total(&nodes, USED_BYTES) == 3 * WRITES * 4096);
         check();
     });
 
     fs::remove_file(foreign).unwrap();
     rig.until_status("the warning ends", |status| !warns(status));
     rig.settle();
-    // A store is full while any page is in its overflow area, so nothing can be there now.
     rig.kill(&nodes).unwrap();
-    for folder in folders.iter() {
-        fs::remove_file(folder.join("store.overflow")).unwrap();
-    }
     rig.start(&nodes).unwrap();
     check();
 }
@@ -455,12 +458,11 @@ fn a_voter_whose_event_log_hangs_is_reported_gone_and_keeps_other_zones_from_sto
 }
 
 /// Takes away the space that the node's event log has allocated, and fills its file system before the node can take
-/// any. The node is left with a ballast of this length. Returns the file that fills the file system.
-fn exhaust_event_log(rig: &Rig, node: &str, mount: &Mount, folder: &Path, ballast_bytes: u64) -> File {
+/// any. Returns the file that fills the file system.
+fn exhaust_event_log(rig: &Rig, node: &str, mount: &Mount, folder: &Path) -> File {
     rig.pause(&[node]).unwrap();
     let log = File::options().write(true).open(folder.join("events")).unwrap();
     log.set_len(log.metadata().unwrap().len()).unwrap();
-    fs::write(folder.join("store.ballast"), vec![1; ballast_bytes.try_into().unwrap()]).unwrap();
     let mut filler = File::create(mount.0.path().join("filler")).unwrap();
     while filler.write_all(&[1; 1 << 16]).is_ok() {}
     rig.resume(&[node]).unwrap();
@@ -472,26 +474,11 @@ fn event_log_has_waited(rig: &Rig, node: &str) -> bool {
 }
 
 #[test]
-fn an_event_log_that_finds_no_space_takes_some_from_the_ballast_as_root() {
-    let mount = Mount::new();
-    let rig = Rig::with(&Options { nodes: 3, ..options() });
-    let folder = move_event_log(&rig, "n2", &mount);
-    let _filler = exhaust_event_log(&rig, "n2", &mount, &folder, 4 * MIB);
-    // Each request adds to the log, until its last page is full.
-    rig.until_status("the log has found no space", |_| event_log_has_waited(&rig, "n2"));
-
-    rig.stop(&["n1"]).unwrap();
-    // A request needs an entry of the log, for which n2 is needed now.
-    until("n2 writes its log", || rig.attempt("disk list").status.success());
-    rig.run("disk create vm 1G");
-}
-
-#[test]
 fn a_voter_whose_event_log_waits_for_space_keeps_other_zones_from_stopping_as_root() {
     let mount = Mount::new();
     let rig = Rig::with(&Options { nodes: 3, ..options() });
     let folder = move_event_log(&rig, "n2", &mount);
-    let filler = exhaust_event_log(&rig, "n2", &mount, &folder, 0);
+    let filler = exhaust_event_log(&rig, "n2", &mount, &folder);
     // Each request adds to the log, until its last page is full.
     rig.until_status("n2 no longer counts as voting", |status| {
         status.voters.iter().any(|voter| voter.node == "n2" && voter.state == VoterState::Silent)
@@ -523,7 +510,7 @@ fn a_leader_that_keeps_the_lead_may_not_stop_while_the_other_two_cannot_reach_ea
     let leader = &nodes[index];
     // This keeps the pause short. If the lead moves all the same, there is no quorum to approve anything.
     fill_to_the_last_block(&mounts[index].0.path().join("bulk"));
-    let _filler = exhaust_event_log(&rig, leader, &mounts[index], &folders[index], 0);
+    let _filler = exhaust_event_log(&rig, leader, &mounts[index], &folders[index]);
     // Each request adds to the log, until its last page is full.
     rig.until_status("the leader no longer counts as voting", |status| {
         status.voters.iter().any(|voter| voter.node == *leader && voter.state == VoterState::Silent)
@@ -535,22 +522,6 @@ fn a_leader_that_keeps_the_lead_may_not_stop_while_the_other_two_cannot_reach_ea
     let answer = rig.attempt(&format!("maintenance begin {leader}"));
 
     assert!(!answer.status.success(), "the stop would cost the quorum");
-}
-
-/// Kills a node on btrfs, takes a snapshot of its data folder, and fills the file system.
-fn killed_on_a_full_btrfs_with_a_snapshot(mount: &Mount) -> Rig {
-    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
-    let (data, folder) = (rig.manifest().unwrap().nodes[0].data.clone(), mount.0.path().join("n1"));
-    rig.wipe(&["n1"]).unwrap();
-    _ = fs::remove_dir(&data);
-    fs::create_dir(&folder).unwrap();
-    symlink(&folder, data).unwrap();
-    rig.start(&["n1"]).unwrap();
-    rig.filled_disks(1);
-    rig.settle();
-    rig.kill(&["n1"]).unwrap();
-    snapshot_and_fill(mount);
-    rig
 }
 
 /// Every page that a snapshot shares is copied when it is overwritten, as on ZFS.
@@ -567,49 +538,24 @@ fn fill_to_the_last_block(path: &Path) {
     }
 }
 
-/// Starts the node, waits until it has rejoined, and kills it.
-fn rejoin_once(rig: &Rig) {
-    let session = rig.member("n1").session;
-    let mut node = Command::new(PADDOCK);
-    let mut node = Background::spawn(node.args(&rig.process("n1").command[1..]).stderr(Stdio::null()));
-    until("n1 has rejoined", || {
-        assert!(node.is_running(), "the process has ended before n1 has rejoined");
-        rig.member("n1").session != session && rig.member("n1").state == NodeState::Up
-    });
-}
-
 #[test]
-fn a_node_starts_again_on_a_full_file_system_that_cannot_overwrite_in_place_as_root() {
-    let mount = Mount::btrfs();
-    rejoin_once(&killed_on_a_full_btrfs_with_a_snapshot(&mount));
-}
-
-#[test]
-fn a_disk_is_removed_on_a_full_file_system_that_cannot_overwrite_in_place_as_root() {
+fn a_node_stops_on_a_full_file_system_that_cannot_overwrite_in_place_and_loses_nothing_as_root() {
     let mount = Mount::btrfs();
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
-    let folders = move_onto(&mount, &rig);
-    rig.run("disk create doomed 1G");
+    start_empty_on(&mount, &rig, "n1");
+    let mut disks = rig.filled_disks(1);
     rig.settle();
-    let has_ballast =
-        |folder: &PathBuf| folder.join("store.ballast/ballast").metadata().is_ok_and(|it| it.len() > 0);
-    until("each node has its ballast", || folders.iter().all(has_ballast));
-
-    // The long part of the filling comes first. After the snapshot the nodes might hand their ballast to it.
-    fill_to_the_last_block(&mount.0.path().join("filler"));
     snapshot_and_fill(&mount);
-    rig.run("disk remove doomed --yes");
-    assert!(folders.iter().all(has_ballast), "a running node has left no ballast for its next start");
-}
+    let log = rig.process("n1").log;
+    until("n1 stops", || {
+        disks.fill().unwrap().assert_clean();
+        fs::read_to_string(&log).unwrap().contains("its file system is full")
+    });
 
-#[test]
-fn a_node_starts_again_although_another_program_has_taken_the_space_of_its_ballast_as_root() {
-    let mount = Mount::btrfs();
-    let rig = killed_on_a_full_btrfs_with_a_snapshot(&mount);
-    File::create(mount.0.path().join("n1/store.ballast/ballast")).unwrap();
+    fs::remove_file(mount.0.path().join("filler")).unwrap();
     rustix::fs::syncfs(File::open(mount.0.path()).unwrap()).unwrap();
-    fill_to_the_last_block(&mount.0.path().join("filler"));
-    expect_failure("the process has ended", || rejoin_once(&rig));
+    rig.start(&["n1"]).unwrap();
+    rig.read_back_from_every_pair(&mut disks);
 }
 
 #[test]
@@ -630,7 +576,7 @@ fn small_writes_take_little_of_a_whole_device_as_root() {
         guest.write(object * 4 * MIB, &[7; 4096]).unwrap();
     }
     rig.settle();
-    rig.until_status("status counts the extents as used", |status| status.used_bytes >= 64 * 4 * MIB);
-    let percent = rig.metric("n1", r#"paddock_store_utilization_percent{limit="extents"}"#);
-    expect_failure("256 KiB took", || assert!(percent < 10, "256 KiB took {percent}% of a device of 1 GiB"));
+    rig.until_status("status counts just the data", |status| status.used_bytes == 3 * 64 * 4096);
+    let percent = rig.metric("n1", r#"paddock_store_utilization_percent{limit="capacity"}"#);
+    assert!(percent <= 1, "256 KiB took {percent}% of a device of 1 GiB");
 }

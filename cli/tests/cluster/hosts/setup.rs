@@ -101,17 +101,8 @@ fn as_root_prepare_follows_no_link_that_the_service_s_user_can_make() {
     let shell = |line: &str| succeed(Command::new("sh").args(["-c", line]).current_dir(site.path("")));
     let owner = |path: &str| shell(&format!("stat --format %U {path}")).trim().to_owned();
     shell("mkdir -p system/data && touch system/passwd && mv n1/data drive && ln -s ../drive n1/data");
-    shell("mkdir drive/store.ballast && touch drive/store.ballast/ballast");
     site.run(prepare);
     assert_eq!([owner("drive"), owner("drive/events")], ["nobody", "nobody"]);
-    assert_eq!([owner("drive/store.ballast"), owner("drive/store.ballast/ballast")], ["nobody", "nobody"]);
-
-    shell(
-        "rm -r drive/store.ballast && touch system/data/ballast && ln -s ../system/data drive/store.ballast",
-    );
-    shell("chown --no-dereference nobody drive/store.ballast");
-    site.run(prepare);
-    assert_eq!([owner("system/data"), owner("system/data/ballast")], ["root", "root"]);
 
     for attack in [
         "ln -s ../system/passwd drive/store && chown --no-dereference nobody drive/store",
@@ -202,9 +193,7 @@ fn inspect_neither_shows_a_store_that_was_replaced_as_the_node_s_nor_makes_a_fol
     site.run("inspect n3/new");
 
     // So it is after a move to a device, which keeps the folder.
-    for file in ["store", "store.overflow"] {
-        _ = fs::rename(site.path("n3/data").join(file), site.path("n3/new").join(file));
-    }
+    fs::rename(site.path("n3/data/store"), site.path("n3/new/store")).unwrap();
     assert!(site.refusal("", "inspect n3/new").contains("has used another store since"));
     site.run("inspect n3/new --device n3/new/store");
     site.refusal("", "inspect nowhere --device n3/new/store");

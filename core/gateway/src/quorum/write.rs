@@ -80,17 +80,6 @@ impl QuorumWrite {
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
-        // A replica that awaits space would keep the write waiting, and a read must not wait for that. An
-        // optional repair can be skipped. A required one may use the reserve, or turn out to be needless when
-        // the read starts again. The gateway has to make this distinction: to a store, a repair of zeroes
-        // looks like a discard, which does wait.
-        let is_reserving =
-            matches!((self.write.cause, &self.stage), (WriteCause::RequiredRepair(_), Stage::Reserving(_)));
-        if (self.write.cause == WriteCause::OptionalRepair || is_reserving)
-            && reply.body == ReplyBody::Refused(Refusal::AwaitsSpace)
-        {
-            reply.body = ReplyBody::Refused(Refusal::Full);
-        }
         if reply.body == ReplyBody::Refused(Refusal::FullUntilPruned) {
             (self.is_ahead_of_coalesce, reply.body) = (true, ReplyBody::Refused(Refusal::Full));
         }

@@ -77,10 +77,12 @@ impl<D: Device> Inspection<D> {
         self.log.last_seal().iter().map(|page| page * PAGE).collect()
     }
 
-    /// Where the two copies of the leaf lie that the block's group needs, if it needs one.
+    /// Where the two copies of the leaf lie that has the block's group. `None` if the group has a delta.
     pub fn leaf_offsets(&self, object: ObjectId, block: u16) -> Option<[u64; 2]> {
         let key = Key::new(object, overlaps(BlockRange::new(block, block + 1)).next()?.part);
-        let (_, leaf) = self.map.index.leaf_of(key).filter(|_| self.map.index.needs_leaf(key))?;
+        let index = &self.map.index;
+        let (_, leaf) =
+            index.leaf_of(key).filter(|_| index.needs_leaf(key) && !index.deltas().contains_key(&key))?;
         Some(leaf.pages().map(|page| page * PAGE))
     }
 

@@ -20,8 +20,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use paddock_store_api::{
-    Action, BlockStore, Device, Done, FileSystemSpace, Io, IoId, Op, OpError, OpenError, Outcome, PAGE_BYTES,
-    Requester, ScrubPreparation,
+    Action, BlockStore, Device, Done, Io, IoId, Op, OpError, OpenError, Outcome, PAGE_BYTES, Requester,
 };
 use paddock_types::{
     BlockRange, Digest, DigestKey, DriveProof, Epoch, HistoryMark, Losses, ObjectId, ReserveAccess, SlotId,
@@ -148,8 +147,6 @@ impl Store {
 impl BlockStore for Store {
     type Settings = Settings;
 
-    const MIN_OVERFLOW_BYTES: u64 = 0;
-
     fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
         let (state, checkpoints) = open::open(device, &settings)?;
         let mut replies = Replies::default();
@@ -242,8 +239,8 @@ impl BlockStore for Store {
         (self.is_preparing_scrub, self.should_advance) = (true, true);
     }
 
-    fn scrub_preparation(&self) -> ScrubPreparation {
-        if self.is_preparing_scrub { ScrubPreparation::Running } else { ScrubPreparation::Done }
+    fn is_preparing_scrub(&self) -> bool {
+        self.is_preparing_scrub
     }
 
     fn assignment(&self, slot: SlotId) -> Option<Epoch> {
@@ -340,10 +337,7 @@ impl BlockStore for Store {
     fn complete(&mut self, id: IoId, outcome: Outcome) {
         let purpose = self.ios.remove(id.0);
         let is_growth = matches!(purpose, Purpose::Growth);
-        assert!(
-            is_growth || !matches!(outcome, Outcome::NoSpace(_)),
-            "the file system took granted space back"
-        );
+        assert!(is_growth || !matches!(outcome, Outcome::NoSpace), "the file system took granted space back");
         match purpose {
             Purpose::Log(job) => {
                 let before = self.state.log.durable();
@@ -370,22 +364,8 @@ impl BlockStore for Store {
         self.upkeep.depth = depth;
     }
 
-    // The store uses only space that it has been granted, so it never waits for its file system.
-
-    fn fail_ops_awaiting_space(&mut self, _: impl Fn(u64) -> bool) {}
-
-    fn set_file_system_space(&mut self, _: FileSystemSpace) {}
-
-    fn waits_for_space(&self) -> bool {
-        false
-    }
-
-    fn wanted_overflow_bytes(&self) -> u64 {
-        0
-    }
-
-    fn backlog_bytes(&self) -> u64 {
-        0
+    fn set_file_system_space(&mut self, free_bytes: u64) {
+        self.should_retry |= self.space.set_file_system_space(&self.state, free_bytes);
     }
 
     fn check_invariants(&self) {

@@ -21,9 +21,9 @@ use crate::log::{self, Log};
 
 /// A device that is too small for this much is refused, unless the settings ask for less.
 const MIN_CAPACITY_BYTES: u64 = 16 << 20;
-/// The ring takes this share of the capacity, but a thin file's stays small.
+/// The ring takes this share of the capacity.
 const RING_SHARE: u64 = 256;
-const MIN_RING_PAGES: u64 = 128;
+const MIN_RING_PAGES: u64 = 64;
 
 /// What is on a device.
 pub(super) struct Found {
@@ -81,11 +81,7 @@ impl Found {
     }
 
     fn blank(device: &dyn Device, settings: &Settings, store: StoreId) -> Self {
-        let share = if settings.is_thin && device.fixed_bytes().is_none() {
-            0
-        } else {
-            settings.capacity_bytes / PAGE
-        };
+        let share = settings.capacity_bytes / PAGE;
         let ring_pages =
             (share.min(max_pages(device)) / RING_SHARE).max(MIN_RING_PAGES).min(settings.ring_bytes / PAGE);
         let superblock = Superblock { identity: settings.identity, store, keys: settings.keys, ring_pages };

@@ -17,9 +17,7 @@ pub struct Settings {
     pub keys: Keys,
     /// The most data to hold. A file is up to a thirty-second and 26 MiB longer, for metadata and overwrites.
     pub capacity_bytes: u64,
-    /// A file grows with its data, instead of getting its whole capacity at once. That lets many stores share a
-    /// small file system. It is off because another program can then take the space that the store has promised,
-    /// so turn it on only for test clusters (journal/page-store.md).
+    /// A file grows with its data. Otherwise it gets its whole capacity at once, and no other program can take that.
     pub is_thin: bool,
     /// A thin file keeps at least this far ahead of its data.
     pub growth_bytes: u64,
@@ -49,7 +47,7 @@ impl Settings {
             fresh_id,
             keys,
             capacity_bytes,
-            is_thin: false,
+            is_thin: true,
             growth_bytes: 4 * MIB,
             max_objects: 64 << 20,
             cache_bytes: 32 * MIB,

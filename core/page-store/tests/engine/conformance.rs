@@ -5,11 +5,10 @@ use paddock_page_store::{Inspection, Keys, Settings, Store, log};
 use paddock_store_api::{Identity, MemoryDevice, OpenError};
 use paddock_store_conformance::bench::{FIRST, MIB};
 use paddock_store_conformance::model::DIGEST_KEY;
-use paddock_store_conformance::{Engine, Inspected, InspectedObject, conformance_tests, merge_tests};
+use paddock_store_conformance::{Engine, Inspected, InspectedObject, conformance_tests};
 use paddock_types::{BlockRange, ObjectId, StoreId};
 
 conformance_tests!(Pages);
-merge_tests!(Pages);
 
 pub(crate) struct Pages;
 
@@ -18,7 +17,6 @@ impl Engine for Pages {
     type Store = Store;
 
     const MAX_COMMITS_IN_FLIGHT: u64 = 5;
-    const MERGES: bool = true;
 
     fn commit_marker_offsets(device: &MemoryDevice) -> Vec<u64> {
         Inspection::open(device.clone()).unwrap().seal_offsets()

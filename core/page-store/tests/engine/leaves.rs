@@ -100,8 +100,9 @@ fn a_write_that_no_leaf_has_yet_outlasts_the_loss_of_its_leaf() {
     let (mut bench, _) = flushed();
     bench.settings.delta_bytes = MIB;
     bench.reopen();
+    let pages = copies(&bench);
     bench.apply(write(victim(), 3..4, version(2, Data)));
-    copies(&bench).iter().for_each(|&page| bench.device.damage(page, &[1]));
+    pages.iter().for_each(|&page| bench.device.damage(page, &[1]));
     bench.lose_power();
     assert_eq!(bench.read(victim(), FIRST), Err(OpError::LostStamps));
     bench.apply(Op::Boot { epoch: Epoch(1) });

@@ -3,6 +3,7 @@
 mod conformance;
 mod costs;
 mod leaves;
+mod lies;
 mod many_objects;
 mod reuse;
 mod space;

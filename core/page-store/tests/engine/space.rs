@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use fastrand::Rng;
+use paddock_known_issue::expect_failure;
 use paddock_page_store::{Settings, Store};
-use paddock_store_api::{BlockStore, FileSystemSpace, MemoryDevice, Op, OpError, OpenError};
+use paddock_store_api::{BlockStore, MemoryDevice, Op, OpError, OpenError};
 use paddock_store_conformance::bench::{Dying, MIB, version, write};
 use paddock_store_conformance::model::{build_at, object};
 use paddock_types::Content::{Damaged, Data, Zero};
-use paddock_types::{BlockRange, Epoch, Generation, LayerId, ReserveAccess, SlotId, Stamp, Time, Version};
+use paddock_types::{
+    BlockRange, Epoch, Generation, LayerId, ObjectId, ReserveAccess, SlotId, Stamp, Time, Version,
+};
 
 use crate::{Bench, checkpoint, settings};
 
@@ -18,8 +21,7 @@ fn thin(capacity_bytes: u64) -> Settings {
 
 /// Another program leaves the store's file this much in all.
 fn limit_file(device: &mut MemoryDevice, bytes: u64) {
-    let left = FileSystemSpace { free_bytes: bytes - device.allocated_bytes(), overflow_bytes: 0 };
-    device.fill_file_system(Time::ZERO, left, Duration::from_secs(1));
+    device.fill_file_system(Time::ZERO, bytes - device.allocated_bytes(), Duration::from_secs(1));
 }
 
 fn let_time_pass(bench: &mut Bench, seconds: u64) {
@@ -55,7 +57,10 @@ fn a_thin_store_is_full_before_its_file_system_is_and_grows_again_with_it() {
 #[test]
 fn a_thin_file_stays_near_the_size_of_its_data() {
     let mut bench = Bench::new(thin(1 << 40));
-    assert!(bench.device.allocated_bytes() < 20 * MIB && bench.store.capacity_bytes() == 1 << 40);
+    let ring_bytes = bench.settings.ring_bytes;
+    assert!(
+        bench.device.allocated_bytes() < ring_bytes + 20 * MIB && bench.store.capacity_bytes() == 1 << 40
+    );
     for sequence in 1..4 {
         (0..25).for_each(|index| bench.apply(whole(index, sequence)));
     }
@@ -100,13 +105,13 @@ fn heavy_overwriting_and_deleting_need_nothing_of_a_full_file_system() {
 
 #[test]
 fn a_file_gets_its_whole_capacity_or_is_not_formatted() {
-    let mut device = MemoryDevice::new(1);
+    let (mut device, whole_file) = (MemoryDevice::new(1), Settings { is_thin: false, ..settings(64 * MIB) });
     limit_file(&mut device, 64 * MIB);
-    assert!(matches!(Store::open(&mut device, settings(64 * MIB)), Err(OpenError::Device(_))));
+    assert!(matches!(Store::open(&mut device, whole_file), Err(OpenError::Device(_))));
     assert_eq!(device.pages(), []);
 
     limit_file(&mut device, 80 * MIB);
-    assert_eq!(fill(&mut Bench::on(device, settings(64 * MIB)), 0), 15);
+    assert_eq!(fill(&mut Bench::on(device, whole_file), 0), 15);
 }
 
 #[test]
@@ -202,4 +207,55 @@ fn no_choice_of_stamps_makes_a_full_store_hang_or_keeps_it_from_deleting() {
     bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
     checkpoint(&mut bench);
     assert_eq!(fill(&mut bench, 0), objects);
+}
+
+#[test]
+fn the_limit_on_objects_shows_and_keeps_a_reserve() {
+    let mut bench = Bench::new(Settings { max_objects: 64, ..settings(64 * MIB) });
+    let lone = |index, block| write(object(0, 0, index), block..block + 1, version(1, Data));
+    assert_eq!((0..100).find(|&index| bench.attempt(lone(index, 0)) == Err(OpError::Full)), Some(62));
+    assert!(bench.store.fill().objects > 95 && bench.store.free_bytes(ReserveAccess::Ordinary) == 0);
+    bench.apply(lone(0, 1));
+    let Op::Write { object, blocks, .. } = lone(62, 0) else { unreachable!() };
+    bench.apply(Op::Write { object, blocks, reserve_access: ReserveAccess::WholeReserve });
+}
+
+#[test]
+fn the_loans_of_many_coalesces_together_leave_space_for_a_read_s_repair() {
+    let mut bench = Bench::new(settings(8 * MIB));
+    let (source, into) = (|disk: u64| object(0, 2 * disk + 1, 0), |disk: u64| object(0, 2 * disk, 0));
+    let blocks = |object: ObjectId, block, with_data| {
+        build_at(object.index, BlockRange::new(block, block + 1), with_data, |_| version(1, Data))
+    };
+    let one = |object, block, reserve_access| Op::Write {
+        object,
+        blocks: blocks(object, block, true),
+        reserve_access,
+    };
+    let half = ReserveAccess::HalfReserve;
+    for disk in 0..100 {
+        bench.apply(one(source(disk), 0, half));
+    }
+    let fill = |number: u16| one(object(1, 0, (number / 1024).into()), number % 1024, half);
+    assert!((0..2048).any(|number| bench.attempt(fill(number)).is_err()));
+    let repair = |block| one(source(0), block, ReserveAccess::WholeReserve);
+    bench.apply(repair(1));
+
+    for disk in 0..100 {
+        let reserve = Op::Reserve {
+            object: into(disk),
+            versions: blocks(into(disk), 0, false),
+            reserve_access: half,
+            pruned: Some(source(disk).layer),
+            is_copy: true,
+            until: Time::NEVER,
+        };
+        if bench.attempt(reserve).is_ok() {
+            bench.apply(one(into(disk), 0, half));
+        }
+    }
+    let outcome = bench.attempt(repair(2));
+    expect_failure("loans have the whole reserve", || {
+        assert!(outcome.is_ok(), "loans have the whole reserve")
+    });
 }

@@ -356,12 +356,7 @@ fn store(
     }
     // The store must first record an entry. See `crate::reliance`.
     if cx.reliance.check_overwrite(&cx.view, disk, object.layer).is_err() {
-        let awaits_space = cx.store.waits_for_space();
-        return if awaits_space {
-            Opening::Instead(Failure::Store(OpError::AwaitsSpace).into())
-        } else {
-            again
-        };
+        return again;
     }
     let (blocks, reserve_access) = (blocks.clone(), scene.goal.reserve_access());
     Opening::Submit(if may_lower {

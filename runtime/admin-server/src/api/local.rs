@@ -66,7 +66,6 @@ async fn scrub_progress(Cluster { handle, .. }: &Cluster, start: bool) -> JsonRe
         scrubbed_bytes: progress.scrubbed_bytes,
         damaged_blocks: progress.damaged_blocks,
         earlier_damaged_blocks: progress.earlier_damaged_blocks,
-        has_skipped_index: progress.has_skipped_index,
         repairing: progress.blocks_left.is_none(),
         unrepaired_blocks: progress.blocks_left.unwrap_or_default(),
     }))

@@ -7,22 +7,23 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::{Events, Poll, Token};
 use paddock_device::{Backend, Driver};
-use paddock_store::{Keys, Settings, Store};
+use paddock_page_store::{Keys, Settings, Store};
 use paddock_store_api::{BlockStore, Done, Identity, Op, OpError};
 use paddock_types::{
     BlockRange, Blocks, Content, Generation, NodeId, ObjectId, ReserveAccess, Stamp, StoreId, Time, Version,
 };
 
-pub(crate) struct Loop<S = Store> {
+pub(crate) struct Loop {
     pub(crate) driver: Driver,
-    pub(crate) store: S,
+    pub(crate) store: Store,
     opened: Instant,
     poll: Poll,
     events: Events,
 }
 
 pub(crate) fn settings(capacity_bytes: u64) -> Settings {
-    Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(1), Keys::PREDICTABLE, capacity_bytes)
+    let identity = Identity { cluster: 1, node: NodeId(1) };
+    Settings::new(identity, StoreId(1), Keys::PREDICTABLE, capacity_bytes)
 }
 
 /// Zeroes the blocks if there is no data.
@@ -38,12 +39,6 @@ pub(crate) fn write(object: ObjectId, range: BlockRange, sequence: u64, data: By
 
 impl Loop {
     pub(crate) fn open(path: &Path, settings: Settings, backend: Option<Backend>) -> Self {
-        Self::open_any(path, settings, backend)
-    }
-}
-
-impl<S: BlockStore> Loop<S> {
-    pub(crate) fn open_any(path: &Path, settings: S::Settings, backend: Option<Backend>) -> Self {
         let (driver, store) = Driver::open_with(path, settings, backend).unwrap();
         let poll = Poll::new().unwrap();
         driver.register(poll.registry(), Token(0)).unwrap();

@@ -7,8 +7,7 @@ use std::sync::{PoisonError, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
 use paddock_device::{Candidate, StoreFile};
-use paddock_store_api::{Action, BlockStore, Device, Op, Outcome};
-use paddock_types::{LayerId, SlotId};
+use paddock_store_api::{Action, BlockStore, Device, Outcome};
 
 use crate::common::{Loop, settings, write};
 use crate::{BACKENDS, CAPACITY, CHILDREN, TIMEOUT, data, object, range, read, run};
@@ -76,21 +75,6 @@ fn a_read_or_a_write_fails_the_driver_once_the_device_has_lost_its_size_as_root(
                 }
             };
             assert!(error.to_string().contains("lost its size"), "{error}");
-        }
-    }
-}
-
-#[test]
-fn deleted_data_is_discarded_with_the_device_s_own_command_as_root() {
-    for backend in BACKENDS {
-        let device = LoopDevice::new(CAPACITY);
-        let mut node = Loop::open(&device.path, settings(CAPACITY), Some(backend));
-        run(&mut node, (0..20).map(|index| write(object(index * 50), range(0), 1, data(0))));
-        let (before, began) = (device.discarded_bytes(), Instant::now());
-        run(&mut node, [Op::DropLayer { slot: SlotId(0), layer: LayerId(0) }]);
-        while device.discarded_bytes() < before + (16 << 20) {
-            assert!(began.elapsed() < TIMEOUT, "{backend:?} discards nothing");
-            node.turn(Duration::from_millis(10), |_, _| {});
         }
     }
 }

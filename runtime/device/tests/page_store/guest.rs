@@ -6,7 +6,6 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use paddock_page_store::Store;
 use paddock_store_api::{BlockStore, Done, Op, OpError};
 use paddock_types::{BLOCK_BYTES, BlockRange, Content, Losses, OBJECT_BLOCKS, ObjectId};
 
@@ -34,12 +33,7 @@ impl Guest {
     }
 
     /// Returns once this many writes to the first few objects are answered. Further ones are in flight then.
-    pub(super) fn write_at_random(
-        &mut self,
-        node: &mut Loop<Store>,
-        objects: u16,
-        count: usize,
-    ) -> io::Result<()> {
+    pub(super) fn write_at_random(&mut self, node: &mut Loop, objects: u16, count: usize) -> io::Result<()> {
         let (mut in_flight, mut answers) = (BTreeMap::new(), 0);
         while answers < count {
             while in_flight.len() < DEPTH {
@@ -61,7 +55,7 @@ impl Guest {
     }
 
     /// Writes one MiB after another until the store is full. Returns how much it has then.
-    pub(super) fn fill(&mut self, node: &mut Loop<Store>) -> u64 {
+    pub(super) fn fill(&mut self, node: &mut Loop) -> u64 {
         loop {
             let (index, start) = (self.filled / 4, self.filled % 4 * 256);
             let (range, began) = (BlockRange::new(start, start + 256), Instant::now());
@@ -80,7 +74,7 @@ impl Guest {
     }
 
     /// Each block has its latest answered write or a later one, with that write's data.
-    pub(super) fn check(&self, node: &mut Loop<Store>) {
+    pub(super) fn check(&self, node: &mut Loop) {
         assert_eq!(node.store.lost(), Losses::None);
         for index in self.answered.last_key_value().into_iter().flat_map(|(&(last, _), _)| 0..=last) {
             let ObjectId { slot, layer, index: at } = object(index);
@@ -96,7 +90,7 @@ impl Guest {
         node.store.check_invariants();
     }
 
-    fn submit(&mut self, node: &mut Loop<Store>, index: u16, range: BlockRange) -> u64 {
+    fn submit(&mut self, node: &mut Loop, index: u16, range: BlockRange) -> u64 {
         self.last_sequence += 1;
         let data = Vec::from_iter(range.iter().map(|block| data_of(self.last_sequence, block))).concat();
         node.store

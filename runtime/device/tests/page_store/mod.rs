@@ -3,36 +3,31 @@
 mod drive;
 mod guest;
 
-use std::fs;
 use std::time::{Duration, Instant};
 
 use paddock_device::{Backend, Driver, FileError};
-use paddock_page_store::{Keys, Settings, Store};
-use paddock_store_api::{BlockStore, Identity, Op, OpenError};
-use paddock_types::{LayerId, NodeId, ReserveAccess, SlotId, StoreId};
+use paddock_page_store::{Settings, Store};
+use paddock_store_api::{BlockStore, Op, OpenError};
+use paddock_types::{LayerId, ReserveAccess, SlotId};
 
 use self::drive::{Drive, Kind};
 use self::guest::Guest;
-use crate::common::Loop;
-use crate::{BACKENDS, CHILDREN, TIMEOUT, run};
+use crate::common::{Loop, settings as thin};
+use crate::{BACKENDS, TIMEOUT, run};
 
 const MIB: u64 = 1 << 20;
 const FILE_SYSTEMS: [Kind; 3] = [Kind::Tmpfs, Kind::Ext4, Kind::Xfs];
 const DROP_ALL: Op = Op::DropLayer { slot: SlotId(0), layer: LayerId(0) };
 
 fn settings(capacity_bytes: u64) -> Settings {
-    Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(1), Keys::PREDICTABLE, capacity_bytes)
+    Settings { is_thin: false, ..thin(capacity_bytes) }
 }
 
-fn thin(capacity_bytes: u64) -> Settings {
-    Settings { is_thin: true, ..settings(capacity_bytes) }
+fn open(drive: &Drive, settings: Settings, backend: Backend) -> Loop {
+    Loop::open(&drive.store, settings, Some(backend))
 }
 
-fn open(drive: &Drive, settings: Settings, backend: Backend) -> Loop<Store> {
-    Loop::open_any(&drive.store, settings, Some(backend))
-}
-
-fn until(node: &mut Loop<Store>, what: &str, holds: impl Fn(&Store) -> bool) {
+fn until(node: &mut Loop, what: &str, holds: impl Fn(&Store) -> bool) {
     let began = Instant::now();
     while !holds(&node.store) {
         assert!(began.elapsed() < TIMEOUT, "timed out waiting until {what}");
@@ -142,20 +137,4 @@ fn a_device_hears_of_the_space_that_a_deletion_frees_as_root() {
         run(&mut node, [DROP_ALL]);
         until(&mut node, "it has discarded", |_| drive.device.discarded_bytes() >= before + 40 * MIB);
     }
-}
-
-#[test]
-fn each_engine_refuses_the_other_s_store_untouched() {
-    let _no_children = CHILDREN.read();
-    let (old, new) = (tempfile::NamedTempFile::new().unwrap(), tempfile::NamedTempFile::new().unwrap());
-    let open_old = |path| Driver::open::<paddock_store::Store>(path, crate::settings(16 * MIB)).map(drop);
-    let open_new = |path| Driver::open::<Store>(path, settings(16 * MIB)).map(drop);
-    open_old(old.path()).and(open_new(new.path())).unwrap();
-    let contents = || [&old, &new].map(|file| fs::read(file.path()).unwrap());
-    let before = contents();
-
-    let (by_new, by_old) = (open_new(old.path()), open_old(new.path()));
-    assert!(matches!(by_new, Err(FileError::Refused { cause: OpenError::OlderFormat { .. }, .. })));
-    assert!(matches!(by_old, Err(FileError::Refused { cause: OpenError::NewerFormat { .. }, .. })));
-    assert!(contents() == before);
 }

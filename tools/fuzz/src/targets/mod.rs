@@ -5,7 +5,6 @@ pub mod diff;
 pub mod log;
 pub mod membership;
 pub mod nbd;
-pub mod page_store;
 pub mod replica;
 pub mod store;
 pub mod virtqueue;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use paddock_consensus::Write;
 use paddock_membership::Disk;
-use paddock_store::{InspectedBlock, Settings, Store};
+use paddock_page_store::{InspectedBlock, Settings, Store};
 use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpenError};
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time, Version};
 
@@ -49,6 +49,11 @@ impl Media {
         self.writing = None;
     }
 
+    /// Whether the file system has filled before a store was made in it.
+    pub(crate) fn cannot_be_formatted(&self) -> bool {
+        self.device.is_filled() && self.device.pages().is_empty()
+    }
+
     /// A copy of these media as they would be if the power failed now.
     pub(crate) fn after_power_loss(&self) -> Self {
         let mut copy = Self { writing: None, ..self.clone() };
@@ -58,7 +63,7 @@ impl Media {
 
     /// Every block that would have a stamp after a loss of power, in any layer. `None` if some stamps cannot be read.
     pub(crate) fn blocks(&self) -> Option<Vec<(ObjectId, InspectedBlock)>> {
-        let mut store = paddock_store::Inspection::open(self.after_power_loss().device).ok()?;
+        let mut store = paddock_page_store::Inspection::open(self.after_power_loss().device).ok()?;
         let mut found = Vec::new();
         for (object, _) in Vec::from_iter(store.objects()) {
             let blocks = store.blocks(object, BlockRange::OBJECT).ok()??.into_iter();
@@ -101,6 +106,15 @@ impl Inspection {
             (_, Ok(Done::Blocks(blocks))) => Some(blocks),
             _ => None,
         }
+    }
+}
+
+/// Leaves the drive as if the power had failed just before its last commit was sealed.
+pub(crate) fn lose_seal(device: &mut MemoryDevice) {
+    device.lose_unsynced();
+    let store = paddock_page_store::Inspection::open(device.clone());
+    for page in store.iter().flat_map(|store| store.seal_offsets()) {
+        device.damage(page, &[0xff; BLOCK_BYTES]);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The faults that a story can inject into its cluster.
 
-use paddock_store_api::BlockStore;
+use paddock_store_api::MemoryDevice;
 use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
@@ -149,16 +149,10 @@ impl Cluster {
         self.world.setup.capacity_bytes = usual;
     }
 
-    /// Another program fills the node's file system at once. The node keeps its overflow area.
+    /// Another program fills the node's file system at once.
     pub fn fill_drive(&mut self, node: HostId) {
         self.world.totals.add_fault(Fault::FullDrive);
-        self.world.fill_drive(node, Fault::FullDrive, 0);
-    }
-
-    /// As [`Self::fill_drive`], and the node's overflow area is used up as well.
-    pub fn exhaust_drive(&mut self, node: HostId) {
-        self.world.totals.add_fault(Fault::ExhaustedDrive);
-        self.world.fill_drive(node, Fault::ExhaustedDrive, 0);
+        self.world.fill_drive(node, 0);
     }
 
     pub fn free_drive(&mut self, node: HostId) {
@@ -221,7 +215,7 @@ impl Cluster {
     /// As [`Self::back_up`], without any write that was not synced, such as the marker of the last commit.
     pub fn back_up_what_is_synced(&self, node: HostId) -> Backup {
         let mut media = self.world.host(node).media.clone();
-        media.device.lose_unsynced();
+        crate::host::lose_seal(&mut media.device);
         Backup(media.after_power_loss())
     }
 
@@ -281,15 +275,10 @@ impl Cluster {
         self.world.hosts[node.0].media.device.fail_reads_of(page);
     }
 
-    /// The same for the table page with the block's stamp in the disk's top layer.
+    /// The same for both copies of the leaf with the block's stamp in the disk's top layer.
     #[track_caller]
     pub fn fail_reads_of_stamp(&mut self, node: HostId, block: Block) {
-        let (object, range) = locate(self.disk(block), block.number);
-        let mut device = self.world.host(node).media.device.clone();
-        let store = paddock_store::Inspection::open(device.clone()).expect("the store can be read");
-        let page = store.stamp_offset(object, range.start).expect("the node has the stamp");
-        device.fail_reads_of(page);
-        self.world.put_corrupt(node, device, page);
+        self.spoil_leaf(node, block, MemoryDevice::fail_reads_of);
     }
 
     pub fn restore_reads(&mut self, node: HostId) {
@@ -307,24 +296,29 @@ impl Cluster {
         newest.and_then(|copy| copy.offset).expect("the node has data for the block")
     }
 
-    /// Corrupts the page that holds the block's stamp, while the node runs.
+    /// Corrupts both copies of the leaf with the block's stamp in the disk's top layer, while the node runs.
     #[track_caller]
     pub fn corrupt_stamps(&mut self, node: HostId, block: Block) {
-        let (sound, disk) =
-            (&self.world.host(node).media.device, self.state().disk(block.disk).expect("the disk exists"));
-        let mut trials = sound.pages().into_iter().map(|page| {
-            let mut device = sound.clone();
-            device.damage(page, &[0xff; BLOCK_BYTES]);
-            (page, device)
-        });
-        let loses_stamps = |(_, device): &(u64, _)| {
-            let copy = self.world.inspect_device(node, device).ok();
-            copy.is_some_and(|mut copy| {
-                copy.store.lost() == Default::default() && copy.read_block(disk, block.number).is_none()
-            })
+        self.spoil_leaf(node, block, |device, page| device.damage(page, &[0xff; BLOCK_BYTES]));
+    }
+
+    /// Waits until a checkpoint has the block's stamp in a leaf, and returns where its copies lie.
+    #[track_caller]
+    pub fn await_leaf(&mut self, node: HostId, block: Block) -> [u64; 2] {
+        let (object, range) = locate(self.disk(block), block.number);
+        let leaf = |cluster: &Self| {
+            let store = paddock_page_store::Inspection::open(cluster.world.host(node).media.device.clone());
+            store.expect("the store can be read").leaf_offsets(object, range.start)
         };
-        let (page, corrupt) = trials.find(loses_stamps).expect("a checkpoint has put the stamp in a table");
-        self.world.put_corrupt(node, corrupt, page);
+        self.wait_until(|cluster| leaf(cluster).is_some());
+        leaf(self).expect("it has come")
+    }
+
+    #[track_caller]
+    fn spoil_leaf(&mut self, node: HostId, block: Block, spoil: impl Fn(&mut MemoryDevice, u64)) {
+        let (pages, mut device) = (self.await_leaf(node, block), self.world.host(node).media.device.clone());
+        pages.into_iter().for_each(|page| spoil(&mut device, page));
+        self.world.put_corrupt(node, device, pages[0]);
     }
 
     pub fn scrub(&mut self, node: HostId) {

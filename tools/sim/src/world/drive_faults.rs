@@ -7,7 +7,7 @@ use paddock_types::{BLOCK_BYTES, Losses, OBJECT_BYTES, Time};
 
 use super::{Ending, HarmKind, World};
 use crate::clock::Clock;
-use crate::host::{Host, HostId, Media, Thread};
+use crate::host::{Host, HostId, Media, Thread, lose_seal};
 use crate::trace::trace;
 
 impl World {
@@ -92,10 +92,10 @@ impl World {
         let length = self.rng.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
         let offset = page + (self.rng.below(BLOCK_BYTES / length) * length) as u64;
         device.damage(offset, &Vec::from_iter((0..length).map(|_| self.rng.bits().to_le_bytes()[0] | 1)));
-        // Corruption of the last commit looks like a torn write if the commit marker is lost too. The unsynced
-        // marker is therefore dropped here, to try the worst case.
+        // Corruption of the last commit looks like a torn write if its seal is lost too. The seal
+        // is therefore dropped here, to try the worst case.
         let [before, after] = [self.host(host).media.device.clone(), device.clone()].map(|mut device| {
-            device.lose_unsynced();
+            lose_seal(&mut device);
             self.inspect_device(host, &device)
         });
         let (Ok(before), Ok(after)) = (before, after) else { return false };
@@ -105,7 +105,7 @@ impl World {
             && self.erasure(host, after.store.watermark())
                 != Some(HarmKind::Erasure { known_since: Time::NEVER })
         {
-            device.lose_unsynced();
+            lose_seal(&mut device);
             return self.replace_media(host, Media { device, ..self.host(host).media.clone() }, false);
         }
         trace!(self, Events, "{} is corrupted: {length} bytes at {offset}", self.host(host).name);

@@ -723,7 +723,7 @@ fn a_replica_that_cannot_record_a_vacancy_answers_no_consistency_check() {
     let reports = cluster.intercept_all(Traffic::ResyncReports);
     cluster.stop(absent, Ending::Goodbye);
     cluster.run_for(cluster.lease());
-    cluster.exhaust_drive(full);
+    cluster.hang_drive(full);
     cluster.release(reports);
     await_levelling(&mut cluster, block);
     cluster.run_for(MOMENT);
@@ -735,7 +735,7 @@ fn a_replica_that_cannot_record_a_vacancy_answers_no_consistency_check() {
     };
     assert_eq!(cluster.ask_as(guest.gateway, full, check.clone()), ReplyBody::Refused(Refusal::NotReady));
 
-    cluster.free_drive(full);
+    cluster.resume(full);
     cluster.run_for(cluster.lease());
     assert!(!matches!(cluster.ask_as(guest.gateway, full, check), ReplyBody::Refused(_)));
 }

@@ -111,7 +111,7 @@ fn a_slow_start_holds_up_no_read_while_the_replicas_have_no_space_for_an_earlier
     let disk = cluster.create_disk("other").disk;
     cluster.pause(hung, &[Thread::Data]);
     for node in cluster.nodes_but(&[hung]) {
-        cluster.exhaust_drive(node);
+        cluster.fill_drive(node);
     }
     cluster.begin_long_write(guest, block.plus(1), 64, "tuesday");
     cluster.run_for(Tuning::default().resend * 3 / 5);

@@ -53,7 +53,8 @@ fn reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still() {
     assert!(cluster.counters(node).resync_received_bytes.total() > 2 * received, "the catch-up went on");
     assert!(last < first * 3 / 2, "the node sent {first} bytes at first, and then {last}");
     cluster.lose(ordering);
-    cluster.wait_until(|cluster| unverified(cluster) == 0);
+    // At this rate the rest takes about two minutes.
+    assert!(cluster.comes_within(180 * SECOND, |cluster| unverified(cluster) == 0));
 }
 
 /// The guest's writes keep raising the watermark of the incoming replica.

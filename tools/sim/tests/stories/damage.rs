@@ -153,23 +153,15 @@ fn a_block_that_a_hostile_host_wrote_reads_one_way_on_the_next_host() {
 }
 
 #[test]
-fn a_scrub_says_so_if_it_has_no_space_for_the_index() {
+fn a_scrub_needs_nothing_of_a_full_file_system() {
     let (mut cluster, _, block) = monday(Sim::new());
     let [node, ..] = cluster.replicas(block);
-    let skips_index = |cluster: &mut Cluster| {
-        cluster.run_for(minutes(1));
-        cluster.scrub(node);
-        cluster.run_for(minutes(1));
-        let progress = cluster.scrub_progress(node);
-        assert!(progress.requested && !progress.running);
-        progress.has_skipped_index
-    };
     cluster.fill_drive(node);
-    assert!(!skips_index(&mut cluster));
-    cluster.exhaust_drive(node);
-    assert!(skips_index(&mut cluster));
-    cluster.free_drive(node);
-    assert!(!skips_index(&mut cluster));
+    cluster.run_for(minutes(1));
+    cluster.scrub(node);
+    cluster.run_for(minutes(1));
+    let progress = cluster.scrub_progress(node);
+    assert!(progress.requested && !progress.running);
 }
 
 #[test]
@@ -527,7 +519,7 @@ fn a_block_that_no_drive_could_read_during_a_flattening_comes_back_too() {
 pub(crate) fn lose_to_read_errors(cluster: &mut Cluster, block: Block) -> [HostId; 3] {
     let replicas = cluster.replicas(block);
     for node in replicas {
-        // A start moves the data out of memory and the write-ahead log.
+        // A start moves the data out of memory.
         cluster.stop(node, Ending::Kill);
         cluster.start(node);
         cluster.settle();

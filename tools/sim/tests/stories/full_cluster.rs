@@ -153,7 +153,7 @@ fn a_dead_writers_write_is_resolved_from_the_reserve_after_others_have_taken_its
 #[test]
 fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_reserve() {
     let mut cluster = Sim::new().nodes(3).start();
-    let block = cluster.create_disk_of("web-1", 4 << 30);
+    let block = cluster.create_disk_of("web-1", 64 << 30);
     for node in cluster.nodes() {
         cluster.set_capacity(node, 2 << 20);
         cluster.settle();
@@ -169,7 +169,7 @@ fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_re
 
     // Each read stores a zero, in case the absent node has a write of the dead gateway, until there is no space for
     // that.
-    let mut reads = (1..1000).map(|object| block.plus(object * 1024));
+    let mut reads = (1..16_000).map(|object| block.plus(object * 1024));
     let waiting = reads.find_map(|block| {
         let read = cluster.begin_read(new, block);
         (!cluster.comes_within(cluster.lease(), |cluster| cluster.has_ended(read))).then_some(read)
@@ -341,7 +341,7 @@ fn nodes_whose_file_systems_are_full_start_serve_reads_discard_over_a_snapshot_a
     }
 
     assert_eq!(cluster.read(guest, block), "monday");
-    assert_eq!(fill(&mut cluster, guest, block), block.plus(1));
+    assert!(fill(&mut cluster, guest, block).number < 10, "the files were nearly full");
     zero(&mut cluster, guest, block.plus(1));
     cluster.close(guest);
     cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
@@ -352,65 +352,40 @@ fn nodes_whose_file_systems_are_full_start_serve_reads_discard_over_a_snapshot_a
 }
 
 #[test]
-fn a_write_that_gets_enospc_from_two_drives_waits_for_space() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    let [_, first, second] = cluster.replicas(block);
-    cluster.exhaust_drive(first);
-    cluster.exhaust_drive(second);
+fn overwrites_need_nothing_of_full_file_systems() {
+    for full in [2, 3] {
+        let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 8 << 10));
+        let blocks = [1, 2, 3, 4].map(|number| block.plus(number));
+        blocks.into_iter().for_each(|block| cluster.write(guest, block, "tuesday"));
+        cluster.settle();
+        cluster.replicas(block).into_iter().take(full).for_each(|node| cluster.fill_drive(node));
 
-    // An overwrite takes no space from the store, so it is accepted. Its commit needs new pages of the write-ahead log.
-    let write = cluster.begin_write(guest, block, "tuesday");
-    assert!(cluster.stalls(write));
-    assert_eq!(cluster.read(guest, block.plus(1)), "");
-    // By now a gateway has given up on any replica that has not answered the write.
-    for _ in 0..12 {
-        assert!(cluster.stalls(write));
+        // Together these are more than the files have to spare.
+        for word in ["tuesday", "wednesday"].repeat(300) {
+            let writes = blocks.map(|block| cluster.begin_write(guest, block, word));
+            assert_eq!(cluster.read(guest, block), "monday");
+            assert_eq!(writes.map(|write| cluster.finish(write)), [Ok(""); 4]);
+        }
+        assert_eq!(blocks.map(|block| cluster.read(guest, block)), ["wednesday"; 4]);
     }
-    assert_eq!(cluster.read(guest, block.plus(1)), "");
-    cluster.free_drive(first);
-    assert_eq!((cluster.finish(write), cluster.read(guest, block)), (Ok(""), "tuesday"));
-}
-
-#[test]
-fn writes_that_wait_for_space_on_every_replica_do_not_keep_reads_out_of_the_window() {
-    let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 8 << 10));
-    for number in 1..=4 {
-        cluster.write(guest, block.plus(number), "tuesday");
-    }
-    cluster.settle();
-    let replicas = cluster.replicas(block);
-    for node in replicas {
-        cluster.exhaust_drive(node);
-    }
-
-    let writes = [1, 2, 3, 4].map(|number| cluster.begin_write(guest, block.plus(number), "wednesday"));
-    for _ in 0..12 {
-        assert!(cluster.stalls(writes[3]));
-        assert_eq!(cluster.read(guest, block), "monday");
-    }
-    for node in replicas {
-        cluster.free_drive(node);
-    }
-    assert_eq!(writes.map(|write| cluster.finish(write)), [Ok(""); 4]);
 }
 
 /// The first write after a snapshot waits until the stores have recorded that.
 #[test]
-fn a_discard_over_a_snapshot_waits_for_space_when_the_overflow_area_is_used_up() {
-    discard_over_a_snapshot_without_an_overflow_area(|_, _, _| {});
+fn a_discard_over_a_snapshot_needs_nothing_of_full_file_systems() {
+    discard_over_a_snapshot_on_full_file_systems(|_, _, _| {});
 }
 
-/// This one reaches the stores, which have no space for its object's table.
 #[test]
-fn a_discard_after_a_write_to_another_object_waits_for_space_when_the_overflow_area_is_used_up() {
-    discard_over_a_snapshot_without_an_overflow_area(|cluster, guest, block| {
+fn a_discard_after_a_write_to_another_object_needs_nothing_of_full_file_systems() {
+    discard_over_a_snapshot_on_full_file_systems(|cluster, guest, block| {
         cluster.command(Command::GrowDisk { disk: block.disk, size: 2 * OBJECT_BYTES });
         cluster.run_for(MOMENT);
         cluster.write(guest, block.plus(OBJECT_BLOCKS.into()), "wednesday");
     });
 }
 
-fn discard_over_a_snapshot_without_an_overflow_area(after_the_snapshot: fn(&mut Cluster, Guest, Block)) {
+fn discard_over_a_snapshot_on_full_file_systems(after_the_snapshot: fn(&mut Cluster, Guest, Block)) {
     let (mut cluster, guest, block) = monday(Sim::new());
     cluster.write(guest, block.plus(1), "tuesday");
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
@@ -419,35 +394,29 @@ fn discard_over_a_snapshot_without_an_overflow_area(after_the_snapshot: fn(&mut 
     cluster.settle();
     let replicas = cluster.replicas(block);
     for node in replicas {
-        cluster.exhaust_drive(node);
+        cluster.fill_drive(node);
     }
     cluster.comes_within(cluster.lease(), |_| false);
 
     let discard = cluster.begin_zero(guest, block);
-    assert!(cluster.stalls(discard));
     assert_eq!(cluster.read(guest, block.plus(1)), "tuesday");
-    for node in replicas {
-        cluster.free_drive(node);
-    }
     assert_eq!((cluster.finish(discard), cluster.read(guest, block)), (Ok(""), ""));
 }
 
 #[test]
-fn a_read_with_no_space_to_resolve_unwritten_blocks_ends_when_the_third_replica_answers() {
+fn a_read_resolves_unwritten_blocks_on_full_file_systems_without_the_third_replica() {
     let (mut cluster, old, block) = monday(Sim::new());
     cluster.settle();
     let replicas = cluster.replicas(block);
-    let silence = cluster.intercept(Traffic::Io, &[cluster.gateway(2)], &replicas[..1]);
+    cluster.intercept(Traffic::Io, &[cluster.gateway(2)], &replicas[..1]);
     let guest = cluster.take_over(cluster.gateway(2), block);
     cluster.stop(old.gateway, Ending::Kill);
     for node in replicas {
-        cluster.exhaust_drive(node);
+        cluster.fill_drive(node);
     }
     cluster.comes_within(cluster.lease(), |_| false);
 
     let read = cluster.begin_read(guest, block.plus(500));
-    assert!(cluster.stalls(read));
-    cluster.release(silence);
     assert_eq!(cluster.finish(read), Ok(""));
 }
 

@@ -571,6 +571,7 @@ fn replace_a_drive_with_an_orphan_write_in(sim: Sim) -> (Cluster, Guest, Block, 
     }
     let [replica, ..] = cluster.replicas(block);
     orphan_tuesday(&mut cluster, dead, block, &[replica]);
+    cluster.await_leaf(replica, block);
     let old_drive = cluster.back_up(replica);
     cluster.wipe(replica);
     cluster.start(replica);

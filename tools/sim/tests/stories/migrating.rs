@@ -560,7 +560,7 @@ fn a_stalled_read_at_the_source_does_not_hold_up_the_switch_over() {
 
     cluster.write(destination, block, "tuesday");
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
-    assert!(cluster.is_clean(block));
+    cluster.wait_until(|cluster| cluster.is_clean(block));
 }
 
 /// The source's client may be a guest that was about to move, and the source cannot know that it has ended.

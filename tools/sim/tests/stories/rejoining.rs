@@ -156,7 +156,7 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     let rest = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[corrupted]));
     let write = cluster.begin_write(guest, block, "tuesday");
-    // Other writes push the stamp out of the write-ahead log, and out of the cache.
+    // Other writes push the stamp into a leaf, and that out of the cache.
     for object in 1..64 {
         cluster.begin_write(guest, block.plus(object * u64::from(OBJECT_BLOCKS)), "filler");
     }

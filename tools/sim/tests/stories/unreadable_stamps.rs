@@ -13,6 +13,8 @@ fn two_blocks_on_the_drives() -> (Cluster, Guest, Block, [HostId; 3]) {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(4));
     cluster.write(guest, block.plus(1), "neighbour");
     cluster.settle();
+    // An idle store makes a checkpoint of its new leaves within a second or two.
+    cluster.run_for(Duration::from_secs(3));
     let replicas = cluster.replicas(block);
     for node in replicas {
         cluster.stop(node, Ending::Kill);

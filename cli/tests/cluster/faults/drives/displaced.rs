@@ -51,7 +51,7 @@ fn freezes_until_undone(cases: &[(&str, &str)]) {
         assert_eq!(rig.process("n1").pid, pid, "after `{displace}`");
         rig.shell("n1", &format!("grep -q 'written at {offset:5}' data/store"));
     }
-    assert!(!rig.run("epochs --node n2").contains("rebuilt"));
+    assert!(!rig.run("epochs --node n2").contains("data missing"));
 }
 
 #[test]

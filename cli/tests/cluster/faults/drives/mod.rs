@@ -72,7 +72,6 @@ fn as_root_a_write_that_the_drive_failed_is_not_acknowledged_from_the_page_cache
         let mut guest = rig.client("vm");
         rig.stop(&["n3"]).unwrap();
         guest.write(32 << 20, &[1; 4096]).unwrap();
-        // So large a write goes to its place, and is never written a second time.
         let data = b"the drive failed this write once".repeat(8192);
         drive.medium().poison = Some(data[..32].into());
 
@@ -153,7 +152,7 @@ fn as_root_a_page_of_the_event_log_that_no_voter_could_read_for_one_start_is_not
 }
 
 #[test]
-fn as_root_a_bad_sector_under_data_in_the_write_ahead_log_costs_no_commit() {
+fn as_root_a_bad_sector_under_recent_data_costs_no_commit() {
     with_private_mounts(|| {
         let rig = three_nodes();
         let mut drive = Drive::install(&rig, "n1", Kind::Xfs);
@@ -180,9 +179,11 @@ fn as_root_a_bad_sector_under_data_in_the_write_ahead_log_costs_no_commit() {
 
         rig.start(&["n1"]).unwrap();
         rig.settle();
+        // A start reads no data of sealed commits.
+        rig.run("scrub n1");
         assert!(drive.medium().failed_reads > 0);
         let epochs = rig.run("epochs --node n2");
-        assert!(!epochs.contains("rebuilt") && !epochs.contains("data missing"), "{epochs}");
+        assert!(!epochs.contains("data missing"), "{epochs}");
     });
 }
 
@@ -207,7 +208,7 @@ fn node_with_an_event() -> (Rig, Drive, &'static [u8]) {
 fn write_blocks(rig: &Rig, count: u64, rng: &mut StdRng) -> Vec<[u8; 4096]> {
     rig.run("disk create blocks 4M");
     let mut guest = rig.client("blocks");
-    // Only overwrites have their data in the write-ahead log. A scrub ends the log's segment.
+    // A scrub ends in a checkpoint, so the blocks' commits begin in an empty ring.
     guest.write(0, &vec![1; 4 << 20]).unwrap();
     rig.run("scrub");
     let write = |number| {

@@ -38,6 +38,10 @@ impl Growth {
         self.is_refused
     }
 
+    pub(super) fn is_running(&self) -> bool {
+        matches!(self.phase, Phase::Grow { .. } | Phase::Sync { .. })
+    }
+
     /// Begins to grow the file from one size to another, unless it is growing or resting.
     pub(super) fn request(&mut self, from: u64, to: u64) {
         if self.phase == Phase::Idle {

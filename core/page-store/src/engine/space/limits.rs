@@ -81,6 +81,16 @@ impl Amount {
         Self { data_bytes: totals.data_pages * PAGE, metadata_bytes, objects }
     }
 
+    /// The part of what is stored that a store with the same contents might not need: its deltas, and the space in
+    /// leaves that are only half full.
+    pub(crate) fn loose(state: &State) -> Self {
+        let index = &state.map.index;
+        Self {
+            metadata_bytes: index.totals().delta_bytes * DELTA_FACTOR + index.leaf_count() * PAGE,
+            ..Self::default()
+        }
+    }
+
     /// Caps each part at the equivalent of this many bytes, as [`Limits::free_bytes`] counts them.
     pub(crate) fn at_most(self, bytes: u64) -> Self {
         let max = Self { data_bytes: bytes, metadata_bytes: bytes, objects: bytes.div_ceil(OBJECT_BYTES) };

@@ -20,15 +20,18 @@ use self::loans::Loans;
 use self::reservations::{Reservation, Reservations};
 use super::Settings;
 use super::state::{Cause, State};
+use crate::format::PAGE;
 use crate::index::Status;
 use crate::index::change::Change;
+use crate::index::group::MAX_PAGES;
 
 /// The most that one gateway's space reservations count against other requesters. It is as much as a gateway
 /// has in flight to one node.
 const MAX_HELD_BYTES: u64 = 32 << 20;
 /// The bounds on one gateway are never below this, or a very small store could not admit even one write.
 const MIN_SHARE_BYTES: u64 = 64 << 10;
-/// A thin file keeps between one and two steps ahead of its data. A step is a quarter of that, or at most this.
+/// A thin file keeps between one and two steps ahead of its data. A step is a tenth of that, or at most this.
+/// So a file that cannot grow is over 80% full, and the operator is warned.
 const MAX_STEP_BYTES: u64 = 1 << 30;
 
 #[derive(Debug)]
@@ -37,6 +40,8 @@ pub(super) struct Space {
     limits: Limits,
     /// The capacity that the device is large enough for now. It may be more than is configured.
     granted_bytes: u64,
+    /// The capacity that the file could have if it took all that its file system has to spare.
+    obtainable_bytes: u64,
     is_thin: bool,
     growth_bytes: u64,
     growth: Growth,
@@ -78,6 +83,7 @@ impl Space {
         Self {
             limits: Limits { bytes: settings.capacity_bytes.min(most), objects: settings.max_objects },
             granted_bytes: granted_bytes(state),
+            obtainable_bytes: u64::MAX,
             is_thin: settings.is_thin,
             growth_bytes: settings.growth_bytes,
             growth: Growth::default(),
@@ -151,13 +157,15 @@ impl Space {
     pub(super) fn fill(&self, state: &State) -> Utilization {
         let stored = Amount::stored(state);
         let percent = |level: u64, ceiling: u64| (level * 100).div_ceil(ceiling.max(1)).min(100) as u8;
-        let [capacity, file_system] =
-            [self.limits, self.limits()].map(|it| percent(it.level(stored), it.bytes));
+        let level = self.limits().level(stored);
         Utilization {
-            capacity,
-            file_system: if self.growth.is_refused() { file_system } else { 0 },
+            capacity: percent(self.limits.level(stored), self.limits.bytes),
+            file_system: if self.limits().bytes < self.limits.bytes {
+                percent(level, self.limits().bytes)
+            } else {
+                0
+            },
             objects: percent(stored.objects, self.limits.objects),
-            extents: 0,
         }
     }
 
@@ -172,6 +180,17 @@ impl Space {
                 *used > 0
             });
         }
+    }
+
+    /// Takes note of how much the file may still grow. Says whether that has changed its capacity.
+    pub(super) fn set_file_system_space(&mut self, state: &State, free_bytes: u64) -> bool {
+        // What a growth under way has taken is neither free nor granted yet.
+        if self.growth.is_running() {
+            return false;
+        }
+        let (before, pages) = (self.limits(), state.allocator.pages() - state.superblock.first_free_page());
+        self.obtainable_bytes = capacity_for((pages + free_bytes / PAGE).min(MAX_PAGES));
+        self.limits() != before
     }
 
     /// Lets a file that was refused space ask again.
@@ -225,7 +244,11 @@ impl Space {
         let is_within_share = requester == Requester::Local
             || bytes == 0
             || reserve_used <= MIN_SHARE_BYTES.max(3 * left(taken + added));
-        if !is_within_share || !limits.admits(taken, added, reserve_access) {
+        // A catch-up must find space for the stamps that the other replicas had space for, however they lie here.
+        let is_catching_up = reserve_access == ReserveAccess::HalfReserveForMetadata && added.data_bytes == 0;
+        let is_lenient = is_catching_up && !self.granted().is_overdrawn(taken + added);
+        let counted = if is_lenient { taken - Amount::loose(state) } else { taken };
+        if !is_within_share || !limits.admits(counted, added, reserve_access) {
             let may_borrow = |&source: &LayerId| {
                 !self.granted().is_overdrawn(taken + added) && self.loans.may_lend(&state.map.index, source)
             };
@@ -244,17 +267,21 @@ impl Space {
     /// Asks for a step more than this capacity, or for all if the file is not thin.
     fn grow(&mut self, state: &State, bytes: u64) {
         let bytes = if self.is_thin { bytes + self.step_bytes(bytes) } else { u64::MAX };
-        let pages = pages_for(bytes.min(self.limits.bytes).next_multiple_of(crate::format::PAGE));
-        self.growth.request(state.allocator.pages(), state.superblock.first_free_page() + pages);
+        let bytes = bytes.min(self.limits.bytes).min(self.obtainable_bytes).next_multiple_of(PAGE);
+        if bytes > self.granted_bytes {
+            self.growth
+                .request(state.allocator.pages(), state.superblock.first_free_page() + pages_for(bytes));
+        }
     }
 
     fn step_bytes(&self, level: u64) -> u64 {
-        (level / 4).min(MAX_STEP_BYTES).max(self.growth_bytes)
+        (level / 10).min(MAX_STEP_BYTES).max(self.growth_bytes)
     }
 
     /// The limits in force.
     fn limits(&self) -> Limits {
-        if self.growth.is_refused() { self.granted() } else { self.limits }
+        let obtainable_bytes = if self.growth.is_refused() { 0 } else { self.obtainable_bytes };
+        Limits { bytes: self.limits.bytes.min(obtainable_bytes.max(self.granted_bytes)), ..self.limits }
     }
 
     fn granted(&self) -> Limits {

@@ -55,7 +55,7 @@ fn no_wait_when_a_node_loses_power_during_a_long_fill() {
 fn no_wait_when_a_node_leaves_beside_a_full_file_system() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [full, _, leaving] = cluster.replicas(block);
-    cluster.exhaust_drive(full);
+    cluster.fill_drive(full);
     cluster.run_for(cluster.lease() * 2);
     assert_eq!(cluster.read(guest, block), "monday");
     cluster.stop(leaving, Ending::Goodbye);
@@ -101,7 +101,7 @@ fn waits_for_a_node_that_leaves_long_after_a_full_one_lost_power() {
 fn no_wait_when_the_source_has_a_full_file_system() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [full, first, second] = cluster.replicas(block);
-    cluster.exhaust_drive(full);
+    cluster.fill_drive(full);
     for _ in 0..3 {
         cluster.stop(first, Ending::Goodbye);
         cluster.run_for(cluster.lease());
@@ -141,7 +141,7 @@ fn right_although_a_write_first_reaches_only_an_old_drive_and_one_that_is_being_
 fn no_wait_when_the_source_has_long_had_a_full_file_system() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [full, first, second] = cluster.replicas(block);
-    cluster.exhaust_drive(full);
+    cluster.fill_drive(full);
     cluster.run_for(cluster.lease() * 2);
     for _ in 0..3 {
         cluster.stop(first, Ending::Goodbye);

@@ -2,95 +2,94 @@
 //! in a file system that fills up.
 //!
 //! Recovery must never panic, and a read must never return other data than its stamp stands for. Until the
-//! drive has done damage, the store must open and have every write that it has acknowledged.
+//! drive has done damage, the store must open and have every write that it has acknowledged. In the end a
+//! start and an inspection get [forged](forgery) records and leaves, and must not panic on those either.
+
+mod forgery;
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
-use paddock_store::{Inspection, Keys, Settings, Store};
-use paddock_store_api::{BlockStore, Device, Done, FileSystemSpace, Identity, MemoryDevice, Op, OpError};
+use paddock_page_store::{Inspection, Keys, Settings, Store};
+use paddock_store_api::{BlockStore, Device, Done, Identity, MemoryDevice, Op, OpError};
 use paddock_types::{
-    BLOCK_BYTES, BlockRange, Blocks, Content, Epoch, Generation, LayerId, Losses, NodeId, OBJECT_BLOCKS,
-    ObjectId, ObjectIndex, ReserveAccess, SlotId, Stamp, StoreId, Time, Version,
+    BLOCK_BYTES, BlockRange, Blocks, Content, Epoch, Generation, LayerId, Losses, NodeId, ObjectId,
+    ObjectIndex, ReserveAccess, SlotId, Stamp, StoreId, Time, Version,
 };
 
 use crate::Reached;
 use crate::input::Input;
 
-pub const MILESTONES: &[&str] =
-    &["a write survives", "a damaged block is reported", "lost stamps are reported"];
+pub const MILESTONES: &[&str] = &[
+    "a write survives",
+    "a damaged block is reported",
+    "lost stamps are reported",
+    "a leaf is forged",
+    "a forgery is accepted",
+    "a forgery is refused",
+];
 
 /// Writes stay within so many blocks of an object, which keeps a run quick.
-pub(super) const BLOCKS: u16 = 48;
-pub(super) const IDENTITY: Identity = Identity { cluster: 1, node: NodeId(1) };
-pub(super) const CAPACITY_BYTES: u64 = 256 << 20;
+const BLOCKS: u16 = 48;
+const DEVICE_BYTES: u64 = 1 << 30;
+/// How much of the input chooses the forgeries.
+const FORGERY_BYTES: usize = 48;
 const SLOTS: u32 = 2;
 const TICK: Duration = Duration::from_millis(100);
 
-/// What the harness needs of an engine besides [`BlockStore`].
-pub(super) trait Engine: BlockStore {
-    /// `start` must differ each time, as the store id that a real node draws does.
-    fn settings(start: u64) -> Self::Settings;
-
-    /// Reads an object of a stopped store, as `paddock inspect` does.
-    fn inspect(device: MemoryDevice, object: ObjectId);
-}
-
-impl Engine for Store {
-    fn settings(start: u64) -> Settings {
-        Settings::new(IDENTITY, StoreId(start), Keys::PREDICTABLE, CAPACITY_BYTES).tiny()
-    }
-
-    fn inspect(device: MemoryDevice, object: ObjectId) {
-        if let Ok(mut inspection) = Inspection::open(device) {
-            _ = inspection.blocks(object, BlockRange::new(0, BLOCKS));
-        }
-    }
-}
-
-pub(super) struct Harness<S> {
-    pub(super) device: MemoryDevice,
-    store: S,
+struct Harness {
+    device: MemoryDevice,
+    store: Store,
     now: Time,
     /// The stamp of each block's latest acknowledged write. `None` once the drive has done damage.
     acknowledged: Option<BTreeMap<(ObjectId, u16), Stamp>>,
     writes: Vec<(ObjectId, BlockRange, Stamp)>,
 }
 
-/// A file and a block device that each hold one full object. Only a full object gets a shadow extent, but it makes
-/// a run several times slower, so few runs begin with one.
-static DRIVES_WITH_A_FULL_OBJECT: LazyLock<[MemoryDevice; 2]> = LazyLock::new(|| {
-    [MemoryDevice::new(1), MemoryDevice::fixed(2, 1 << 30)].map(|device| {
-        let mut harness = Harness::<Store>::on(device);
-        harness.submit(object(&mut Input(&[])), BlockRange::OBJECT, Content::Data, 0);
-        harness.run(usize::MAX);
-        harness.device
-    })
-});
-
 pub fn run(bytes: &[u8]) -> Reached {
     let input = &mut Input(bytes);
-    let mut harness = Harness::<Store>::on(match input.byte() {
-        seed @ 0..112 => MemoryDevice::new(seed.into()),
-        seed @ 112..224 => MemoryDevice::fixed(seed.into(), 1 << 30),
-        224.. => input.choose(&*DRIVES_WITH_A_FULL_OBJECT),
-    });
-    play(&mut harness, input)
+    let (seed, forgeries) = (input.byte().into(), &mut Input(input.bytes(FORGERY_BYTES)));
+    let is_file = seed < 96;
+    let mut harness =
+        Harness::on(if is_file { MemoryDevice::new(seed) } else { MemoryDevice::fixed(seed, DEVICE_BYTES) });
+    let mut reached = play(&mut harness, input);
+    harness.device.lose_power();
+    while !is_file && !forgeries.is_empty() {
+        let mut device = harness.device.clone();
+        if forgery::forge(&mut device, forgeries, &mut reached).is_err() {
+            break;
+        }
+        for choice in 0..6 {
+            inspect(device.clone(), object(&mut Input(&[choice])));
+        }
+        let is_accepted = Store::open(&mut device, settings(0)).is_ok();
+        reached.insert(if is_accepted { "a forgery is accepted" } else { "a forgery is refused" });
+    }
+    reached
 }
 
-pub(super) fn play<S: Engine>(harness: &mut Harness<S>, input: &mut Input<'_>) -> Reached {
+/// `start` must differ each time, as the store id that a real node draws does.
+fn settings(start: u64) -> Settings {
+    let settings =
+        Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(start), Keys::PREDICTABLE, 256 << 20);
+    Settings { delta_bytes: 256, ..settings.tiny() }
+}
+
+fn inspect(device: MemoryDevice, object: ObjectId) {
+    if let Ok(mut inspection) = Inspection::open(device) {
+        _ = inspection.blocks(object, BlockRange::new(0, BLOCKS));
+    }
+}
+
+fn play(harness: &mut Harness, input: &mut Input<'_>) -> Reached {
     let (mut earlier, mut reached) = (harness.device.clone(), Reached::new());
     while !input.is_empty() {
         match input.byte() {
             0..144 => harness.write(input),
             144..192 => harness.run(usize::MAX),
             192..196 if harness.device.fixed_bytes().is_none() => {
-                let left = FileSystemSpace {
-                    free_bytes: u64::from(input.byte()) << 12,
-                    overflow_bytes: harness.store.wanted_overflow_bytes(),
-                };
+                let left = u64::from(input.byte()) << 12;
                 harness.device.fill_file_system(harness.now, left, TICK * 4);
             }
             192..216 => harness.run(input.below(8)),
@@ -105,8 +104,8 @@ pub(super) fn play<S: Engine>(harness: &mut Harness<S>, input: &mut Input<'_>) -
                     }
                 }
                 // `paddock inspect` reads a stopped store through other code, which must not panic either.
-                S::inspect(harness.device.clone(), object(input));
-                let Ok(store) = S::open(&mut harness.device, S::settings(harness.now.as_micros())) else {
+                inspect(harness.device.clone(), object(input));
+                let Ok(store) = Store::open(&mut harness.device, settings(harness.now.as_micros())) else {
                     assert!(harness.acknowledged.is_none(), "a sound store does not open");
                     return reached;
                 };
@@ -119,7 +118,7 @@ pub(super) fn play<S: Engine>(harness: &mut Harness<S>, input: &mut Input<'_>) -
     reached
 }
 
-pub(super) fn object(input: &mut Input<'_>) -> ObjectId {
+fn object(input: &mut Input<'_>) -> ObjectId {
     let choice = u32::from(input.byte());
     ObjectId { slot: SlotId(choice % SLOTS), layer: LayerId(1), index: ObjectIndex(choice / SLOTS % 3) }
 }
@@ -130,13 +129,7 @@ fn data_of(stamp: Stamp, block: u16) -> Vec<u8> {
 }
 
 fn damage(device: &mut MemoryDevice, earlier: &MemoryDevice, input: &mut Input<'_>) {
-    // The rest of the full object would otherwise take nearly every hit, and is never read.
-    let is_unread = |page: &[u8]| {
-        let first = u64::from_le_bytes(*page.first_chunk().expect("a page is long"));
-        (BLOCKS.into()..OBJECT_BLOCKS.into()).contains(&first) && page[..8] == page[8..16]
-    };
-    let mut pages = device.pages();
-    pages.retain(|&offset| !is_unread(&device.page(offset)[0]));
+    let pages = device.pages();
     let offset = input.choose(&pages);
     let [old, _] = device.page(offset);
     let new = match input.below(5) {
@@ -149,9 +142,9 @@ fn damage(device: &mut MemoryDevice, earlier: &MemoryDevice, input: &mut Input<'
     device.damage(offset, &Vec::from_iter(old.iter().zip(&new).map(|(old, new)| old ^ new)));
 }
 
-impl<S: Engine> Harness<S> {
-    pub(super) fn on(mut device: MemoryDevice) -> Self {
-        let store = S::open(&mut device, S::settings(1)).expect("the drive is sound");
+impl Harness {
+    fn on(mut device: MemoryDevice) -> Self {
+        let store = Store::open(&mut device, settings(1)).expect("the drive is sound");
         let mut harness =
             Self { device, store, now: Time::ZERO, acknowledged: Some(BTreeMap::new()), writes: Vec::new() };
         harness.begin_assignments();
