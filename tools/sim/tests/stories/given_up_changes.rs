@@ -1,6 +1,8 @@
 //! A forced quorum gives up a change to a disk or a slot, on which stores have acted. No node has left meanwhile, so
 //! they have recorded no epoch (voter-recovery rule).
 
+use paddock_health::Code;
+use paddock_known_issue::assert_limit;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Interception, Sim, Traffic};
 use paddock_types::{LayerId, OBJECT_BLOCKS, OBJECT_BYTES};
@@ -150,6 +152,38 @@ fn writes_after_a_snapshot_whose_creation_was_given_up_are_reported_lost() {
     force_back_to(&mut cluster, stale, &[entries]);
 
     assert!(is_reported_lost(&mut cluster, block), "a write is lost in silence");
+}
+
+/// A disk is created and written in the entries that are given up. Its replicas are those of `block`, if `is_beside`, and
+/// the other nodes otherwise. Returns whether status reports lost data.
+fn reports_a_vanished_disk(is_beside: bool) -> bool {
+    let (mut cluster, guest, block) = monday(six_nodes());
+    let (stale, entries) = leave_a_voter_behind(&mut cluster, block);
+    let old = cluster.replicas(block);
+    let vanishing = (2..).find_map(|number| {
+        let new = cluster.create_disk(&format!("web-{number}"));
+        cluster.replicas(new).iter().all(|node| old.contains(node) == is_beside).then_some(new)
+    });
+    let vanishing = vanishing.unwrap();
+    let guest = cluster.open(guest.gateway, vanishing);
+    cluster.write(guest, vanishing, "tuesday");
+    force_back_to(&mut cluster, stale, &[entries]);
+
+    assert!(cluster.state().disk(vanishing.disk).is_none());
+    cluster.wait_until(|cluster| cluster.leader().is_some());
+    cluster.health(cluster.leader().unwrap()).exceptions.iter().any(|it| it.code == Code::DataLost)
+}
+
+#[test]
+fn a_written_disk_whose_creation_was_given_up_shows_as_lost_data() {
+    assert!(reports_a_vanished_disk(true), "a disk has vanished in silence");
+}
+
+/// Its drives lose their seats, but they have none in the slots that the forced log knows.
+#[test]
+fn a_disk_whose_creation_was_given_up_vanishes_in_silence_if_its_drives_hold_no_other() {
+    let is_reported = reports_a_vanished_disk(false);
+    assert_limit("vanished in silence", || assert!(is_reported, "a disk has vanished in silence"));
 }
 
 #[test]

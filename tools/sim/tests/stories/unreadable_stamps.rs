@@ -274,3 +274,28 @@ fn a_replica_with_unreadable_stamps_keeps_its_seat_while_another_lacks_one_of_th
     assert!(!cluster.comes_within(minutes(1), |cluster| !is_verified(cluster, failing, block)));
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
+
+/// The page may have a write that another drive lost with its power, so nothing can verify the others without it.
+#[test]
+fn after_a_blackout_stamps_that_cannot_be_read_and_differ_wait_for_their_drive_or_for_the_operator() {
+    for is_replaced in [false, true] {
+        let (mut cluster, guest, block, [failing, ..], repairs) = tuesday_on_two_drives();
+        cluster.fail_reads_of_stamp(failing, block);
+        cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+        cluster.lose(repairs);
+        cluster.nodes().into_iter().for_each(|node| cluster.launch(node));
+        let read = cluster.begin_read(guest, block);
+        cluster.run_for(minutes(1));
+        assert!(!cluster.has_ended(read));
+
+        if is_replaced {
+            cluster.wipe(failing);
+            cluster.start(failing);
+            cluster.accept_loss();
+        } else {
+            cluster.restore_reads(failing);
+        }
+        assert_eq!(cluster.finish(read), Ok("tuesday"));
+        cluster.settle();
+    }
+}
