@@ -185,6 +185,9 @@ fn removing_a_writer_s_token_finishes_its_migration_and_removing_the_standby_s_c
                 && cluster.connect(destination, name(1)).is_err()
         );
 
+        let as_writer = issue(&mut cluster, destination, Role::Writer, "");
+        assert!(matches!(as_writer, Err(Refusal::LabelTaken { .. })), "{as_writer:?}");
+
         let (removed, kept) = if removes_writer { (writer, standby) } else { (standby, writer) };
         cluster.command(Command::RemoveToken(removed)).unwrap();
 

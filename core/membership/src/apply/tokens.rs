@@ -23,7 +23,8 @@ impl Change<'_> {
         let name = &self.state.export_name(id, snapshot).ok_or(Refusal::NoSuchDisk)?;
         let role = if snapshot.is_some() { Role::Reader } else { wanted.role };
         if let Some((token, earlier)) = self.state.token_for(name, host, label) {
-            let is_alike = (earlier.role == Role::Reader) == (role == Role::Reader);
+            // A standby may have been promoted. But a new VM must not get one, and take the disk from a running VM.
+            let is_alike = earlier.role == role || (earlier.role, role) == (Role::Writer, Role::Standby);
             return if is_alike { Ok(()) } else { Err(Refusal::LabelTaken { name: name.clone(), token }) };
         }
         let token = Token { issued: self.state.position, random };
