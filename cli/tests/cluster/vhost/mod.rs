@@ -107,6 +107,20 @@ fn a_replaced_hypervisor_that_has_shut_its_socket_stays_out_when_its_host_is_rea
     assert!(hypervisor.reconnect(&socket).is_err(), "the replaced guest was let in");
 }
 
+#[test]
+fn a_new_token_gets_its_socket_after_a_restart_beside_another_socket() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    rig.vhost_socket("g1", "other");
+    rig.stop(&["g1"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+    rig.client("vm").write(0, &[1]).unwrap();
+
+    Hypervisor::connect(&rig.token_socket("g1", &rig.issue("vm --host g1").export));
+}
+
 /// To that gateway, a VM that has ended looks just like one that has shut its socket and will reconnect.
 #[test]
 fn a_gateway_that_sees_no_process_demands_a_token_with_which_a_vm_migrates_back() {
