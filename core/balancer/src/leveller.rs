@@ -101,7 +101,7 @@ impl Leveller {
                 self.due = self.due.min(limit.max(now + self.tuning.tick));
             }
         }
-        (!moves.is_empty()).then_some(Event::LevellingFailed { moves })
+        (!moves.is_empty()).then_some(Event::MovesFailed { moves })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use paddock_types::{Epoch, NodeId, SlotId};
 
-use crate::{Slot, Standing, State};
+use crate::{Seat, Slot, Standing, State};
 
 impl State {
     /// Whether the node's drive holds a seat of the slot, verified or not.
@@ -51,6 +51,12 @@ impl State {
     pub fn has_incomplete_copies(&self, node: NodeId) -> bool {
         let is_being_filled = self.is_present(node) && self.unheld_slots(node).next().is_some();
         is_being_filled || self.has_lost_data_on(node) || self.doubted_at(node).is_some()
+    }
+
+    /// Whether the slot's move is a home drive's fill, and another running drive waits for its own seat meanwhile.
+    pub fn holds_up_a_fill(&self, slot: SlotId) -> bool {
+        let is_back = |seat: &&Seat| !seat.standing.is_held() && self.is_present(seat.drive.host());
+        self.slot(slot).is_some_and(|it| it.is_home_fill() && it.seats.iter().filter(is_back).count() > 1)
     }
 
     /// Whether too few holders are running for the slot to answer reads.

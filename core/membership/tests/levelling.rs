@@ -27,7 +27,7 @@ fn standing(cluster: &Cluster, name: &str, slot: SlotId) -> Standing {
 
 fn failure(cluster: &Cluster) -> Event {
     let levellings = cluster.state.moves().filter(|(_, moving)| moving.incoming().is_none());
-    Event::LevellingFailed { moves: levellings.map(|(slot, moving)| (slot, moving.epoch)).collect() }
+    Event::MovesFailed { moves: levellings.map(|(slot, moving)| (slot, moving.epoch)).collect() }
 }
 
 #[test]

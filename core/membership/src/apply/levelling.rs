@@ -36,14 +36,6 @@ impl Change<'_> {
         self.causes.count("levelling", "opened");
     }
 
-    pub(super) fn levelling_failed(&mut self, moves: &[(SlotId, Epoch)]) -> Outcome {
-        apply_each(moves, |&(slot, epoch)| {
-            require(self.named_move(slot, epoch)?.incoming().is_none())?;
-            self.call_off(slot);
-            Ok(())
-        })
-    }
-
     /// Whether the slot's levelling must end, now that this node has left or rejoined.
     ///
     /// A holder that stays may have lost what it has resynced. And if it is absent while the third one is back, the

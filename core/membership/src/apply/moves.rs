@@ -15,11 +15,7 @@ pub const MAX_MOVES_INTO_NODE: usize = 256;
 impl Change<'_> {
     pub(super) fn rebalance(&mut self, steps: &Rebalance) -> Outcome {
         let handed_over = apply_each(&steps.hand_over, |&(slot, epoch)| self.hand_over(slot, epoch));
-        let called_off = apply_each(&steps.call_off, |&(slot, epoch)| {
-            self.named_move(slot, epoch)?;
-            self.call_off(slot);
-            Ok(())
-        });
+        let called_off = self.call_off_named(&steps.call_off);
         let mut incoming = BTreeMap::new();
         for step in self.state.moves().filter_map(|(slot, _)| self.state.planned_move(slot)) {
             *incoming.entry(step.incoming_replica).or_default() += 1;
@@ -87,6 +83,11 @@ impl Change<'_> {
     /// Begins to return a vacant or lost seat to its home drive, if that is running. It displaces a step towards the
     /// target, which is paced, unless the drive is to have no slots. Call this whenever it may have become due.
     pub(super) fn open_home_fill(&mut self, id: SlotId) {
+        self.open_home_fill_after(id, None);
+    }
+
+    /// If two drives wait for their seats, they take turns, since one may never be able to end its fill.
+    fn open_home_fill_after(&mut self, id: SlotId, called_off: Option<NodeId>) {
         let Some(slot) = self.state.slot(id) else { return };
         let gives_way = |moving: Move| !moving.is_reported() && self.state.planned_move(id).is_some();
         let is_back = |seat: Seat| {
@@ -97,7 +98,8 @@ impl Change<'_> {
         };
         // A vacant seat comes first, since its drive has most of the data.
         let due = (0..slot.seats.len()).filter(|&seat| is_back(slot.seats[seat]));
-        if let Some(seat) = due.min_by_key(|&seat| slot.seats[seat].standing) {
+        let turn = |&seat: &usize| (called_off == Some(slot.homes()[seat]), slot.seats[seat].standing);
+        if let Some(seat) = due.min_by_key(turn) {
             self.state.slots.set_move(id, Some(Move::fill(self.epoch, seat, slot.seats[seat].drive)));
             self.causes.count("fill", "opened");
         }
@@ -106,10 +108,29 @@ impl Change<'_> {
     /// Ends the slot's move, if it has one. That is always safe, because every acknowledged write is on two
     /// of the seats as they are. A fill of a seat by its home drive follows if one is due.
     pub(super) fn call_off(&mut self, slot: SlotId) {
-        if self.state.slots.moving(slot).is_some() {
+        if let Some(moving) = self.state.slots.moving(slot) {
             self.state.slots.set_move(slot, None);
             self.causes.count("move", "called off");
-            self.open_home_fill(slot);
+            self.open_home_fill_after(slot, moving.incoming());
+        }
+    }
+
+    pub(super) fn call_off_named(&mut self, moves: &[(SlotId, Epoch)]) -> Outcome {
+        apply_each(moves, |&(slot, epoch)| {
+            self.named_move(slot, epoch)?;
+            self.call_off(slot);
+            Ok(())
+        })
+    }
+
+    /// Follows a rejoin that leaves the node's seats unverified. A fill may have taken an orphan write from its drive,
+    /// which that has now lost. A check does not look into an old copy, and so would rule the write out.
+    pub(super) fn call_off_fills_from(&mut self, node: NodeId) {
+        let from_node = self.state.moves().filter(|&(slot, moving)| {
+            moving.incoming().is_some() && !moving.is_reported() && self.state.is_holder(node, slot)
+        });
+        for (slot, _) in from_node.collect::<Vec<_>>() {
+            self.call_off(slot);
         }
     }
 

@@ -25,6 +25,7 @@ impl Change<'_> {
         };
         if verdict == Verdict::Unproven {
             self.state.slots.doubt_drive(node.drive(), self.epoch, false);
+            self.call_off_fills_from(node);
         }
         if !lost.is_empty() {
             self.lose_seats(node, lost.iter().copied());

@@ -199,6 +199,17 @@ impl Step {
         }
     }
 
+    /// Whether the step, or one that follows from it, may take data away from this drive.
+    pub(super) fn may_free_space(&self, cx: &Context<impl BlockStore>) -> bool {
+        match *self {
+            Self::Summary { .. } => true,
+            Self::Runs { object, .. } | Self::Versions { object, .. } | Self::Store { object, .. } => {
+                cx.store.objects(object..=object).next().is_some()
+            }
+            _ => false,
+        }
+    }
+
     pub(super) fn open(&self, scene: &mut Scene<impl BlockStore>) -> Opening {
         let (cx, slot) = (&*scene.cx, scene.goal.scope.slot());
         if self.object().is_some_and(|object| cx.view.layer(object.layer).is_none()) {

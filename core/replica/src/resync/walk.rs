@@ -6,12 +6,14 @@
 //! A coalesce moves blocks from a newer layer to an older one, which the walk may have passed. So it looks at an object
 //! again if that can have happened: at all of it if the disk's layers have changed, and at its older layers while one is
 //! hidden.
+//!
+//! Once the store is full, the walk fetches nothing more. It goes on with the discards, which may make room for the next.
 
 use std::collections::BTreeMap;
 use std::mem;
 
 use paddock_membership::Disk;
-use paddock_store_api::BlockStore;
+use paddock_store_api::{BlockStore, OpError};
 use paddock_types::{LayerId, NodeId, Time, whole_slot};
 use paddock_wire::{Group, WholeObject};
 
@@ -82,7 +84,11 @@ impl Walk {
     /// Whether there is nothing more to do, in this pass.
     pub(super) fn is_over(&self) -> bool {
         (self.todo.is_empty() && self.active.is_empty())
-            || self.failure.is_some_and(|it| it != Failure::Unfinished)
+            || self.failure.is_some_and(|it| it != Failure::Unfinished && !self.is_full())
+    }
+
+    fn is_full(&self) -> bool {
+        self.failure == Some(Failure::Store(OpError::Full))
     }
 
     /// Ends the steps that have heard enough, and begins others.
@@ -98,6 +104,10 @@ impl Walk {
             && !self.is_over()
             && let Some(todo) = self.todo.pop()
         {
+            if self.is_full() && !todo.step.may_free_space(scene.cx) {
+                self.follow(scene, todo.whole, Next::default());
+                continue;
+            }
             let id = scene.cx.new_step_id();
             match todo.step.open(scene) {
                 Opening::Ask(query, audience) => {

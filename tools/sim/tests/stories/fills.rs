@@ -8,7 +8,8 @@ use paddock_wire::Refusal;
 
 use crate::damage::corrupt;
 use crate::full_cluster::SMALL_BYTES;
-use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
+use crate::levelling::await_levelling;
+use crate::{MOMENT, begin_move, is_verified, minutes, monday, orphan_tuesday, set_intent, seven_nodes};
 
 /// The first replica stops with an orphan write of "tuesday" to `block`. Another gateway checks the disk without it, and
 /// its guest is returned.
@@ -123,6 +124,97 @@ fn a_fill_does_not_count_a_seat_that_has_lost_power_meanwhile() {
     assert_eq!(cluster.incoming_replica(block), Some(incoming));
     cluster.release(partner_s_answers);
     cluster.wait_until(|cluster| cluster.has_intercepted(report));
+}
+
+#[test]
+fn a_fill_keeps_no_orphan_write_that_its_source_has_lost_since() {
+    let (mut cluster, dead, first) = monday(seven_nodes().tune(|it| it.replica.max_steps_per_task = 1));
+    // The fill takes this block first, and is then held up by the others that its drive has missed.
+    let block = first.plus(900);
+    cluster.write(dead, block, "monday");
+    cluster.settle();
+    let [home, source, other] = cluster.replicas(block);
+    cluster.stop(home, Ending::Goodbye);
+    await_levelling(&mut cluster, block);
+    let missed = cluster.begin_long_write(dead, first, 200, "sunday");
+    assert_eq!(cluster.finish(missed), Ok(""));
+    let to_other = cluster.intercept(Traffic::Resyncs, &[home], &[other]);
+    let from_source = cluster.intercept(Traffic::Resyncs, &[source], &[home]);
+    cluster.start(home);
+    cluster.run_for(minutes(1));
+
+    let (before, repairs) =
+        (cluster.back_up(source), cluster.intercept(Traffic::Resyncs, &[other], &[source]));
+    orphan_tuesday(&mut cluster, dead, block, &[source]);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[source], &cluster.everyone());
+    cluster.release(from_source);
+    cluster.wait_for_copy(home, block, "tuesday");
+    let pages = cluster.intercept(Traffic::ResyncData, &[source, other], &[home]);
+    cluster.release(to_other);
+    cluster.run_for(MOMENT);
+    cluster.restore(source, before);
+    cluster.lose(heartbeats);
+    cluster.lose(repairs);
+    cluster.start(source);
+    let standings = [home, source].map(|it| cluster.standing(it, block).unwrap());
+    assert_eq!(standings, [Standing::Vacant, Standing::Unverified]);
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read_from(&[source, other], guest, block), "monday");
+    cluster.release(pages);
+    cluster.settle();
+    assert_eq!(cluster.read_from(&[home, other], guest, block), "monday");
+}
+
+#[test]
+fn a_full_drive_makes_room_with_the_discards_that_it_has_missed_wherever_they_lie() {
+    for (discarded, written) in [(0, 112), (112, 0)] {
+        let mut cluster = Sim::new().nodes(3).start();
+        let first = cluster.create_disk("web-1");
+        let (guest, replicas @ [home, ..]) =
+            (cluster.open(cluster.gateway(1), first), cluster.replicas(first));
+        for node in replicas {
+            cluster.set_capacity(node, SMALL_BYTES);
+            cluster.settle();
+        }
+        let nearly_a_store = |from: u64| (0..56).map(move |nth| first.plus(from + 2 * nth));
+        nearly_a_store(discarded).for_each(|block| cluster.write(guest, block, "monday"));
+        cluster.settle();
+        cluster.stop(home, Ending::Goodbye);
+        await_levelling(&mut cluster, first);
+        for block in nearly_a_store(discarded) {
+            let zeroing = cluster.begin_zero(guest, block);
+            assert_eq!(cluster.finish(zeroing), Ok(""));
+        }
+        nearly_a_store(written).for_each(|block| cluster.write(guest, block, "tuesday"));
+
+        cluster.launch_with_capacity(home, SMALL_BYTES);
+
+        cluster.wait_until(|cluster| is_verified(cluster, home, first));
+        assert!(nearly_a_store(written).all(|block| cluster.copy_on(home, block) == Some("tuesday")));
+    }
+}
+
+#[test]
+fn a_wiped_drive_is_filled_beside_one_whose_fill_does_not_fit() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [small, wiped, _] = cluster.replicas(block);
+    cluster.set_capacity(small, SMALL_BYTES);
+    cluster.settle();
+    cluster.stop(small, Ending::Goodbye);
+    await_levelling(&mut cluster, block);
+    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    cluster.launch_with_capacity(small, SMALL_BYTES);
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.incoming_replica(block), Some(small));
+
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+
+    assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
+    assert_eq!(cluster.incoming_replica(block), Some(small));
 }
 
 #[test]
