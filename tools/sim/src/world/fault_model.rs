@@ -53,7 +53,9 @@ impl World {
                     && self.host(self.harms[at].host).node().is_some_and(|it| nodes.contains(&it))
             };
             let harms = Vec::from_iter((0..self.harms.len()).filter(is_here));
-            let is_short = |&&node: &&NodeId| self.is_harmed(self.host_of(node)) || is_out(&head, node);
+            // A vacant seat had no write that the other two lack, so its drive's absence excuses nothing.
+            let is_missed = |node| is_out(&head, node) && slot.standing_of(node) != Some(Standing::Vacant);
+            let is_short = |&&node: &&NodeId| self.is_harmed(self.host_of(node)) || is_missed(node);
             if nodes.iter().filter(is_short).count() >= 2 || self.has_open_acceptance(id) {
                 self.fault_model.beyond.entry(id).or_default().insert(harms);
                 continue;
