@@ -29,3 +29,7 @@ Three runs failed with every rule kept. In each the check asked for more than is
 - After an accepted loss, it expected the data of a levelled drive that had itself gone back.
 - It expected an old copy to be kept although a restamp had superseded its version, and all three holders then got a bad sector.
 - The same, where a later write had superseded it.
+
+## Checked by a second reader
+
+These verdicts are model-labelled. They rest on the descriptions above. Each of the three narrowed checks asked for data beyond the fault model: after an operator's override with a second old drive, or a superseded version after rot on all three holders.

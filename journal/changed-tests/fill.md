@@ -18,3 +18,12 @@ The stories of drives that are put back are now in `last_copies.rs`, and those o
 | The simulator's check for needless moves | It passes over levellings, and fills of a seat's own drive. | They move nothing. |
 | `zeroed_and_deleted_data_leaves_the_device` | It drops the slots after it has assigned them. | An assignment no longer empties a slot. |
 | The mutant `full_old_copy_holds_requests` | Replaced by `old_copy_without_space_holds_requests`. | It no longer makes a request hang, since a comparison that does not fit releases them. |
+
+## Checked by a second reader
+
+These verdicts are model-labelled. The tables in `last_copies.rs` keep the faults and the assertions about data of the stories that they replace.
+
+- `a_write_that_unverified_drives_acknowledged_stays_beneath_a_corrupt_orphan` is weaker by design. The block gives `EIO` where it gave the data, and `disk recover` returns the acknowledged write. The known issues now list that.
+- The stories of `full_cluster.rs` are weaker by design. Those of resyncs that do not fit need a second `accept-loss`, and a holder that was given up brings nothing back. The changelog now says the latter.
+- The story of a forged mark on an incoming drive keeps its other faults in `an_old_copy_stays_while_its_drive_fails_to_read…`.
+- The rest are as strict.

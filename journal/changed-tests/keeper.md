@@ -18,3 +18,7 @@ Two of the new tests were changed after they had failed:
 | --- | --- | --- |
 | `a_device_that_its_gateway_has_let_go_of_stays_connected_*` | The gateway could mark the log after the test had emptied it, and the keeper rightly waited for that mark. The first guess was the ring's page, which is marked just after an answer shows. It failed again with that ruled out: a stop could also reach the gateway before it let go, and a stop marks that page too. | It lets the gateway finish its turn, and awaits the keeper's first answer before the stops. |
 | `as_root_a_migrating_guest_has_all_that_it_has_read_*` | It awaited the keeper's end while the source's QEMU lived. That reconnects with its log still on, and is kept. | It ends that QEMU first. |
+
+## Checked by a second reader
+
+These verdicts are model-labelled. The tests are as strict, judged by reading. The one that was expected to fail now kills the gateway at three points.

@@ -16,3 +16,10 @@ Deleted with their mechanism: three tests of machine ids, five of readers that s
 `a_look_through_a_proxy_that_the_gateway_cannot_see_into_releases_no_disk`, and `a_migration_s_source_behind_a_proxy_stays_out_*`, whose guest had no name.
 Two stories in which a hypervisor kept its disk after a close became `a_client_that_closes_after_a_loss_finds_its_disk_unchanged_or_is_refused`.
 The expected failures for a proxy that is not recognised and for a write that the network delays now assert [those limits](../../docs/promises.md#what-paddock-survives).
+
+## Checked by a second reader
+
+These verdicts are model-labelled. `a_migration_s_source_behind_a_proxy_stays_out_*` was wrongly deleted, since its faults also apply to guests with names. It is back, and passes.
+
+The two stories in which a hypervisor kept its disk after a close are weaker by design. It now finds the disk unchanged or is refused, which the changelog did not say.
+`a_disk_can_be_removed_as_soon_as_its_awaited_guest_has_ended` passes whether or not its race shows. It concerns no data. The simulator's check of the same guest is as strict about data, and so are the rest.

@@ -12,3 +12,8 @@ The stories of `exclusions.rs` are now in `absent_orphans.rs` and `levelling.rs`
 | `a_replica_that_cannot_record_a_departure_takes_part_in_no_exclusion`, `no_wave_is_approved_until_the_exclusion_…` | Merged into the stories of a vacancy's record, and of a disk without a guest. | |
 | `slots_that_lack_a_copy_move_first`, `no_move_opens_that_would_lose_a_zone_or_lack_two_sources` | They ask for the step's outgoing drive, and stage their faults in another order. | A vacant seat has no holder, and a wiped drive returns by a fill. |
 | `status_through_a_maintenance_wave_and_the_loss_of_the_quorum` | It ignores a rate of copying under 1 KiB a second. It failed without that. | A levelling exchanges digests, and the rate shows them for a few seconds. |
+
+## Checked by a second reader
+
+These verdicts are model-labelled. The stories are as strict about data. The lag that now ends earlier cannot outlast a levelling, and a story asserts that.
+`one_dead_drive_beside_an_unverified_and_a_vacant_seat_cuts_no_guest_off` is still expected to fail, and had lost its entry in the known issues. The entry is back.

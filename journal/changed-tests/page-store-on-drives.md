@@ -1,6 +1,6 @@
 # Tests on real drives that changed with the page store
 
-The page store has no overflow area and no ballast. Its file is allocated a little ahead of its data, and never shrinks. Two tests were changed after they had failed, and the others before they were run. Nobody else has checked these changes yet.
+The page store has no overflow area and no ballast. Its file is allocated a little ahead of its data, and never shrinks. Two tests were changed after they had failed, and the others before they were run.
 
 | Test | Why it changed | What is now as strict |
 | --- | --- | --- |
@@ -16,3 +16,8 @@ The page store has no overflow area and no ballast. Its file is allocated a litt
 | The part of the test of `prepare` about the ballast | There is no ballast. | Its other attacks stay. |
 | `each_engine_refuses_the_other_s_store_untouched` | It passed for as long as there were two engines. | The log's tests refuse older and newer superblocks. |
 | Three tests that looked for the cause "rebuilt" among the epochs (one failed) | No epoch has that cause any more, so two of them asserted nothing. | They look for "data missing". |
+
+## Checked by a second reader
+
+These verdicts are model-labelled. The tests of a full copy-on-write file system and of one without `fallocate` are weaker by design, and the changelog says so. The warning's test has an easier workload, as the table admits.
+The rest are as strict about data, judged by reading.

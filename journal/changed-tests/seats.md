@@ -21,3 +21,24 @@
 | `a_repair_that_a_gateway_starts_by_reading_damage…` | The damage is planted, since replicas refuse a gateway's. |
 | The three expected failures of drives that lose a write together | They are stated limits, and assert what happens. |
 | `core/membership/tests` of distrust, verifiers and stamps alone | Replaced by the tables in `seats.rs`. |
+
+## Checked by a second reader
+
+These verdicts are model-labelled. They come from comparing each test with its form at d397aac3. Tests that are not named are as strict.
+
+| Test | Verdict |
+| --- | --- |
+| `an_old_drive_that_a_heartbeat_exposes…` | **Wrongly deleted.** Its write is acknowledged once the wiped drive is filled. It is back with all its faults, and also reads the write after the acceptance. |
+| `a_read_that_fails_on_the_last_copy…` | Weaker by design, and beyond the fault model: a hidden revert and rot hit two drives. Its second half had been dropped. `older_data_is_read_without_the_rotten_last_copy…` now asserts that limit, and the changelog names it. |
+| `a_verifier_that_has_lost_data_is_still_asked…` | Weaker by design, and a stated limit: two drives go back, and the operator gives one up. The changelog now names it. |
+| `a_corrupt_orphan_on_a_replica_that_is_no_verifier…` | Weaker by design, **inside** the fault model. The data is kept, and needs `disk recover`. The promises and the known issues did not say so, and now do. |
+| Those in which an acceptance now cuts guests off, or a blackout needs one | Weaker by design, with the same data. The runbook still said that only a forced quorum cuts guests off. |
+| `a_write_that_follows_an_accepted_loss…` | It no longer checked the intact drive. It checks all three. |
+| `a_read_waits_for_the_last_copy_although_the_voters_lose_power…` | It only showed a wait. It now also reads the write. |
+| Two cluster tests that demand no `rebuilt` among the epochs | No epoch has that word any more, so one asserted nothing. Both look for `data missing`. |
+
+**The simulator's oracle** excused too much in one place. It took any node that is `Out` for a second loss, so one rotten page beside a long absence excused failed reads in the whole slot.
+A vacant seat no longer counts. All stories and seeds 0 to 1,499 pass with that. Rot beside an `Out` node that was never levelled away still excuses `EIO`, as the manual says.
+
+**The limits** are those that were meant: two of three copies, overrides, nodes that lie, hidden reverts, late unanswered writes, the stale epoch and the relay that is not recognised.
+The tests of reverted hosts and voters stage the clock guard's restart by hand, so they show what follows it, and not that it fires.

@@ -28,3 +28,17 @@
 | Three stories of damage that a host forges on many disks | Deleted, with the sharing of the list among hosts. | The forgery is refused, which another story asserts. Stories that only needed a mark plant it through a node. |
 
 `a_stamp_that_ties_with_a_sealed_one_cannot_make_a_coalesce_change_a_snapshot` now also demands the refusal. Tags break the tie, so its mutant survived whenever the forgery's tag lost.
+
+## Checked by a second reader
+
+These verdicts are model-labelled. Four stories had lost a fault or been dropped, although this entry did not say so. All pass with the fault back.
+
+| Story | What was missing | Now |
+| --- | --- | --- |
+| `a_left_out_replica_s_good_copy_is_kept_if_the_only_other_one_was_damaged…` | The rotten drive was wiped only after its repair. Wiping it before is inside the fault model. | `an_absent_drive_s_good_copy_is_kept_if_the_only_other_one_rots_and_is_then_wiped` |
+| `a_hidden_block_does_not_spread…` | The wipe and the drain came only after the hidden block was gone. | It runs both orders. |
+| `a_repair_does_not_take_a_left_out_replica_s_other_data` | No story repaired beside a running drive that had yet to be filled. | `a_repair_does_not_take_the_other_data_of_a_drive_that_has_yet_to_be_filled` |
+| `a_read_waits_for_the_only_good_copy…` | Its drive was only ever absent. | `…although_its_drive_has_returned_and_has_yet_to_be_filled` |
+
+The two tests that are marked as weaker are so by design: an operator gives up one of two holders, and the snapshot says that it may have changed. The changelog now names that,
+and the reconciliation's wait for an absent good copy. The rest are as strict.

@@ -614,6 +614,23 @@ fn a_guest_returns_to_its_migration_s_source_although_its_proxy_was_restarted() 
 }
 
 #[test]
+fn a_migration_s_source_behind_a_proxy_stays_out_although_the_guest_comes_back_behind_another() {
+    let rig = two_hosts(LONG_HOLD);
+    let (_, proxy, _source) = open_through_new_proxy(&rig, "first", "vm/source");
+    move_to_g2_and_name_g1(&rig);
+    let (is_let_in, _proxy, back) = open_through_new_proxy(&rig, "second", "vm/back");
+    assert!(is_let_in, "the guest was refused");
+    write_and_close(back);
+
+    drop(proxy);
+
+    for export in ["vm/source", "vm"] {
+        assert!(!open_through_new_proxy(&rig, "third", export).0, "the migration's source was let in");
+        std::fs::remove_file(rig.dir().join("third")).unwrap();
+    }
+}
+
+#[test]
 fn a_guest_whose_proxy_has_ended_is_replaced_by_a_program_on_its_host_once_the_hold_is_over() {
     let rig = two_hosts(SHORT_HOLD);
     let (_, proxy, _guest) = open_through_new_proxy(&rig, "first", "vm/guest");

@@ -1,5 +1,6 @@
 //! A drive may keep old bytes where it has said that it wrote new ones, and any page may rot.
 
+use paddock_page_store::format::Secret;
 use paddock_page_store::{Settings, Store};
 use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, Outcome};
 use paddock_store_conformance::bench::{FIRST, MIB, version, write};
@@ -50,6 +51,35 @@ fn a_write_of_data_that_the_drive_drops_is_found_damaged() {
     apply_without(&mut bench, write(object(0, 0, 0), 0..1, new), &data_of(new.stamp, 0), false);
     assert!(bench.store.poll_done().is_some());
     assert!(bench.read(object(0, 0, 0), FIRST) == Ok(build(FIRST, true, |_| version(20, Damaged))));
+}
+
+/// The pages that a twin store with this secret writes for its next commit turn up on the drive.
+fn survives_a_commit_forged_with(secret: Secret) -> bool {
+    let (real, mut guessed) = (settings(8 * MIB), settings(8 * MIB));
+    guessed.keys.checksums = secret;
+    let [mut victim, mut twin] = [real, guessed].map(|settings| {
+        let mut bench = Bench::on(MemoryDevice::new(1), settings);
+        bench.apply(write(object(0, 0, 0), 0..1, version(1, Data)));
+        bench.run_until_idle();
+        bench
+    });
+    let before = twin.device.clone();
+    twin.apply(write(object(0, 0, 0), 0..1, version(2, Zero)));
+    twin.run_until_idle();
+    for page in twin.device.pages().into_iter().filter(|&page| twin.device.page(page) != before.page(page)) {
+        let [bytes, _] = twin.device.page(page);
+        victim.device.perform(&Action::durable_write(page, bytes)).unwrap();
+    }
+
+    victim.lose_power();
+    victim.read(object(0, 0, 0), FIRST) == Ok(build(FIRST, true, |_| version(1, Data)))
+}
+
+#[test]
+fn a_gateway_cannot_forge_a_commit_without_the_store_s_secret() {
+    assert!(survives_a_commit_forged_with(Secret([0; 4])), "the forged commit was replayed");
+    let real_secret = settings(8 * MIB).keys.checksums;
+    assert!(!survives_a_commit_forged_with(real_secret), "the attack lacks more than the secret");
 }
 
 /// Only a start reads the superblocks, the roots and the journal, so a scrub writes them anew.

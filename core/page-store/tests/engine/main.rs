@@ -6,6 +6,7 @@ mod leaves;
 mod lies;
 mod many_objects;
 mod reuse;
+mod scrubs;
 mod space;
 
 use paddock_page_store::Settings;

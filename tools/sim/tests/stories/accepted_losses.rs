@@ -142,7 +142,9 @@ fn a_write_that_follows_an_accepted_loss_is_not_deleted_when_a_drive_that_was_gi
         cluster.release(report);
         cluster.lose(resyncs);
         cluster.run_for(minutes(1));
-        assert_eq!([late, wiped].map(|node| cluster.copy_on(node, block)), [Some("tuesday"); 2]);
+        for node in [late, wiped, intact] {
+            assert_eq!(cluster.copy_on(node, block), Some("tuesday"));
+        }
     }
 }
 

@@ -38,6 +38,15 @@ fn growth(cluster: &mut Cluster, count: impl Fn(&Cluster) -> u64) -> u64 {
 
 #[test]
 fn reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still() {
+    // At the first rate the rest of the comparisons take over two minutes.
+    for (later_rate, patience) in [(400, 180 * SECOND), (1 << 20, 20 * SECOND)] {
+        let mut cluster = verify_slowly_while_the_log_stands_still();
+        cluster.nodes().into_iter().for_each(|node| cluster.limit_resyncs_to(node, later_rate));
+        assert!(cluster.comes_within(patience, |cluster| unverified(cluster) == 0));
+    }
+}
+
+fn verify_slowly_while_the_log_stands_still() -> Cluster {
     let (mut cluster, resyncs) = after_a_blackout(9);
     let node = learner(&cluster);
     cluster.run_for(SECOND);
@@ -53,8 +62,7 @@ fn reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still() {
     assert!(cluster.counters(node).resync_received_bytes.total() > 2 * received, "the catch-up went on");
     assert!(last < first * 3 / 2, "the node sent {first} bytes at first, and then {last}");
     cluster.lose(ordering);
-    // At this rate the rest takes about two minutes.
-    assert!(cluster.comes_within(180 * SECOND, |cluster| unverified(cluster) == 0));
+    cluster
 }
 
 /// The guest's writes keep raising the watermark of the incoming replica.

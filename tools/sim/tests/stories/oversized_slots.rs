@@ -91,7 +91,7 @@ fn move_two_slots_side_by_side(sizes: [u64; 2]) {
     }
     cluster.settle();
 
-    // Both backfills run side by side, and each is little more than half done when the store refuses them.
+    // Both fills run side by side, and each is little more than half done when the store refuses them.
     cluster.limit_resyncs_to(small, 16 << 10);
     set_intent(&mut cluster, drained, Intent::Drain);
     let has_moved = cluster.comes_within(minutes(15), |cluster| {

@@ -157,19 +157,25 @@ fn a_drive_that_was_set_aside_during_the_fill_does_not_bring_a_hidden_block_back
 
 #[test]
 fn a_hidden_block_does_not_spread_to_a_wiped_or_an_incoming_drive() {
-    for is_moved in [false, true] {
+    for (is_moved, is_filled_first) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut scene = Scene::new(Trick::HigherStamp);
         let (cluster, [first, _]) = (&mut scene.cluster, scene.others);
+        let fill = (!is_filled_first).then(|| hold_fill(cluster, scene.hider));
         cluster.start(scene.hider);
-        await_seat(cluster, scene.hider, scene.block);
+        if is_filled_first {
+            await_seat(cluster, scene.hider, scene.block);
+        }
         if is_moved {
             set_intent(cluster, first, Intent::Drain);
-            cluster.wait_until(|cluster| !cluster.replicas(scene.block).contains(&first));
         } else {
             cluster.wipe(first);
             cluster.start(first);
-            cluster.wait_until(|cluster| cluster.member(first).state == MemberState::Up);
         }
+        if let Some(fill) = fill {
+            cluster.run_for(minutes(1));
+            cluster.release(fill);
+        }
+        cluster.wait_until(|cluster| cluster.replicas(scene.block).contains(&first) != is_moved);
         scene.reads_monday_for_ever();
     }
 }
@@ -479,6 +485,40 @@ fn a_levelled_drive_s_other_data_does_not_replace_a_block_that_is_damaged_on_bot
     }
 }
 
+#[test]
+fn a_repair_does_not_take_the_other_data_of_a_drive_that_has_yet_to_be_filled() {
+    let Scene { mut cluster, block, hider, others, .. } = Scene::new(Trick::SameStamp);
+    hold_fill(&mut cluster, hider);
+    cluster.start(hider);
+
+    corrupt(&mut cluster, &others, block, |_| {});
+    others.into_iter().for_each(|node| cluster.scrub(node));
+    cluster.run_for(minutes(1));
+
+    assert_eq!(others.map(|node| cluster.copy_on(node, block)), [None; 2]);
+}
+
+#[test]
+fn a_read_waits_for_the_only_good_copy_although_its_drive_has_returned_and_has_yet_to_be_filled() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [away, others @ ..] = cluster.replicas(block);
+    cluster.stop(away, Ending::Goodbye);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+    let fill = hold_fill(&mut cluster, away);
+    cluster.start(away);
+    let repairs = cluster.intercept(Traffic::ResyncData, &[away], &others);
+    corrupt(&mut cluster, &others, block, |_| {});
+    cluster.run_for(cluster.lease());
+
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.release(fill);
+    cluster.release(repairs);
+
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
 /// The drive fails to read its copy until both damaged drives have been replaced. Their marks have kept the tag, so no
 /// operator need vouch for that copy, however many other blocks are lost.
 #[test]
@@ -552,6 +592,40 @@ fn a_levelled_drive_s_good_copy_is_kept_if_the_only_other_one_was_damaged_before
 
     finish_transfers(&mut cluster);
     assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+/// The rotten drive is replaced before the absent one returns, and the third as soon as that fill has ended.
+#[test]
+fn an_absent_drive_s_good_copy_is_kept_if_the_only_other_one_rots_and_is_then_wiped() {
+    for is_third_wiped in [false, true] {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let [away, rotten, behind] = cluster.replicas(block);
+        let repairs = cluster.intercept_all(Traffic::ResyncData);
+        cluster.write_to(&[away, rotten], guest, block, "tuesday");
+        cluster.stop_all(&[away, rotten], Ending::Goodbye);
+        cluster.corrupt_block_unnoticed(rotten, block);
+        cluster.start(rotten);
+        cluster.lose(repairs);
+        take_snapshot(&mut cluster, block, "daily");
+        cluster.run_for(cluster.lease() * 2);
+
+        cluster.wipe(rotten);
+        cluster.start(rotten);
+        if is_third_wiped {
+            cluster.start(away);
+            await_seat(&mut cluster, rotten, block);
+            cluster.wipe(behind);
+            cluster.start(behind);
+        } else {
+            let repairs = cluster.intercept(Traffic::ResyncData, &[away], &[behind]);
+            cluster.start(away);
+            cluster.run_for(cluster.lease());
+            cluster.release(repairs);
+        }
+
+        finish_transfers(&mut cluster);
+        assert_eq!(cluster.read(guest, block), "tuesday");
+    }
 }
 
 #[test]

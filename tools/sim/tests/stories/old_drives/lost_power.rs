@@ -37,7 +37,7 @@ fn no_loss_when_a_long_dead_node_returns_empty_before_one_that_lost_power() {
     is_served(&mut cluster, guest, block, "tuesday");
 }
 
-/// The held data stands for a rebuild that takes hours.
+/// The held data stands for a fill that takes hours.
 #[test]
 fn no_wait_when_a_node_loses_power_during_a_long_fill() {
     let (mut cluster, guest, block) = monday(seven_nodes());

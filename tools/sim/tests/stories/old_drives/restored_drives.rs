@@ -104,7 +104,7 @@ fn rejoin_unrecorded(cluster: &mut Cluster, node: HostId, drive: Backup) {
     cluster.stop(node, Ending::Kill);
 }
 
-/// Starts `late` while `other` is untrusted, so that it keeps the slot until the rebuild of `other` ends.
+/// Starts `late` while the fill of `other` is under way.
 fn start_during_a_fill(cluster: &mut Cluster, block: Block, late: HostId, other: HostId) {
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     let drive = replace_drive(cluster, other);
@@ -264,7 +264,7 @@ fn two_drives_that_are_put_back_intact_need_no_operator() {
     }
     let read = cluster.begin_read(guest, block);
     cluster.run_for(minutes(1));
-    assert!(cluster.has_ended(read), "the intact drives are not trusted");
+    assert!(cluster.has_ended(read), "the intact drives do not count");
     assert_eq!(cluster.finish(read), Ok("monday"));
 }
 

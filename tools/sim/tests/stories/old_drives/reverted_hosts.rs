@@ -11,14 +11,16 @@ use crate::{MOMENT, monday, seven_nodes};
 
 /// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
 fn revert_a_replica(meanwhile: impl FnOnce(&mut Cluster, HostId)) -> (Cluster, Guest, Block, [HostId; 2]) {
-    revert_a_replica_after(|_, guest, _| guest, meanwhile)
+    let (cluster, guest, block, nodes, _) = revert_a_replica_after(|_, guest, _| guest, meanwhile);
+    (cluster, guest, block, nodes)
 }
 
-/// The same, where `prepare` comes before the snapshot, and returns the guest that will write.
+/// The same, where `prepare` comes before the snapshot, and returns the guest that will write. Also returns
+/// what keeps `behind` from resyncing.
 fn revert_a_replica_after(
     prepare: fn(&mut Cluster, Guest, Block) -> Guest,
     meanwhile: impl FnOnce(&mut Cluster, HostId),
-) -> (Cluster, Guest, Block, [HostId; 2]) {
+) -> (Cluster, Guest, Block, [HostId; 2], Interception) {
     let [(mut cluster, guest, block), (earlier, ..)] = [(); 2].map(|()| {
         let (mut cluster, guest, block) = monday(seven_nodes());
         let guest = prepare(&mut cluster, guest, block);
@@ -26,12 +28,12 @@ fn revert_a_replica_after(
         (cluster, guest, block)
     });
     let [reverted, partner, behind] = cluster.replicas(block);
-    cluster.intercept(Traffic::Resyncs, &[behind], &cluster.everyone());
+    let lagging = cluster.intercept(Traffic::Resyncs, &[behind], &cluster.everyone());
     cluster.write_to(&[reverted, partner], guest, block, "tuesday");
     meanwhile(&mut cluster, reverted);
     cluster.pause(partner, &[Thread::Data]);
     cluster.revert(reverted, earlier);
-    (cluster, guest, block, [reverted, partner])
+    (cluster, guest, block, [reverted, partner], lagging)
 }
 
 #[test]
@@ -232,7 +234,7 @@ fn right_although_a_reverted_host_is_asked_over_a_link_that_was_idle() {
         cluster.close(other);
         cluster.open(guest.gateway, block)
     };
-    let (mut cluster, _, block, [reverted, partner]) =
+    let (mut cluster, _, block, [reverted, partner], _) =
         revert_a_replica_after(use_both_gateways, |cluster, _| cluster.run_for(cluster.lease() / 8));
     cluster.intercept(Traffic::Heartbeats, &[reverted], &cluster.everyone());
     awaits(&mut cluster, block, |cluster| cluster.resume(partner));
@@ -449,13 +451,16 @@ fn what_a_voter_has_noted_before_a_restart_reaches_the_log() {
 #[test]
 fn a_read_waits_for_the_last_copy_although_the_voters_lose_power_just_as_they_hear_a_node_that_is_then_reverted()
  {
-    let (mut cluster, _, block, [reverted, partner]) = revert_a_replica(|cluster, node| {
-        let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.nodes_but(&[node]));
-        cluster.wait_until(|cluster| cluster.has_intercepted(heartbeats));
-        cluster.release(heartbeats);
-        cluster.run_for(MOMENT / 10);
-        cluster.stop_all(&cluster.nodes_but(&[node]), Ending::PowerLoss);
-    });
+    let (mut cluster, _, block, [reverted, partner], lagging) = revert_a_replica_after(
+        |_, guest, _| guest,
+        |cluster, node| {
+            let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.nodes_but(&[node]));
+            cluster.wait_until(|cluster| cluster.has_intercepted(heartbeats));
+            cluster.release(heartbeats);
+            cluster.run_for(MOMENT / 10);
+            cluster.stop_all(&cluster.nodes_but(&[node]), Ending::PowerLoss);
+        },
+    );
     halt_for_the_clock(&mut cluster, reverted);
     cluster.nodes_but(&[reverted, partner]).into_iter().for_each(|node| cluster.launch(node));
     restart_for_the_clock(&mut cluster, reverted);
@@ -463,6 +468,9 @@ fn a_read_waits_for_the_last_copy_although_the_voters_lose_power_just_as_they_he
     let read = cluster.begin_read(guest, block);
     cluster.run_for(cluster.lease());
     assert!(!cluster.has_ended(read), "the read has done without the only copy of the write");
+    cluster.start(partner);
+    cluster.lose(lagging);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
 /// Promise 4: the round trip needs a majority of the voters, and no leader.
