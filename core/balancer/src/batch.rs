@@ -1,4 +1,4 @@
-//! Puts together one batch of steps. It hands over the slots that are backfilled, calls off the moves that no
+//! Puts together one batch of steps. It hands over the slots that are filled, calls off the moves that no
 //! longer lead anywhere or do not fit, and opens as many new moves as the limits allow.
 
 use std::collections::{BTreeMap, BTreeSet};

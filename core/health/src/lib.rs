@@ -34,7 +34,7 @@ pub struct Health {
     /// Of the running nodes, counting every copy.
     pub used_bytes: u64,
     pub capacity_bytes: u64,
-    /// An estimate of what moves and rebuilds have yet to copy.
+    /// An estimate of what moves and fills have yet to copy.
     pub bytes_to_move: u64,
     /// The gravest first, and at most one for each code.
     pub exceptions: Vec<Exception>,

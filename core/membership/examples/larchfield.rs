@@ -76,7 +76,7 @@ fn step_until_quiet(what: &str, cluster: &mut Cluster) {
     }
 }
 
-/// Incoming replicas backfill at once, so this measures planning alone.
+/// Incoming replicas are filled at once, so this measures planning alone.
 fn rebalance(cluster: &mut Cluster) {
     let (start, epoch, copies) = (cluster.now, cluster.state.epoch(), cluster.state.slots().count() * 3);
     let (mut longest_poll, mut longest_apply, mut end) = (Duration::ZERO, Duration::ZERO, start);

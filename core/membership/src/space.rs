@@ -2,7 +2,7 @@
 //!
 //! Nobody knows the size of each slot. Hashing makes slots alike, so the mean will do. The balancer holds
 //! moves back by this estimate, and `paddock status` explains that by the same one. Where it errs, the incoming
-//! replica's store stops the backfill, and the node reports the slot as oversized.
+//! replica's store stops the fill, and the node reports the slot as oversized.
 
 use paddock_types::{NodeId, ReserveAccess, SlotId};
 
@@ -27,7 +27,7 @@ impl<'a> SpaceEstimate<'a> {
                 all_heard &= !member.is_target();
                 continue;
             };
-            // A node that is rebuilding has less data than its slots contain, and would lower the mean.
+            // A node that has lost its data has less data than its slots contain, and would lower the mean.
             if member.state.is_present() && !state.has_lost_data_on(node) {
                 used += u128::from(store.used_bytes);
                 copies += u128::from(state.slot_count(node));

@@ -10,7 +10,7 @@ use paddock_health::{Code, Preview, SlotCounts};
 use paddock_membership::*;
 use paddock_types::*;
 
-/// Nine nodes, and open moves to a tenth that it has not backfilled.
+/// Nine nodes, and open moves to a tenth that has not been filled.
 fn mid_move() -> (Cluster, SlotId, Move) {
     let mut cluster = Cluster::new(9, 3).with_disks(4);
     cluster.fills = false;

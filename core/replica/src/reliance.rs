@@ -2,7 +2,7 @@
 //!
 //! A read that does without a vacant seat (levelling rule) leaves no trace on the replicas. If the log then lost that
 //! levelling, the seat's orphan writes would show. So a replica answers such a read only once its store has recorded the entry.
-//! A store that has recorded an entry which the log has not had is untrusted (voter-recovery rule).
+//! A store that has recorded an entry which the log has not had loses its seats (voter-recovery rule).
 //!
 //! The same goes for each entry that changes where writes go. A removed snapshot would come back, and show later data
 //! (sealed-layer rule). Writes to a new layer, beyond a disk's old end or to new replicas would vanish.

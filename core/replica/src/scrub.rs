@@ -152,7 +152,7 @@ impl Scrub {
                     BlockRange::covering(with_data.map(|(block, ..)| block), cx.tuning.page_blocks).collect();
             }
         } else {
-            // A read fails only if the store has lost stamps. The node then rejoins, and rebuilds the slot.
+            // A read fails only if the store has lost stamps. The node then rejoins, and is filled.
             damaged += 1;
         }
         if self.progress.running {

@@ -135,7 +135,7 @@ impl Change<'_> {
     }
 
     /// Follows every departure and rejoin of a node. An incoming replica that restarts may have lost what it
-    /// had backfilled, so a move never outlasts the run of the store that it was opened for.
+    /// had copied, so a move never outlasts the run of the store that it was opened for.
     pub(super) fn call_off_moves_into(&mut self, node: NodeId) {
         let into_node = self.state.moves().filter(|&(slot, moving)| match moving.incoming() {
             Some(incoming) => incoming == node,

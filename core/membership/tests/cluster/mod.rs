@@ -27,7 +27,7 @@ pub struct Cluster {
     pub reports: Reports,
     /// Every entry so far, and what came of it.
     pub log: Vec<(Entry, Applied)>,
-    /// Whether incoming replicas backfill their moves as time passes.
+    /// Whether incoming replicas are filled as time passes.
     pub fills: bool,
     proposals: u128,
 }
