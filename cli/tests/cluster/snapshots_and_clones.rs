@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use paddock_admin_types::Disk;
 use paddock_dev::Options;
@@ -85,7 +86,7 @@ fn a_snapshot_of_a_disk_in_use_is_one_moment_even_while_a_zone_is_dead() {
 }
 
 #[test]
-fn a_snapshot_after_a_gateway_died_waits_for_every_replica_and_says_so() {
+fn a_snapshot_after_a_gateway_died_does_without_a_zone_that_has_left_and_reads_the_same_from_it_later() {
     let rig = Rig::new();
     rig.run("disk create vm 64M");
     let data = noise(16 * MIB);
@@ -95,13 +96,34 @@ fn a_snapshot_after_a_gateway_died_waits_for_every_replica_and_says_so() {
     rig.kill(&["g1"]).unwrap();
     rig.start(&["g1"]).unwrap();
 
+    rig.run("disk snapshot vm s");
+
+    assert!(contents(&rig, "vm@s") == data);
+    rig.start(&rig.zone("z3")).unwrap();
+    rig.settle();
+    rig.stop(&rig.zone("z1")).unwrap();
+    assert!(contents(&rig, "vm@s") == data);
+}
+
+/// The zone keeps its seats until it is reported gone, which takes a lease.
+#[test]
+fn a_snapshot_after_a_gateway_died_waits_for_every_replica_and_says_so() {
+    let rig = Rig::with(&Options { lease: Duration::from_secs(60), ..options() });
+    rig.run("disk create vm 64M");
+    let data = noise(16 * MIB);
+    let mut client = rig.client("vm");
+    client.write(0, &data).unwrap();
+    rig.pause(&rig.zone("z3")).unwrap();
+    rig.kill(&["g1"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+
     thread::scope(|scope| {
         let snapshot = scope.spawn(|| rig.attempt("disk snapshot vm s"));
         until("a node has attached the disk in the background", || {
             let disk: Disk = rig.json("disk info vm");
             disk.pending_snapshot.is_some() && disk.unclean
         });
-        rig.start(&rig.zone("z3")).unwrap();
+        rig.resume(&rig.zone("z3")).unwrap();
         assert!(snapshot.join().unwrap().status.success());
     });
     assert!(contents(&rig, "vm@s") == data);
