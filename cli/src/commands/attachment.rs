@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use clap::builder::NonEmptyStringValueParser;
 use paddock_admin_types::{AttachmentRole, DiskAttachment, IssuedAttachment, KeyKind, NewAttachment};
 
 use crate::context::{Context, Outcome};
@@ -38,10 +39,13 @@ pub(crate) enum Command {
         socket: Option<PathBuf>,
     },
     /// End a token; a client that still uses it gets I/O errors
-    Remove { token: String },
+    Remove {
+        #[arg(value_parser = NonEmptyStringValueParser::new())]
+        token: String,
+    },
     /// List who is attached to each disk, with a token or without
     List {
-        /// Only this disk and its snapshots
+        /// Only this disk and its snapshots, or only this DISK@SNAPSHOT
         disk: Option<String>,
         /// Only this gateway
         #[arg(long, value_name = "GATEWAY")]

@@ -200,6 +200,10 @@ fn describe(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
         ("flattening", disk.flattening.then(|| "under way; it waits while the cluster is full".to_owned())),
         ("snapshots", (!disk.snapshots.is_empty()).then(|| disk.snapshots.len().to_string())),
         ("pending", disk.pending_snapshot.as_ref().map(|snapshot| format!("{name}@{snapshot}"))),
+        (
+            "token",
+            disk.needs_token.then(|| format!("ask for {name}~TOKEN; see `paddock attachment list {name}`")),
+        ),
         ("migrating to", disk.migrating_to.clone()),
         ("barred", (!disk.barred_hosts.is_empty()).then(|| list(&disk.barred_hosts))),
     ];
@@ -229,6 +233,7 @@ fn attachment(disk: &Disk) -> String {
     }
     let only = if disk.restricted { " only" } else { "" };
     match (&disk.attached_to, disk.restricted) {
+        (Some(gateway), _) if disk.needs_token => format!("{gateway}{only}, by a token"),
         (Some(gateway), _) if disk.held => format!("{gateway}{only}, held for a client that may reconnect"),
         (Some(gateway), true) if disk.in_use => format!("{gateway} only"),
         (Some(gateway), true) => format!("{gateway} only, not in use"),

@@ -170,3 +170,28 @@ fn a_token_works_over_tcp_and_a_mistyped_one_is_refused_and_removes_nothing() {
 
     succeed(tool(&format!("qemu-io -f raw nbd://{address}/{} -c", issued.export)).arg("write 0 4k"));
 }
+
+#[test]
+fn commands_name_the_token_that_has_a_disk_and_list_only_what_exists() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 16M");
+    rig.run("disk snapshot vm nightly");
+    rig.issue("vm@nightly --host g1");
+    assert!(!rig.json::<Disk>("disk info vm").needs_token);
+    rig.issue("vm --host g1");
+
+    let export = rig.attempt(&format!("disk export vm {}", rig.dir().join("vm.raw").display())).stderr;
+    for said in [rig.attempt("disk info vm").stdout, export] {
+        let said = String::from_utf8_lossy(&said);
+        assert!(said.contains("paddock attachment list vm") && !said.contains("may reconnect"), "{said}");
+    }
+    let listed = |filter| {
+        let all: Vec<DiskAttachment> = rig.json(&format!("attachment list {filter}"));
+        Vec::from_iter(all.into_iter().map(|it| it.disk))
+    };
+    assert_eq!(listed("vm --host g1"), ["vm", "vm@nightly"]);
+    assert_eq!(listed("vm@nightly"), ["vm@nightly"]);
+    for filter in ["vm@never", "--host nowhere"] {
+        assert_eq!(rig.attempt(&format!("attachment list {filter}")).status.code(), Some(5), "{filter}");
+    }
+}

@@ -19,6 +19,9 @@ super::json! {
         pub in_use: bool,
         /// No client is connected, but one may reconnect, and the hold has not expired.
         pub held: bool,
+        /// The disk's writer is a token, so neither a plain name nor `DISK/NAME` opens the disk.
+        #[serde(default)]
+        pub needs_token: bool,
         /// The hosts from which the disk was taken. They cannot open it until they are readmitted.
         pub barred_hosts: Vec<String>,
         /// The disk's fencing token. It grows with each attachment and each snapshot.

@@ -202,6 +202,7 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         restricted: disk.access != Access::Anyone,
         in_use: disk.ownership.protector().is_some(),
         held: disk.ownership.protector().is_some_and(|it| it.hold != Hold::Unneeded),
+        needs_token: disk.ownership.writer().is_some_and(|it| it.key.is_token()),
         barred_hosts: view.owners().barred_hosts(&disk.name).map(|host| view.host_name(host)).collect(),
         snapshots: history
             .snapshots

@@ -83,7 +83,7 @@ pub(super) async fn readmit(
     run_blocking(move || gateway_response(&view, &name)).await
 }
 
-fn find_gateway(view: &View, name: &str) -> Result<GatewayId, Problem> {
+pub(super) fn find_gateway(view: &View, name: &str) -> Result<GatewayId, Problem> {
     let host = GatewayId::of(name);
     view.gateway(host).map(|_| host).ok_or_else(|| unknown(name))
 }

@@ -15,11 +15,12 @@ use super::JsonResult;
 use super::attachments::await_gateway;
 use super::cluster::{Cluster, IdempotencyKey, IdempotencyKeyHeader, run_blocking};
 use super::disks::find_disk;
+use super::gateways::find_gateway;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Filter {
-    /// Only those of this disk and its snapshots.
+    /// Only those of this disk and its snapshots, or of this DISK@SNAPSHOT.
     disk: Option<String>,
     /// Only those of this gateway.
     host: Option<String>,
@@ -37,10 +38,19 @@ pub(super) async fn list(
     let view = cluster.view().await?;
     run_blocking(move || {
         let mut all = match &filter.disk {
-            Some(name) => attachments_of(&view, find_disk(&view, name)?),
+            Some(name) => match view.snapshot_named(name) {
+                Some((disk, _)) => {
+                    attachments_of(&view, disk).into_iter().filter(|it| it.disk == *name).collect()
+                }
+                None => attachments_of(&view, find_disk(&view, name)?),
+            },
             None => view.disks().flat_map(|disk| attachments_of(&view, disk)).collect(),
         };
-        all.retain(|it| filter.host.as_ref().is_none_or(|host| *host == it.host));
+        if let Some(host) = &filter.host {
+            // A mistyped name must not pass for a host that has nothing attached.
+            find_gateway(&view, host)?;
+            all.retain(|it| it.host == *host);
+        }
         Ok(Json(all))
     })
     .await
