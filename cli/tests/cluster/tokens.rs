@@ -5,6 +5,7 @@ use std::time::Duration;
 use paddock_admin_types::{AttachmentRole, Disk, DiskAttachment, IssuedAttachment, KeyKind};
 use paddock_dev::Options;
 use paddock_load::Client;
+use paddock_load::nbd::{Map, Mapper};
 
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::{complaint_of, listen, small_cluster, tool};
@@ -194,4 +195,29 @@ fn commands_name_the_token_that_has_a_disk_and_list_only_what_exists() {
     for filter in ["vm@never", "--host nowhere"] {
         assert_eq!(rig.attempt(&format!("attachment list {filter}")).status.code(), Some(5), "{filter}");
     }
+}
+
+#[test]
+fn a_token_that_has_lost_a_connection_gets_a_bounded_number_of_dirty_bitmaps() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 16M");
+    let back_up = |issued: &IssuedAttachment, night: u32| {
+        Mapper::open(&rig.process("g1").socket, &issued.export, Map::ChangedSince(&format!("night-{night}")))
+    };
+    let kept = rig.issue("vm --host g1 --read-only");
+    for night in 0..=16 {
+        rig.run(&format!("disk snapshot vm night-{night}"));
+    }
+    let _lost = back_up(&kept, 0).unwrap();
+    rig.kill(&["g1"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+
+    for night in 1..16 {
+        back_up(&kept, night).unwrap();
+    }
+
+    let refusal = back_up(&kept, 16).err().expect("a bitmap that may be in use was forgotten");
+    assert!(refusal.to_string().contains("a new name or token"), "{refusal}");
+    back_up(&rig.issue("vm --host g1 --read-only --label next"), 16).unwrap();
 }

@@ -219,8 +219,8 @@ pub enum OpenError {
     #[error("{name} does not descend from a snapshot named {since}, or that has lost data")]
     NoAncestor { name: String, since: String },
     #[error(
-        "this client may have had the dirty bitmap of {name} for an earlier snapshot named {since}, so it may not \
-         reconnect; start a new client, or ask for `{name}/NEW-CLIENT-NAME`"
+        "this client may have had the dirty bitmap of {name} for an earlier snapshot named {since}, or has had as \
+         many bitmaps as can be remembered for it; start a new client, with a new name or token if it has one"
     )]
     NewerBase { name: String, since: String },
 }
