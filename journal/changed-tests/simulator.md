@@ -194,3 +194,13 @@ Checked by a tester who did not write cd422b5e, by reading and by running both: 
 ### Review
 
 By somebody who did not write the change, from reading. It is stricter. It keeps its link and its limit, tries a second link too, and reads again once the link is mended.
+
+## The full-store trial after an accepted loss
+
+The trial demanded that every read end in a full cluster, unless it had to resolve an orphan write. Two other waits are right, and both follow an accepted loss.
+
+- The disk's reads wait for a reconciliation, which must put each block on two drives. Seeds 200961 of `second-losses` and 101262 of `every-fault` had no room for that.
+- A read of a block that is damaged on both holders waits for an old copy, which answers only once they have verified each other. Seed 200920 of `second-losses` had no room for that.
+
+The trial now excuses those two. It goes by its own record of the acceptance and of bit rot, and compares what each drive holds with what it has room for. The reads must still end, and be right, once space is freed.
+A first draft excused every request of such a disk. That hid seed 100641 of `late-rollbacks`, in which a fill that did not fit kept a drive with room from its seat. The final check fails that seed, and 101192, on the code from before "Mend three ways in which a fill went wrong".

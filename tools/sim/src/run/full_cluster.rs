@@ -1,13 +1,14 @@
 //! Checks that a full cluster can be read although nobody frees space, within the limits of promise 4.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 
 use paddock_membership::Disk;
 use paddock_store_api::BlockStore;
-use paddock_types::{BLOCK_BYTES, NodeId, ReserveAccess};
+use paddock_types::{BLOCK_BYTES, NodeId, ReserveAccess, SlotId};
 
 use super::Run;
+use super::healing::blocks_of;
 use crate::check::Violation;
 use crate::guest::{Kind, Operation};
 use crate::host::locate;
@@ -25,20 +26,56 @@ impl Run {
     }
 }
 
-/// Whether each disk that has an unanswered request has a read that must resolve a dead writer's orphan write, and
-/// that finds its share of the reserve used up. Such a read holds up its disk's seal, and so any later request.
+/// Whether each disk that has an unanswered request has one that cannot end without more space. Such a request holds up
+/// its disk's seal, and so any later one.
 fn may_await_space(world: &World) -> bool {
-    let is_stuck = |read: &Operation| {
-        let in_a_block = world.guests.sectors.in_a_block();
-        let mut blocks = read.sectors.start / in_a_block..read.sectors.end.div_ceil(in_a_block);
+    let is_stuck = |operation: &&Operation| {
+        let Some(disk) = world.head().disk(operation.disk) else { return false };
+        let mut blocks = blocks_of(world, operation);
         let bytes = (blocks.end - blocks.start) * BLOCK_BYTES as u64;
-        let disk = world.head().disk(read.disk).filter(|disk| disk.unclean);
-        disk.is_some_and(|disk| blocks.any(|block| lacks_space(world, disk, block, bytes)))
+        let may_resolve_orphans = operation.kind == Kind::Read && disk.unclean;
+        blocks.any(|block| {
+            cannot_recover_from_loss(world, disk, block)
+                || (may_resolve_orphans && lacks_space(world, disk, block, bytes))
+        })
     };
     let pending = || world.guests.pending.values();
-    let stuck = pending().filter(|it| it.kind == Kind::Read && is_stuck(it));
-    let disks = BTreeSet::from_iter(stuck.map(|read| read.disk));
+    let disks = BTreeSet::from_iter(pending().filter(is_stuck).map(|operation| operation.disk));
     !disks.is_empty() && pending().all(|operation| disks.contains(&operation.disk))
+}
+
+/// Whether the block waits for what follows an accepted loss, while two holders have no room for that. A reconciliation
+/// must put each block of the disk on two drives. And a damaged block's last good copy may be in an old copy, which
+/// answers only once the holders have verified each other.
+fn cannot_recover_from_loss(world: &World, disk: &Disk, block: u64) -> bool {
+    let is_short = |id| {
+        let holders = world.head().slot(id).expect("a disk's slots are in use").holders();
+        holders.filter(|&node| !cannot_catch_up(world, node, id)).count() < 2
+    };
+    let (slots, own) = (disk.slots(), locate(disk, block).0.slot);
+    let is_reconciling =
+        disk.history.reconciliation.is_some() && slots.iter().any(|&id| world.has_accepted_loss(id));
+    (is_reconciling && slots.into_iter().any(is_short))
+        || (world.has_accepted_loss(own) && world.may_be_unreadable(disk, block, 0) && is_short(own))
+}
+
+/// Whether the node runs, and has no room for the versions of the slot that its holders have and it lacks.
+fn cannot_catch_up(world: &World, node: NodeId, id: SlotId) -> bool {
+    let versions_on = |node| {
+        let blocks = world.host(world.host_of(node)).media.blocks().into_iter().flatten();
+        let blocks = blocks.filter(|(it, _)| it.slot == id && world.head().layer(it.layer).is_some());
+        blocks.map(|(object, it)| ((object, it.block), it.version.stamp))
+    };
+    let own = BTreeMap::from_iter(versions_on(node));
+    let theirs = world.head().slot(id).into_iter().flat_map(|slot| slot.holders()).flat_map(versions_on);
+    let lacking = theirs.filter(|(place, stamp)| own.get(place).is_none_or(|own| own < stamp));
+    let bytes = BTreeMap::from_iter(lacking).len() as u64 * BLOCK_BYTES as u64;
+    free_bytes(world, node, ReserveAccess::Ordinary).is_some_and(|free| free < bytes)
+}
+
+/// `None` unless the node runs.
+fn free_bytes(world: &World, node: NodeId, reserve_access: ReserveAccess) -> Option<u64> {
+    Some(world.host(world.host_of(node)).process.as_ref()?.replica()?.store().free_bytes(reserve_access))
 }
 
 /// Whether resolving the block needs a write of `bytes` for which some replica has no space. A block whose newest
@@ -60,6 +97,5 @@ fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
         (false, false) if slot.moving.is_none() => ReserveAccess::WholeReserve,
         _ => ReserveAccess::HalfReserve,
     };
-    let store = |node| Some(world.host(world.host_of(node)).process.as_ref()?.replica()?.store());
-    slot.all_replicas().filter_map(store).any(|store| store.free_bytes(reserve_access) < bytes)
+    slot.all_replicas().filter_map(|node| free_bytes(world, node, reserve_access)).any(|free| free < bytes)
 }

@@ -198,6 +198,10 @@ impl World {
         if is_beyond { Violation::LostTwice(Box::new(violation)) } else { violation }
     }
 
+    pub(crate) fn has_accepted_loss(&self, slot: SlotId) -> bool {
+        self.fault_model.accepted.contains_key(&slot)
+    }
+
     fn has_open_acceptance(&self, slot: SlotId) -> bool {
         self.fault_model.accepted.get(&slot).is_some_and(|it| it.is_open)
     }
