@@ -237,9 +237,11 @@ impl QuorumWrite {
                 && ReplicaSet::new(call.slot.homes())
                     .is_write_quorum(|node| may_store(node) && may_return(node))
         };
-        call.slot.all_replicas().any(|node| call.is_full(node))
-            && !call.replicas().is_write_quorum(may_store)
-            && !awaits_home_drive()
+        // A full incoming drive is not what the write waits for, if the quorum would be missing with it too.
+        let lacks_space = call.slot.holders().any(is_full)
+            || (call.slot.incoming().is_some_and(is_full)
+                && call.replicas().is_write_quorum(|node| may_store(node) || is_full(node)));
+        lacks_space && !call.replicas().is_write_quorum(may_store) && !awaits_home_drive()
     }
 
     fn enter(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker, stage: Stage) -> Option<Written> {

@@ -431,3 +431,36 @@ fn verify(cluster: &mut Cluster, guest: Guest, block: Block) -> HostId {
     assert_eq!(cluster.standing(unproven, block), Some(Standing::Unverified));
     unproven
 }
+
+/// The old copy refuses every write as full, but no quorum needs it.
+#[test]
+fn a_discard_waits_for_a_silent_holder_although_an_old_copy_is_full() {
+    let (mut cluster, dead, block) = monday(seven_nodes());
+    for number in 1..=100 {
+        cluster.write(dead, block.plus(number), "monday");
+        let zeroing = cluster.begin_zero(dead, block.plus(number));
+        assert_eq!(cluster.finish(zeroing), Ok(""));
+    }
+    let (home, guest) = leave_with_an_orphan(&mut cluster, dead, block);
+    let [_, holders @ ..] = cluster.replicas(block);
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "wednesday");
+    }
+    for node in holders {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+    }
+    cluster.launch_with_capacity(home, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.incoming_replica(block) == Some(home));
+    cluster.write(guest, block, "wednesday");
+
+    let discard = cluster.begin_zero(guest, block);
+    let answers = cluster.intercept(Traffic::Io, &[holders[0]], &[guest.gateway]);
+    cluster.wait_until(|cluster| cluster.has_intercepted(answers));
+    let silence = cluster.intercept(Traffic::Io, &[guest.gateway], &[holders[0]]);
+    cluster.release(answers);
+    cluster.run_for(minutes(1));
+    cluster.release(silence);
+
+    assert_eq!(cluster.finish(discard), Ok(""));
+}
