@@ -64,7 +64,7 @@ def running_trial(program, folder, name, seed):
         print(trial.attempt("status").stdout, trial.attempt("node", "list").stdout, flush=True)
         raise
     finally:
-        trial.dev("kill", *trial.everybody())
+        trial.dev("kill", *trial.everybody(), trial.manifest()["keeper"]["name"])
 
 
 def run(args):
