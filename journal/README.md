@@ -13,6 +13,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Remaining limits](remaining-limits.md) | Which limits on hostile gateways and full file systems were defects, and why do the others remain? |
 | [Seats](seats.md) | What does a drive count for after it has lost data, lost power or been given up? |
 | [The fill](fill.md) | How does a drive with an old copy return, without bringing an orphan write or losing a last good copy? |
+| [Attacks on seats](attacks-on-seats.md) | Where did seats, fills and levellings break under review and staged faults, and what held? |
 | [The merge](merge.md) | How does a node copy only what it missed? |
 | [The field's own words](vocabulary.md) | Why were things renamed, and what do the older files' words mean now? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |
