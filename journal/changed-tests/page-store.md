@@ -52,4 +52,6 @@ These verdicts are model-labelled. The extent engine's own tests went with it, a
 - A gateway cannot forge a commit without the store's secret.
 
 `reports_of_verified_slots_do_not_pile_up…` had its limit raised after it failed, which is not allowed. Its throttled catch-up now takes 144 s, against 112 s, and we have not found out why.
-That limit concerns no data, and stays at 180 s. A second case lifts the throttle, and demands the end within 20 s. The other changes are as strict.
+The limit is now back at 120 s, and the system is mended. Our first guess was the wider digests, and encoding empty ones in a byte did not help, since only replies were throttled.
+Counters showed the cause: anti-entropy took nine tenths of the link while the last verifications were running. It now begins no visit during one.
+A second case lifts the throttle, and demands the end within 20 s. The other changes are as strict.

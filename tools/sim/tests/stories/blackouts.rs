@@ -38,8 +38,7 @@ fn growth(cluster: &mut Cluster, count: impl Fn(&Cluster) -> u64) -> u64 {
 
 #[test]
 fn reports_of_verified_slots_do_not_pile_up_while_the_log_stands_still() {
-    // At the first rate the rest of the comparisons take over two minutes.
-    for (later_rate, patience) in [(400, 180 * SECOND), (1 << 20, 20 * SECOND)] {
+    for (later_rate, patience) in [(400, 120 * SECOND), (1 << 20, 20 * SECOND)] {
         let mut cluster = verify_slowly_while_the_log_stands_still();
         cluster.nodes().into_iter().for_each(|node| cluster.limit_resyncs_to(node, later_rate));
         assert!(cluster.comes_within(patience, |cluster| unverified(cluster) == 0));
