@@ -122,6 +122,7 @@ fn the_api_s_description_has_the_body_of_every_request_that_takes_one() {
         "post /v1/disks/{name}/detach",
         "post /v1/disks/{name}/imports/{copy}/finish",
         "post /v1/disks/{name}/migration-target/finish",
+        "post /v1/disks/{name}/recovery",
         "post /v1/disks/{name}/snapshots/{snapshot}/rollback",
         "post /v1/gateways/{name}/evict",
         "post /v1/gateways/{name}/readmit",

@@ -297,9 +297,17 @@ fn a_node_that_cannot_save_its_heartbeats_at_a_clean_stop_is_verified_after_a_re
     until("n3 has rejoined", || site.run("epochs --node n1").contains("n3 rejoined"));
     site.run("wait --timeout 120s");
 
-    kill_process(site.pid("n3"), Signal::TERM).unwrap();
-    site.await_exit("n3");
+    assert!(!site.run("epochs --node n1").contains("verified"));
+
+    // If n3 left alone, the others would level its seats away, and its drive would need no proof.
+    for name in ["n1", "n2", "n3"] {
+        kill_process(site.pid(name), Signal::TERM).unwrap();
+        site.await_exit(name);
+    }
     paddock_daemon::notes::remove(&node.notes.unwrap());
-    site.start("node", "n3");
+    for name in ["n1", "n2", "n3"] {
+        site.start("node", name);
+    }
+    site.run("wait --timeout 120s");
     until("n3 has been verified", || site.run("epochs --node n1").contains("verified"));
 }

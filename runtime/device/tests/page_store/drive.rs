@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::fs::FallocateFlags;
+use rustix::thread::UnshareFlags;
 
 use crate::devices::{LoopDevice, succeed};
 
@@ -31,6 +32,11 @@ impl Drive {
     pub(super) const BYTES: u64 = 320 << 20;
 
     pub(super) fn new(kind: Kind) -> Self {
+        // A mount namespace that another program made meanwhile would copy the mount, and keep a crashed file system alive.
+        #[expect(unsafe_code, reason = "a thread may also unshare its descriptors with this call")]
+        // SAFETY: the table of descriptors stays shared.
+        unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.expect("this test needs root");
+        succeed(Command::new("mount").args(["--make-rprivate", "/"]));
         let (device, folder) = (LoopDevice::new(Self::BYTES), tempfile::tempdir().unwrap());
         let store = if kind == Kind::Raw { device.path.clone() } else { folder.path().join("store") };
         let drive = Self { store, device, kind, folder };
