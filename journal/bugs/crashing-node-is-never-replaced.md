@@ -24,3 +24,15 @@ A node whose network fails six times during one catch-up has data moved, althoug
 ## Attack
 
 The fix was read for siblings and races, and its tests were run again. Nothing was found.
+
+## It came back with the page store
+
+That store grows its file as soon as it opens, so a drive that refuses this ends the process after about 50 ms. By then it has sent heartbeats, and mostly no rejoin.
+The voters took any process's heartbeats for the node's. With a lease of 5 s, one node stayed `Up` through 11 such starts, and rejoined too seldom to count as flapping.
+
+A voter now counts only the heartbeats of the process that last rejoined, and of the one after it. A node whose later processes never rejoin is reported gone, and its grace period runs.
+None of those processes can be serving, so no lease is cut short. Each rejoin that does get through ends the absence, and counts towards flapping.
+
+Counting only the process that rejoined, as for gateways, is simpler. We did not try it: after a blackout the voters would accuse every node that waits for their quorum, and the leader could report those gone just ahead of their rejoins.
+
+Test: `a_node_whose_processes_keep_dying_before_they_rejoin_is_reported_gone`.

@@ -40,3 +40,8 @@ From 16 MiB to about 1 GiB more of each store's file system, and at most a sixty
 `paddock prepare` did not give the ballast to the service's user, so in a data folder that root had copied it could not be given up. It now does, and follows no link of that user's
 (`as_root_prepare_follows_no_link_that_the_service_s_user_can_make`). The event log's release had no test, and now has one, which fails without it.
 By reading: no command opens the ballast but the node itself, `replace-drive` leaves the old folder alone, and a ballast grows only while four times what it lacks is free, so many nodes on one file system cannot fill it with theirs.
+
+## It came back with the page store
+
+That store has no ballast, so the fix and the tests above are gone, and such a node again does not start until there is space.
+[The changed tests](../changed-tests/page-store-on-drives.md) name the test that took their place.
