@@ -67,6 +67,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Attaching](attaching.md) | How is a disk kept from the hosts that it is not for? |
 | [Ownership](ownership.md) | How does a disk stay with a guest that outlives its gateway? (Replaced by the next.) |
 | [Keys](keys.md) | How does a disk know its client, when NBD does not say who that is? |
+| [Attacks on keys](attacks-on-keys.md) | Do keys, tokens and the keeper hold on real processes? |
 | [Installing](installing.md) | What does a real systemd need? |
 | [Upgrades](upgrades.md) | How do two releases run side by side? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |
