@@ -87,6 +87,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Seeds on which the simulator was wrong](wrong-checks.md) | Which checks failed a sound cluster, and what replaced them? |
 | [One wiring for the daemon and the simulator](process-core.md) | Where do the rules that span several cores live, so that the simulator reaches them? |
 | [One format](one-format.md) | How is the gate between formats tested while there is only one? |
+| [Test tiers](test-tiers.md) | Which tests are quick, and how do all of them share the cores? |
 | [Fuzzing](fuzzing.md) | How do made-up messages get past the first check, and what did they find? |
 | [The audit's guests reconnect](audit-reconnection.md) | Why did the audit miss a fenced host that came back? |
 | [What a request waits for](slow-requests.md) | How does a request that hangs explain itself, at no cost to the others? |
