@@ -36,3 +36,10 @@ None of those processes can be serving, so no lease is cut short. Each rejoin th
 Counting only the process that rejoined, as for gateways, is simpler. We did not try it: after a blackout the voters would accuse every node that waits for their quorum, and the leader could report those gone just ahead of their rejoins.
 
 Test: `a_node_whose_processes_keep_dying_before_they_rejoin_is_reported_gone`.
+
+## What remains
+
+Each rejoin that gets through begins the grace period anew, and only the sixth makes the node flapping. With a lease of 5 s and a grace of 10 s, the node above lost its slots after 52 s and 83 s, and in two more runs not within 60 s.
+With the old store, a whole run took 26 s. Two cures are untried: the grace could run on until a node has caught up, or the store could wait with its growth until the node has rejoined.
+
+`a_node_that_seldom_rejoins_and_never_catches_up_is_replaced_within_two_grace_periods` is expected to fail.

@@ -127,6 +127,21 @@ fn a_node_that_keeps_crashing_is_replaced_although_it_is_never_reported_gone() {
 }
 
 #[test]
+fn a_node_that_seldom_rejoins_and_never_catches_up_is_replaced_within_two_grace_periods() {
+    let mut cluster = Cluster::new(9, 3).with_disks(8);
+    let grace = cluster.state.settings().grace;
+    for _ in 0..3 {
+        cluster.stop("n1");
+        cluster.run_for(grace * 2 / 3);
+        cluster.start("n1");
+    }
+    cluster.run_for(seconds(40));
+
+    let slots = cluster.state.slot_count(id("n1"));
+    paddock_known_issue::expect_failure("keeps its slots", || assert_eq!(slots, 0, "n1 keeps its slots"));
+}
+
+#[test]
 fn the_nodes_of_one_host_share_a_zone_and_status_warns_if_they_are_told_not_to() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let mut join = |name, zone| {
