@@ -13,6 +13,9 @@ use super::goal::{Goal, Priority, Reason};
 use super::sources::Sources;
 use crate::context::Context;
 
+/// A query that this many epochs have overtaken is not merely unlucky.
+const STARVING_EPOCHS: u32 = 4;
+
 pub(super) type Nodes = SmallVec<[NodeId; 3]>;
 
 /// Whom a query must hear.
@@ -35,6 +38,8 @@ pub(super) struct Hearing {
     pub query: Query,
     audience: Audience,
     pub epoch: Epoch,
+    /// How often an epoch has made it begin again.
+    restarts: u32,
     /// The sources to ask as soon as the pacer and their windows allow.
     pub unsent: Nodes,
     /// The sources that have been asked, and have yet to answer.
@@ -68,7 +73,7 @@ struct Rank {
 impl Hearing {
     pub(super) fn new(query: Query, audience: Audience, epoch: Epoch) -> Self {
         let (unsent, asked, refused, answers) = Default::default();
-        Self { query, audience, epoch, unsent, asked, refused, answers }
+        Self { query, audience, epoch, restarts: 0, unsent, asked, refused, answers }
     }
 
     /// Takes a source's answer of the current epoch.
@@ -86,6 +91,11 @@ impl Hearing {
     /// The source's answer is of no use, but its next may be.
     pub(super) fn ask_again(&mut self, source: NodeId) {
         self.asked.retain(|it| *it != source);
+    }
+
+    /// Whether epochs keep coming before all of its sources have answered.
+    pub(super) fn is_starved(&self) -> bool {
+        self.restarts >= STARVING_EPOCHS
     }
 
     /// Chooses the sources that are still to be heard.
@@ -169,7 +179,7 @@ impl Hearing {
 
     fn enter(&mut self, epoch: Epoch) {
         if self.epoch != epoch {
-            self.epoch = epoch;
+            (self.epoch, self.restarts) = (epoch, self.restarts.saturating_add(1));
             self.answers.clear();
             self.refused.clear();
         }

@@ -82,6 +82,14 @@ impl Window {
         }
     }
 
+    /// Takes one more useless answer to a query that epochs keep overtaking. Even prompt answers then need longer gaps. Slow
+    /// ones are left to the windows, which first shorten the queue.
+    pub(super) fn starved(&mut self, cx: &Context<impl BlockStore>, sent_at: Time) {
+        if cx.now - sent_at <= cx.tuning.late_after {
+            self.overtaken.observe(cx.now, cx.view.epoch(), cx.now - sent_at);
+        }
+    }
+
     /// See [`StoreReport::overtaken_round_trip`](paddock_membership::StoreReport::overtaken_round_trip).
     pub(super) fn overtaken_round_trip(&self, now: Time) -> Duration {
         self.overtaken.longest(now)

@@ -429,3 +429,28 @@ fn pages_that_were_lost_for_long_do_not_slow_down_the_moves_after_them() {
     let has_moved = |cluster: &Cluster| cluster.state().epoch().0 > epoch.0 + 4;
     assert!(cluster.comes_within(Duration::from_secs(20), has_moved), "the moves wait for long gaps");
 }
+
+/// No answer is late, but none comes in the epoch in which it was asked for.
+#[test]
+fn a_catch_up_ends_although_epochs_come_faster_than_its_prompt_answers() {
+    let sim = Sim::new().nodes(3).tune(|it| {
+        (it.replica.late_after, it.consensus.epoch_gap) = (Duration::from_secs(2), Duration::from_millis(10));
+    });
+    let (mut cluster, guest, block) = monday(sim);
+    let disk = cluster.create_disk("busy").disk;
+    let [slow, ..] = cluster.replicas(block);
+    cluster.stop(slow, Ending::Kill);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[slow]);
+    cluster.write(guest, block, "tuesday");
+    cluster.limit_resyncs_to(slow, 5 << 10);
+    cluster.launch(slow);
+
+    let name = || String::from("passing");
+    let commands = [Command::Snapshot { disk, name: name() }, Command::RemoveSnapshot { disk, name: name() }];
+    let has_caught_up = commands.into_iter().cycle().take(600).any(|command| {
+        cluster.command(command);
+        cluster.run_for(Duration::from_millis(50));
+        cluster.copy_on(slow, block) == Some("tuesday")
+    });
+    assert!(has_caught_up, "one block is not fetched in half a minute");
+}
