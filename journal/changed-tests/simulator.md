@@ -204,3 +204,11 @@ The trial demanded that every read end in a full cluster, unless it had to resol
 
 The trial now excuses those two. It goes by its own record of the acceptance and of bit rot, and compares what each drive holds with what it has room for. The reads must still end, and be right, once space is freed.
 A first draft excused every request of such a disk. That hid seed 100641 of `late-rollbacks`, in which a fill that did not fit kept a drive with room from its seat. The final check fails that seed, and 101192, on the code from before "Mend three ways in which a fill went wrong".
+
+A third wait needs no accepted loss. In seed 2040822 of `busy-operator` one holder was destroyed while another's seat was vacant, and neither that drive nor the slot's new target had room for the fill. [The known issues](../../docs/known-issues.md#waits-that-are-the-price-of-a-right-answer) list that wait.
+The trial excuses it only if every such drive lacks more than it has room for.
+
+## The hung-replica trial after an accepted loss
+
+An accepted loss has the disk's snapshots reconciled again, its reads wait for that, and a reconciliation hears every replica. The trial failed if that was still under way when a replica hung, as in seed 1021050, and 2080317 of `founding`.
+It now lets the reconciliation end, and hangs the same replica again. Nothing excuses a second failure.

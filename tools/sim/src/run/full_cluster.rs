@@ -35,13 +35,24 @@ fn may_await_space(world: &World) -> bool {
         let bytes = (blocks.end - blocks.start) * BLOCK_BYTES as u64;
         let may_resolve_orphans = operation.kind == Kind::Read && disk.unclean;
         blocks.any(|block| {
-            cannot_recover_from_loss(world, disk, block)
+            cannot_fill_second_seat(world, locate(disk, block).0.slot)
+                || cannot_recover_from_loss(world, disk, block)
                 || (may_resolve_orphans && lacks_space(world, disk, block, bytes))
         })
     };
     let pending = || world.guests.pending.values();
     let disks = BTreeSet::from_iter(pending().filter(is_stuck).map(|operation| operation.disk));
     !disks.is_empty() && pending().all(|operation| disks.contains(&operation.disk))
+}
+
+/// Whether only one holder of the slot is left, and no running drive that could take a second seat has room for it.
+fn cannot_fill_second_seat(world: &World, id: SlotId) -> bool {
+    let (head, is_left) = (world.head(), |&node: &NodeId| !world.retired.contains(&world.host_of(node)));
+    let slot = head.slot(id).expect("a disk's slots are in use");
+    let mut drives =
+        slot.homes().into_iter().chain(head.placement().target(id).into_iter().flatten()).filter(is_left);
+    slot.holders().filter(is_left).count() == 1
+        && drives.all(|node| slot.is_holder(node) || cannot_catch_up(world, node, id))
 }
 
 /// Whether the block waits for what follows an accepted loss, while two holders have no room for that. A reconciliation
@@ -52,10 +63,8 @@ fn cannot_recover_from_loss(world: &World, disk: &Disk, block: u64) -> bool {
         let holders = world.head().slot(id).expect("a disk's slots are in use").holders();
         holders.filter(|&node| !cannot_catch_up(world, node, id)).count() < 2
     };
-    let (slots, own) = (disk.slots(), locate(disk, block).0.slot);
-    let is_reconciling =
-        disk.history.reconciliation.is_some() && slots.iter().any(|&id| world.has_accepted_loss(id));
-    (is_reconciling && slots.into_iter().any(is_short))
+    let own = locate(disk, block).0.slot;
+    (world.is_reconciling_after_loss(disk) && disk.slots().into_iter().any(is_short))
         || (world.has_accepted_loss(own) && world.may_be_unreadable(disk, block, 0) && is_short(own))
 }
 
@@ -70,7 +79,9 @@ fn cannot_catch_up(world: &World, node: NodeId, id: SlotId) -> bool {
     let theirs = world.head().slot(id).into_iter().flat_map(|slot| slot.holders()).flat_map(versions_on);
     let lacking = theirs.filter(|(place, stamp)| own.get(place).is_none_or(|own| own < stamp));
     let bytes = BTreeMap::from_iter(lacking).len() as u64 * BLOCK_BYTES as u64;
-    free_bytes(world, node, ReserveAccess::Ordinary).is_some_and(|free| free < bytes)
+    let is_home = world.head().slot(id).is_some_and(|slot| slot.homes().contains(&node));
+    let reserve_access = if is_home { ReserveAccess::Ordinary } else { ReserveAccess::Backfill };
+    free_bytes(world, node, reserve_access).is_some_and(|free| free < bytes)
 }
 
 /// `None` unless the node runs.

@@ -202,6 +202,11 @@ impl World {
         self.fault_model.accepted.contains_key(&slot)
     }
 
+    /// Whether a loss was accepted in the disk, and a sealed layer of it has yet to be reconciled.
+    pub(crate) fn is_reconciling_after_loss(&self, disk: &Disk) -> bool {
+        disk.history.reconciliation.is_some() && disk.slots().into_iter().any(|id| self.has_accepted_loss(id))
+    }
+
     fn has_open_acceptance(&self, slot: SlotId) -> bool {
         self.fault_model.accepted.get(&slot).is_some_and(|it| it.is_open)
     }
