@@ -456,3 +456,31 @@ We take those for the documented wait for `force-quorum`, which that trial did n
 
 Six of the eight mutants that came with the last fixes were applied at fa843e02, and all were caught. The other two were applied by hand, and each failed its story.
 The 15 mutants that are new or changed since a1078199 were applied at 1d5052c8, and all were caught. The other 390 were not applied again.
+
+## After seats, keys and the page store
+
+The first row ran on the switch of stores just before it landed. Each of the others names the latest commit that it had.
+
+| Commit | Seeds | Checked only in part | Lost a write from both drives | Failed |
+| --- | --- | --- | --- | --- |
+| Before "Switch to the page store, and delete the extent engine" | 0..7000 plain, and 0..400 of `late-rollbacks`, `second-losses`, `absent-orphans`, `every-fault`, `busy-operator` and `founding` | 608 | 0 | 0 |
+| "Give simulated stores small rings" | 1,500 each: from 100,000 of `late-rollbacks` and `every-fault`, from 200,000 of `second-losses` and `busy-operator` | 907 | 2 | 5 |
+| "Mend three ways in which a fill went wrong" | 1,500 each: `late-rollbacks` from 1,000,000, `absent-orphans` from 2,000,000, `second-losses` from 2,010,000 | 762 | 0 | 1 |
+| A draft of "Let the full-store trial know the waits that follow an accepted loss", which also excused a lone holder's wait | 1,500 each: `many-workers` from 1,010,000, plain from 1,020,000, `founding` from 2,020,000, `busy-operator` from 2,040,000. 300 each: `steady-load` from 1,030,000, `slow-resyncs` from 2,030,000 | 335 | 0 | 5 |
+| "Fail no write for a full drive that its quorum does not need" | 1,500 each: `absent-orphans` from 2,060,000, `second-losses` from 2,070,000, `founding` from 2,080,000. 300 each: `many-nodes` from 2,050,000, `slow-resyncs` from 2,090,000 | 701 | 0 | 4 |
+
+No guest got a wrong answer, except in the two runs that lost a write from both drives. `production-timers` ran only in the tests of `seeds.rs`.
+
+| Seed | Failure | Cause | Outcome |
+| --- | --- | --- | --- |
+| 2041298 (`busy-operator`) | **Two histories.** | The founder came back empty, and fetched a state in which it was the only voter. A `force-quorum` then let it lead alone, since it waited only for the voters of that state. | Fixed: a sole voter must hear every whole log that the operator saw. |
+| 2000998 (`absent-orphans`) | A discard got `ENOSPC`. | A returning drive's old copy did not fit, so it refused every write. A holder was silent for a moment, and the gateway blamed the missing quorum on space. | Fixed: an incoming drive's refusal counts only if its answer would make the quorum. |
+| 2030006, 2030231, 2090062, 2090172, 2090215 (`slow-resyncs`) | A catch-up never ended. | In the first two, each round trip took longer than the gap between epochs, but was not late, so the resync asked for no longer gap. The others were not traced. | Fixed: a query that four epochs have overtaken reports its round trip. All five pass. |
+| 100641, 101192 (`late-rollbacks`) | A slot with one holder stalled. | Probably a fill that did not fit, and kept another drive from its seat. | Both pass since "Mend three ways in which a fill went wrong", which also changes their course. |
+| 200920, 200961 (`second-losses`), 101262 (`every-fault`), 2040822 (`busy-operator`) | A request waited in a full cluster. | No drive had room for a reconciliation, a verification or a second seat. | The waits are right, and [the check was wrong](changed-tests/simulator.md#the-full-store-trial-after-an-accepted-loss). |
+| 1021050, 2080317 (`founding`), 2100533 (`busy-operator`) | A request waited for a hung replica. | Its disk was being reconciled after an accepted loss, which hears every replica. | The wait is documented, and [the trial is now repeated](changed-tests/simulator.md#the-hung-replica-trial-after-an-accepted-loss). |
+
+Two more runs are not in the first table, both at its last commit. The one of `busy-operator` from 2,100,000 found 2100533.
+In the one of `every-fault` from 1,040,000, a seed had not ended after seven minutes, and we do not know which. It was reading every disk in the healing phase, and spent its time checking a gateway's locks after each step. It was not diagnosed.
+
+The story for the overtaken resync passed without the fix four times. Other traffic made the leader leave gaps of a few hundred milliseconds, so its page had to take longer than that.
