@@ -21,3 +21,11 @@ Now it deletes nothing up front. [A fill](../docs/design.md#resyncing) makes eac
 - **An offer that compared digests first.** A rotten block has the same stamp as a good one, so the digests matched and the good copy was deleted. The holder now reads its data first.
 - **Holding every request until its object is filled, on a full drive.** The fill never fitted, and the requests never ended. An object's own task now leaves out the blocks that the drive never had.
 - **Retiring a removed node as soon as its seats had moved.** It could hold the last good copy. A running node now retires once it is empty, and one that was absent may return while a block is lost.
+
+## A returning drive answered reads with what it lacked
+
+The outside check asks each node directly. It found that a wiped drive, while its fill was open, answered that blocks were unwritten. No guest got that answer,
+since the gateway counts it for no seat. But a node must catch up before it answers, and the old rules refused such reads.
+
+Refusing them again would have made a read of a damaged block wait for the whole fill, since that hears every replica. So the drive first fetches the object from every holder, as a catch-up does.
+Test: `a_drive_that_returns_answers_no_read_of_an_object_before_it_has_fetched_that`.

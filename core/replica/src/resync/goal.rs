@@ -180,6 +180,8 @@ impl Goal {
             Reason::Repair if slot.incoming() == Some(me) => {
                 heard.iter().any(|&it| slot.outgoing() != Some(it))
             }
+            // A write that a lost seat had may be on either other seat alone.
+            Reason::CatchUp if slot.incoming() == Some(me) => slot.holders().all(is_heard),
             Reason::CatchUp | Reason::Repair => slot.replica_set().can_catch_up_from(heard),
             Reason::Verify { .. } => slot.replica_set().can_verify_from(me, is_heard),
             Reason::Fill { .. } => slot.replica_set().can_fill_from(is_heard),

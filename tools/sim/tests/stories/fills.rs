@@ -464,3 +464,31 @@ fn a_discard_waits_for_a_silent_holder_although_an_old_copy_is_full() {
 
     assert_eq!(cluster.finish(discard), Ok(""));
 }
+
+/// The gateway would not count such an answer. But nobody who asks the drive may get older data.
+#[test]
+fn a_drive_that_returns_answers_no_read_of_an_object_before_it_has_fetched_that() {
+    for is_wiped in [true, false] {
+        let (mut cluster, guest, _) = monday(seven_nodes());
+        let block = cluster.create_disk("web-2");
+        let writer = cluster.open(guest.gateway, block);
+        let [home, ..] = cluster.replicas(block);
+        cluster.stop(home, Ending::Goodbye);
+        cluster.write(writer, block, "tuesday");
+        cluster.wait_until(|cluster| cluster.standing(home, block) == Some(Standing::Vacant));
+        if is_wiped {
+            cluster.wipe(home);
+        }
+
+        let resyncs = cluster.intercept_all(Traffic::Resyncs);
+        cluster.start(home);
+        cluster.run_for(cluster.lease());
+        assert_eq!(cluster.read_at(home, block, cluster.state().epoch()), Err(Refusal::NotReady));
+
+        cluster.intercept_all(Traffic::ResyncReports);
+        cluster.release(resyncs);
+        cluster.run_for(cluster.lease());
+        assert_eq!(cluster.standing(home, block), Some(Standing::Vacant));
+        assert_eq!(cluster.read_at(home, block, cluster.state().epoch()), Ok("tuesday"));
+    }
+}
