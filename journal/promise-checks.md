@@ -512,6 +512,40 @@ The unchanged checker ran all 34 scenarios with seed 9900, and the eight with lo
 
 To look for a regression, a developer then ran that scenario seven times with each of `548c864d` and `5902b7bb`. All passed, so the failure stands unexplained. It followed a forced quorum, after which [guests can be cut off](bugs/given-up-change-loses-writes-in-silence.md). Only comments and tests have changed since `5902b7bb`.
 
+## At "Let a returning drive answer no read before it has fetched the object", with seats, keys and the page store
+
+The checker's direct requests were ported to version 2 of the data protocol, and it now counts acknowledged writes. No scenario, limit or check was changed.
+It ran once with seed 1, in both modes at the same time, on 32 cores. **No read was wrong, no acknowledged write was found lost, and no nodes disagreed on an epoch.** The diagnoses below are model-labelled.
+
+| Mode | Runs that held | Reads | Acknowledged writes | Promises held | Promises broken |
+| --- | --- | --- | --- | --- | --- |
+| Plain | 33 of 35 | 150,702 | 162,955 | 54 | V3, V17 |
+| With loss of power | 6 of 8 | 70,708 | 67,872 | 24 | V6, V7, V23 |
+
+| Promise | Scenario | What happened | Outcome |
+| --- | --- | --- | --- |
+| V3 | `minority_with_two_replicas` | Two replicas that were cut off stored a write after the next epoch had begun. | [A stated limit](bugs/acknowledged-under-a-stale-epoch.md). |
+| V17 | `many_connections` | One of 64 connections that overwrite each other was hung up on. | [A stated limit](bugs/overlapping-connections-are-hung-up-on.md). |
+| V6, V7, V23 | `mix_with_old_drives`, with loss of power | One empty drive needed `force-quorum` and `accept-loss`. Two guests and a snapshot's reader then got 4,515 `EIO`, and one guest stayed refused. | By design: `accept-loss` cuts guests off after a forced quorum. |
+| V23 | `unnoticed_old_drive`, with loss of power | The old drive was noticed, and the other two were unverified. A read waited for `accept-loss`, which this scenario does not give before it waits for its guest. | Taken for the stated wait after a blackout beside a bad drive. |
+
+The last two runs did not reach their final read-back. With loss of power `old_drives` held, and needed `accept-loss` once. Nothing checked V44, V45, V54 to V57, V61 or V62.
+
+Twenty earlier runs with seed 9001, at "Say what a token's lost connection does to its later dirty bitmaps", were to show that the scenarios still reach their faults. Nineteen held.
+`old_drives` with loss of power broke V5 and V7: a wiped node answered 150 of 161 direct reads with old data while it was being filled, although no guest read any. The commit in the heading [mends that](fill.md).
+
+The audit's `nbd_over_tcp` had failed once, when a successor's first write was hung up on. A loop of that step met the same in 1 of 2,594 turns, and the gateway logged its rule for late writes.
+That fits [the known issue](bugs/successor-is-hung-up-on.md#what-remains). The scenario is right, and is unchanged.
+
+The documents have changed these promises since `d397aac3` (model-labelled). The list still has 64, and no id for the new ones.
+
+| Change | Promises |
+| --- | --- |
+| Stronger, or with fewer exceptions | V1 and V8 (no node holds versions alone), V12 (a drive that is put back), V35 (one client, and not one gateway), V39 (an absent replica is levelled away), V44 (a migrating guest's memory), V50, V61, V62 |
+| Weaker, or with more exceptions | V3 (a bug has become a limit), V6 and V15 (`EIO` until `disk recover`), V17 and V31 (a store's file never shrinks), V23, V24 and V29 (more cases need `accept-loss`), V30 (more reasons to stop), V33 (btrfs and ZFS), V49 (without a quorum, `status` needs a node's credential), V55 (`accept-loss` after `force-quorum` cuts guests off), V58 (NBD takes TLS 1.2) |
+| Otherwise changed | V5, V7, V21 and V22 (fills, and the hardware clock), V34 (three limits), V36 and V37 (keys), V38 (the source's close moves the disk too), V42 (other image formats are refused), V52 (a removed node first deletes its copies) |
+| New, and not checked here | Tokens fence their clients. `disk recover` restores older data. The keeper protects a migration. A node stops serving when its files are displaced, and restarts when its machine is reverted. A slot never goes back to an earlier epoch. Data of `d397aac3` is refused untouched. |
+
 ## Tests of real clusters that failed only beside other load
 
 None of these tests was changed.
