@@ -484,3 +484,7 @@ Two more runs are not in the first table, both at its last commit. The one of `b
 In the one of `every-fault` from 1,040,000, a seed had not ended after seven minutes, and we do not know which. It was reading every disk in the healing phase, and spent its time checking a gateway's locks after each step. It was not diagnosed.
 
 The story for the overtaken resync passed without the fix four times. Other traffic made the leader leave gaps of a few hundred milliseconds, so its page had to take longer than that.
+
+That seed is 1040623. Two holders are full and unverified, and hundreds of reads keep repeating their reads and reservations, so a simulated millisecond takes about a second. It is now a known issue, and is not mended.
+
+At "Let a returning drive answer no read before it has fetched the object", 5,000 plain seeds from 900,000,000 ran. None failed, and 234 were checked only in part.

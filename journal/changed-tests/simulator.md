@@ -212,3 +212,11 @@ The trial excuses it only if every such drive lacks more than it has room for.
 
 An accepted loss has the disk's snapshots reconciled again, its reads wait for that, and a reconciliation hears every replica. The trial failed if that was still under way when a replica hung, as in seed 1021050, and 2080317 of `founding`.
 It now lets the reconciliation end, and hangs the same replica again. Nothing excuses a second failure.
+
+### Checked by a second reader (model-labelled)
+
+These three changes touch no check of data. They are not as strict about waits, and have yet to be tightened:
+
+- `cannot_catch_up` charges 4 KiB for a zeroed block too, so it can excuse a drive that has room.
+- The two excuses after an accepted loss cover writes too, although only reads must wait.
+- The hung-replica trial forgives any first stall while some waiting disk is being reconciled after a loss.
