@@ -487,4 +487,5 @@ The story for the overtaken resync passed without the fix four times. Other traf
 
 That seed is 1040623. Two holders are full and unverified, and hundreds of reads keep repeating their reads and reservations, so a simulated millisecond takes about a second. It is now a known issue, and is not mended.
 
-At "Let a returning drive answer no read before it has fetched the object", 5,000 plain seeds from 900,000,000 ran. None failed, and 234 were checked only in part.
+At "Let a returning drive answer no read before it has fetched the object", 15,000 plain seeds from 900,000,000 ran, and 629 were checked only in part. Two failed to settle, 900010907 and 900011147, and are known issues.
+There also ran 2,000 each of `late-rollbacks`, `second-losses` and `absent-orphans` from 910,000,000. None of those failed, 1,019 were checked only in part, and one lost a write from both drives.
