@@ -7,7 +7,6 @@
 mod handshake;
 mod numbers;
 mod option;
-mod outbox;
 mod reply;
 mod request;
 mod transmission;

@@ -1,10 +1,10 @@
 //! Replies, simple and structured. Each request gets exactly one chunk, so replies may be sent in any order.
 
 use bytes::{BufMut, Bytes, BytesMut};
+use paddock_stream::Outbox;
 use smallvec::SmallVec;
 
 use crate::numbers::{CONTEXT_ID, allocation, chunk, dirty_bitmap, errno, magic};
-use crate::outbox::Outbox;
 use crate::request::Header;
 use crate::{Map, Terms};
 

@@ -6,10 +6,10 @@ use std::mem;
 use std::sync::LazyLock;
 
 use bytes::{BufMut, Bytes};
+use paddock_stream::{Outbox, Payload, take};
 use paddock_types::RequestCost;
 use slab::Slab;
 
-use crate::outbox::Outbox;
 use crate::request::{HEADER_BYTES, Header, Plan, ZEROES_PART_BYTES};
 use crate::{Answer, Command, Failure, Terms, Violation, reply};
 
@@ -50,12 +50,9 @@ enum Stage {
     },
     /// The header is complete, and the request waits to be admitted.
     Admission(Request),
-    /// The payload gets an allocation of its own. A slice of the receive buffer would save copying its
-    /// start, but would pin the whole buffer for as long as a stalled disk keeps the write.
     Payload {
         request: Request,
-        data: Vec<u8>,
-        missing: usize,
+        payload: Payload,
     },
     /// Discards the payload of an invalid write. Requests that have no payload pass through this stage too.
     Skip {
@@ -114,21 +111,18 @@ impl Transmission {
                     continue;
                 }
                 Stage::Admission(_) => return Ok(Step::Deferred),
-                Stage::Payload { request, data, missing } => {
-                    let part = take(input, *missing);
-                    put_at(data, request.header.payload_bytes() - *missing, part);
-                    *missing -= part.len();
-                    if *missing > 0 {
+                Stage::Payload { request, payload } => {
+                    if !payload.fill(input) {
                         return Ok(Step::NeedsInput);
                     }
-                    (*request, mem::take(data))
+                    (*request, mem::take(payload).into_bytes())
                 }
                 Stage::Skip { request, missing } => {
                     *missing -= take(input, *missing).len();
                     if *missing > 0 {
                         return Ok(Step::NeedsInput);
                     }
-                    (*request, Vec::new())
+                    (*request, Bytes::new())
                 }
                 Stage::Ended => return Ok(Step::Disconnect),
             };
@@ -151,18 +145,9 @@ impl Transmission {
         }
     }
 
-    /// The missing part of the write that is arriving, so that it can be received in place.
-    /// Report how many bytes were received to [`payload_received`](Self::payload_received).
-    pub fn payload_buffer(&mut self) -> &mut [u8] {
-        let Stage::Payload { request, data, missing } = &mut self.stage else { return &mut [] };
-        let length = request.header.payload_bytes();
-        data.resize(length, 0);
-        &mut data[length - *missing..]
-    }
-
-    pub fn payload_received(&mut self, bytes: usize) {
-        let Stage::Payload { missing, .. } = &mut self.stage else { panic!("no write is arriving") };
-        *missing -= bytes;
+    /// The data of the admitted write that is arriving, so that it can be received in place.
+    pub fn payload(&mut self) -> Option<&mut Payload> {
+        if let Stage::Payload { payload, .. } = &mut self.stage { Some(payload) } else { None }
     }
 
     /// Queues the reply, unless the request needs another command first: that is returned, under the same tag.
@@ -195,11 +180,6 @@ impl Transmission {
         self.outbox.sent(bytes)
     }
 
-    /// How much of an admitted write has yet to arrive.
-    pub fn missing_payload_bytes(&self) -> usize {
-        if let Stage::Payload { missing, .. } = self.stage { missing } else { 0 }
-    }
-
     /// Whether every command is completed, and its reply sent.
     pub fn is_idle(&self) -> bool {
         self.in_flight.is_empty() && self.unsent().next().is_none()
@@ -209,10 +189,8 @@ impl Transmission {
     pub fn check_invariants(&self) {
         match &self.stage {
             Stage::Header { filled, .. } => assert!(*filled <= HEADER_BYTES),
-            Stage::Payload { request, data, missing } => {
-                let length = request.header.payload_bytes();
-                assert_eq!(request.plan, Plan::Write, "only a valid write keeps its payload");
-                assert!(data.len() + missing == length || data.len() == length, "a payload has a gap");
+            Stage::Payload { request, .. } => {
+                assert_eq!(request.plan, Plan::Write, "only a valid write keeps its payload")
             }
             Stage::Skip { request, missing } => {
                 assert_ne!(request.plan, Plan::Write, "a valid write's payload is being discarded");
@@ -239,11 +217,11 @@ impl Transmission {
         self.outbox.check_invariants();
     }
 
-    fn start(&mut self, mut request: Request, data: Vec<u8>) -> Option<Step> {
+    fn start(&mut self, mut request: Request, data: Bytes) -> Option<Step> {
         let Header { offset, length, .. } = request.header;
         let command = match request.plan {
             Plan::Read => Command::Read { offset, length },
-            Plan::Write => Command::Write { offset, data: data.into() },
+            Plan::Write => Command::Write { offset, data },
             Plan::Zero => Command::Zero { offset, length },
             Plan::WriteZeroes => request.next_zeroes(),
             Plan::Status { length, .. } => Command::Status { offset, length },
@@ -273,7 +251,7 @@ impl Request {
     fn await_payload(self) -> Stage {
         let missing = self.header.payload_bytes();
         match self.plan {
-            Plan::Write => Stage::Payload { request: self, data: Vec::with_capacity(missing), missing },
+            Plan::Write => Stage::Payload { request: self, payload: Payload::new(missing) },
             _ => Stage::Skip { request: self, missing },
         }
     }
@@ -283,20 +261,5 @@ impl Request {
         let length = ZEROES_PART_BYTES.min(self.header.length - self.zeroed_bytes);
         self.zeroed_bytes += length;
         Command::Write { offset, data: ZEROES.slice(..length as usize) }
-    }
-}
-
-fn take<'a>(input: &mut &'a [u8], at_most: usize) -> &'a [u8] {
-    let (part, rest) = input.split_at(at_most.min(input.len()));
-    *input = rest;
-    part
-}
-
-/// Puts `part` at offset `at`. `data` ends there, unless [`Transmission::payload_buffer`] has extended it to its
-/// full length.
-fn put_at(data: &mut Vec<u8>, at: usize, part: &[u8]) {
-    match data.get_mut(at..at + part.len()) {
-        Some(place) => place.copy_from_slice(part),
-        None => data.extend_from_slice(part),
     }
 }

@@ -59,10 +59,11 @@ fn serve(terms: Terms, mut stream: &[u8], longest_piece: usize, rng: &mut StdRng
     let mut transmission = Transmission::new(terms);
     let (mut commands, mut sent, mut held, mut last_cost) = (Vec::new(), Vec::new(), 0, 0);
     loop {
-        let in_place = transmission.payload_buffer().len().min(stream.len()).min(rng.random_range(0..8));
-        if in_place > 0 {
-            transmission.payload_buffer()[..in_place].copy_from_slice(stream.split_off(..in_place).unwrap());
-            transmission.payload_received(in_place);
+        let missing = transmission.payload().map_or(0, |payload| payload.buffer().len());
+        let in_place = missing.min(stream.len()).min(rng.random_range(0..8));
+        if let Some(payload) = transmission.payload() {
+            payload.buffer()[..in_place].copy_from_slice(stream.split_off(..in_place).unwrap());
+            payload.received(in_place);
         }
         let mut piece = &stream[..stream.len().min(rng.random_range(1..=longest_piece))];
         let offered = piece.len();

@@ -89,7 +89,7 @@ fn a_write_takes_nothing_until_it_is_admitted() {
     let bytes = [request(WRITE, 0, 1, 0, 4), b"data".to_vec()].concat();
     let mut input = &bytes[..];
     assert_eq!(transmission.decode(&mut input, |_| false), Ok(Step::Deferred));
-    assert_eq!((input, transmission.payload_buffer().len()), (&b"data"[..], 0));
+    assert_eq!((input, transmission.payload().is_some()), (&b"data"[..], false));
     assert!(matches!(transmission.decode(&mut input, |_| true), Ok(Step::Command(..))));
 }
 
@@ -98,7 +98,7 @@ fn a_huge_write_takes_no_memory() {
     let mut transmission = Transmission::new(SIMPLE);
     let bytes = [request(WRITE, 0, 1, 0, u32::MAX), vec![1; 4096]].concat();
     let step = transmission.decode(&mut &bytes[..], |cost| cost == RequestCost::NO_IO);
-    assert_eq!((step, transmission.payload_buffer().len()), (Ok(Step::NeedsInput), 0));
+    assert_eq!((step, transmission.payload().is_some()), (Ok(Step::NeedsInput), false));
 }
 
 #[test]

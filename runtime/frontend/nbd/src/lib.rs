@@ -5,14 +5,12 @@
 //! `paddock-nbd`; this crate adds the sockets.
 
 mod config;
-mod connection;
 mod listener;
 mod negotiation;
 mod programs;
 mod relays;
+mod requests;
 mod server;
-mod socket;
-mod tcp_sockets;
 
 pub use config::{Config, StartError, Tls};
 pub use programs::Programs;

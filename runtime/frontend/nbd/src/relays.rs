@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use paddock_client::keys::is_hidden;
-
-use crate::tcp_sockets;
+use paddock_frontend_stream::tcp_sockets;
 
 /// Whoever started a process has chosen where its output goes. Its input counts, since inetd puts a client there.
 const OUTPUT_STREAMS: [&str; 2] = ["1", "2"];

@@ -13,12 +13,12 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use paddock_client::{ReadBarrier, WorkerPool};
 use paddock_event_loop::Mailbox;
+use paddock_frontend_stream::Socket;
 use rustls::ServerConfig;
 
 use crate::listener::{self, PathListener};
 use crate::negotiation::{Negotiation, Progress};
 use crate::programs::PlainNames;
-use crate::socket::Socket;
 use crate::{Config, StartError, Tls};
 
 const LISTENERS: Token = Token(0);

@@ -9,7 +9,7 @@ const HEAD_BYTES: usize = 1024;
 const MAX_USUAL_HEADER_BYTES: usize = 28;
 
 #[derive(Debug, Default)]
-pub(crate) struct Outbox {
+pub struct Outbox {
     pieces: VecDeque<Bytes>,
     /// The buffer that headers are written to. It is sent after the last of `pieces`.
     head: BytesMut,
@@ -31,30 +31,30 @@ struct Hold {
 
 impl Outbox {
     /// The buffer to write headers and other small items to.
-    pub(crate) fn head(&mut self) -> &mut BytesMut {
+    pub fn head(&mut self) -> &mut BytesMut {
         if self.head.capacity() - self.head.len() < MAX_USUAL_HEADER_BYTES {
             self.head.reserve(HEAD_BYTES);
         }
         &mut self.head
     }
 
-    pub(crate) fn append(&mut self, data: Bytes) {
+    pub fn append(&mut self, data: Bytes) {
         self.finish_head();
         self.push(data);
     }
 
     /// [`sent`](Self::sent) gives this memory back when all that is queued so far has left.
-    pub(crate) fn hold(&mut self, memory_bytes: usize) {
+    pub fn hold(&mut self, memory_bytes: usize) {
         self.holds.push_back(Hold { end: self.queued_bytes + self.head.len(), memory_bytes });
     }
 
-    pub(crate) fn unsent(&self) -> impl Iterator<Item = &[u8]> {
+    pub fn unsent(&self) -> impl Iterator<Item = &[u8]> {
         let head = if self.head.is_empty() { None } else { Some(&self.head[..]) };
         self.pieces.iter().map(|piece| &piece[..]).chain(head)
     }
 
     /// Drops the bytes that were sent, and returns the memory of the replies that are now sent entirely.
-    pub(crate) fn sent(&mut self, mut bytes: usize) -> usize {
+    pub fn sent(&mut self, mut bytes: usize) -> usize {
         self.finish_head();
         self.sent_bytes += bytes;
         while bytes > 0 {
@@ -70,7 +70,7 @@ impl Outbox {
         self.holds.drain(..gone).map(|hold| hold.memory_bytes).sum()
     }
 
-    pub(crate) fn check_invariants(&self) {
+    pub fn check_invariants(&self) {
         let unsent_bytes: usize = self.pieces.iter().map(Bytes::len).sum();
         assert_eq!(self.sent_bytes + unsent_bytes, self.queued_bytes, "bytes were lost or sent twice");
         assert!(self.pieces.iter().all(|piece| !piece.is_empty()), "an empty piece is queued");

@@ -3,19 +3,17 @@
 //! No call blocks. Events are edge-triggered, so the socket remembers whether it is readable and writable.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::event::{Event, Source};
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
-use paddock_client::{Process, is_ready, keys};
+use paddock_client::is_ready;
 use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
-
-use crate::programs::Anonymous;
 
 /// With the default size, the reply to a large read would take many wake-ups to send. The kernel may cap this.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
@@ -26,22 +24,22 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const ACK_TIMEOUT_MILLIS: u32 = 120_000;
 
 trait Stream: Read + Write + Source + AsFd + Send {
-    fn peer(&self) -> io::Result<Result<Process, Anonymous>>;
+    fn is_tcp(&self) -> bool;
 }
 
 impl Stream for UnixStream {
-    fn peer(&self) -> io::Result<Result<Process, Anonymous>> {
-        Ok(keys::peer_of(self)?.ok_or(Anonymous::Unseen))
+    fn is_tcp(&self) -> bool {
+        false
     }
 }
 
 impl Stream for TcpStream {
-    fn peer(&self) -> io::Result<Result<Process, Anonymous>> {
-        Ok(Err(Anonymous::Tcp))
+    fn is_tcp(&self) -> bool {
+        true
     }
 }
 
-pub(crate) struct Socket {
+pub struct Socket {
     stream: Box<dyn Stream>,
     tls: Option<Box<ServerConnection>>,
     token: Token,
@@ -56,12 +54,12 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub(crate) fn unix(stream: UnixStream) -> io::Result<Self> {
+    pub fn unix(stream: UnixStream) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
         Ok(Self::new(Box::new(stream)))
     }
 
-    pub(crate) fn tcp(stream: TcpStream) -> io::Result<Self> {
+    pub fn tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE_IDLE)?;
@@ -83,27 +81,27 @@ impl Socket {
         }
     }
 
-    pub(crate) fn peer(&self) -> io::Result<Result<Process, Anonymous>> {
-        self.stream.peer()
+    pub fn is_tcp(&self) -> bool {
+        self.stream.is_tcp()
     }
 
-    pub(crate) fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
+    pub fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
         self.tls = Some(Box::new(ServerConnection::new(config).map_err(io::Error::other)?));
         Ok(())
     }
 
-    pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         (self.token, self.congested, self.awaits_writable) = (token, false, false);
         self.stream.register(registry, token, Interest::READABLE)
     }
 
-    pub(crate) fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
         self.stream.deregister(registry)
     }
 
     /// Asks for writable events, but only while the socket is congested. A unix socket would otherwise wake the
     /// worker each time that the client reads a reply.
-    pub(crate) fn update_interest(&mut self, registry: &Registry) -> io::Result<()> {
+    pub fn update_interest(&mut self, registry: &Registry) -> io::Result<()> {
         if self.awaits_writable == self.congested {
             return Ok(());
         }
@@ -113,32 +111,32 @@ impl Socket {
         self.stream.reregister(registry, self.token, interest)
     }
 
-    pub(crate) fn on_event(&mut self, event: &Event) {
+    pub fn on_event(&mut self, event: &Event) {
         self.closing |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.closing;
         self.congested &= !(event.is_writable() || event.is_error());
     }
 
-    pub(crate) fn is_readable(&self) -> bool {
+    pub fn is_readable(&self) -> bool {
         self.readable
     }
 
-    pub(crate) fn is_congested(&self) -> bool {
+    pub fn is_congested(&self) -> bool {
         self.congested
     }
 
-    pub(crate) fn has_hung_up(&self) -> bool {
+    pub fn has_hung_up(&self) -> bool {
         is_ready(&self.stream, PollFlags::RDHUP)
     }
 
     /// Like [`read`](Self::read), but does not rely on the events so far.
-    pub(crate) fn read_now(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    pub fn read_now(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.readable = true;
         self.read(buffer)
     }
 
     /// Returns zero if nothing has arrived. The end of the input is an error.
-    pub(crate) fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if !self.readable {
             return Ok(0);
         }
@@ -164,7 +162,7 @@ impl Socket {
     }
 
     /// Returns how many bytes the socket or TLS has taken. With no pieces, it only sends what TLS has pending.
-    pub(crate) fn write(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+    pub fn write(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
         if self.congested {
             return Ok(0);
         }
@@ -182,6 +180,12 @@ impl Socket {
             other => other?,
         }
         Ok(taken)
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
     }
 }
 

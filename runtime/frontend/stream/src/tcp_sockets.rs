@@ -23,15 +23,15 @@ const IPPROTO_TCP: u8 = 6;
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_LISTEN: u8 = 10;
 
-pub(crate) struct TcpSocket {
-    pub(crate) inode: u64,
-    pub(crate) is_listening: bool,
+pub struct TcpSocket {
+    pub inode: u64,
+    pub is_listening: bool,
     /// The local IP address, which is zero for a listener on every address, and the local port.
-    pub(crate) address: (u128, u16),
+    pub address: (u128, u16),
 }
 
 /// The sockets that listen or are connected.
-pub(crate) fn list() -> io::Result<Vec<TcpSocket>> {
+pub fn list() -> io::Result<Vec<TcpSocket>> {
     let mut sockets = list_family(AF_INET)?;
     // A kernel may lack IPv6.
     sockets.extend(list_family(AF_INET6).unwrap_or_default());
@@ -39,7 +39,7 @@ pub(crate) fn list() -> io::Result<Vec<TcpSocket>> {
 }
 
 /// The ports from which the kernel picks one for a socket that dials. Linux's default if they cannot be read.
-pub(crate) fn dialing_ports() -> RangeInclusive<u16> {
+pub fn dialing_ports() -> RangeInclusive<u16> {
     let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
     let mut ends = range.split_whitespace().filter_map(|port| port.parse().ok());
     ends.next().unwrap_or(32768)..=ends.next().unwrap_or(60999)

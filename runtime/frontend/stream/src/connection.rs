@@ -1,4 +1,4 @@
-//! An NBD client with an open disk, in the protocol's transmission phase. It runs on the disk's worker.
+//! A client on a stream socket, with an open disk. It runs on the disk's worker.
 //!
 //! An idle connection holds no buffer, so a host can keep thousands open.
 
@@ -9,13 +9,11 @@ use std::mem;
 use bytes::Bytes;
 use mio::event::Event;
 use paddock_client::{
-    ClientContext, Disconnect, Ending, Export, Frontend, Generation, Io, IoError, Outcome, ReceiveStatus,
-    Time,
+    ClientContext, Disconnect, Ending, Export, Frontend, Io, IoError, Outcome, ReceiveStatus, Time,
 };
-use paddock_nbd::{Answer, Command, Extent, Failure, Step, Tag, Transmission};
 use smallvec::SmallVec;
 
-use crate::socket::Socket;
+use crate::{Protocol, Socket, Step};
 
 /// In one turn a connection gets one read of this size, or one of [`MAX_PAYLOAD_READ_BYTES`] for the rest of a
 /// large write.
@@ -31,17 +29,12 @@ thread_local! {
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
 }
 
-pub(crate) struct Connection {
+pub struct Connection<P> {
     socket: Socket,
-    transmission: Transmission,
+    protocol: P,
     /// Bytes that were read from the socket, but follow a request that has not been admitted yet.
     backlog: Bytes,
     input: Input,
-    /// If set, block status shows the changes since this generation instead of what is allocated.
-    since: Option<Generation>,
-    /// Only `NBD_CMD_DISC` shows that the client is done with the disk. The socket's end may be a relay's doing, and
-    /// the client behind that then reconnects.
-    must_disconnect: bool,
     payload_awaited_since: Option<Time>,
     reply_unread_since: Option<Time>,
 }
@@ -57,19 +50,12 @@ enum Input {
     Ended,
 }
 
-impl Connection {
-    pub(crate) fn new(
-        socket: Socket,
-        transmission: Transmission,
-        backlog: Vec<u8>,
-        since: Option<Generation>,
-        must_disconnect: bool,
-    ) -> Self {
+impl<P: Protocol> Connection<P> {
+    /// `backlog` is what has been read from the socket, and not decoded.
+    pub fn new(socket: Socket, protocol: P, backlog: Vec<u8>) -> Self {
         Self {
-            since,
-            must_disconnect,
             socket,
-            transmission,
+            protocol,
             input: if backlog.is_empty() { Input::Socket } else { Input::Deferred },
             backlog: backlog.into(),
             payload_awaited_since: None,
@@ -78,11 +64,13 @@ impl Connection {
     }
 
     fn read(&mut self, context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
-        if self.transmission.missing_payload_bytes() >= MIN_IN_PLACE_BYTES {
-            let buffer = self.transmission.payload_buffer();
+        if let Some(payload) = self.protocol.payload()
+            && payload.missing_bytes() >= MIN_IN_PLACE_BYTES
+        {
+            let buffer = payload.buffer();
             let length = buffer.len().min(MAX_PAYLOAD_READ_BYTES).min(context.max_copy_bytes());
             let bytes = self.socket.read(&mut buffer[..length])?;
-            self.transmission.payload_received(bytes);
+            payload.received(bytes);
             return self.decode(&mut &[][..], context);
         }
         BUFFER.with_borrow_mut(|buffer| {
@@ -92,14 +80,6 @@ impl Connection {
             self.backlog = Bytes::copy_from_slice(input);
             Ok(())
         })
-    }
-
-    /// Whether the client has sent `NBD_CMD_DISC`. If its hang-up has overtaken that, it is still in the socket.
-    fn has_disconnected(&mut self) -> bool {
-        let mut rest = [0; 64];
-        let bytes =
-            if self.input == Input::Socket { self.socket.read_now(&mut rest).unwrap_or(0) } else { 0 };
-        self.transmission.ends_with(&rest[..bytes])
     }
 
     fn resume(&mut self, context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
@@ -112,18 +92,18 @@ impl Connection {
 
     fn decode(&mut self, input: &mut &[u8], context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
         loop {
-            match self.transmission.decode(input, |cost| context.admit(cost)).map_err(Disconnect::protocol)? {
-                Step::Command(tag, command) => {
+            match self.protocol.decode(input, |cost| context.admit(cost))? {
+                Step::Io(tag, io) => {
                     self.payload_awaited_since = None;
-                    context.submit(tag.0, as_io(command, self.since));
+                    context.submit(tag, io);
                 }
                 step => {
                     self.input = match step {
                         Step::Deferred => Input::Deferred,
-                        Step::Disconnect => Input::Ended,
+                        Step::Ended => Input::Ended,
                         _ => Input::Socket,
                     };
-                    if self.transmission.missing_payload_bytes() > 0 {
+                    if self.protocol.payload().is_some() {
                         self.payload_awaited_since.get_or_insert(context.now());
                     }
                     return Ok(());
@@ -133,7 +113,7 @@ impl Connection {
     }
 }
 
-impl Frontend for Connection {
+impl<P: Protocol> Frontend for Connection<P> {
     fn on_event(&mut self, event: &Event) {
         self.socket.on_event(event);
     }
@@ -157,15 +137,13 @@ impl Frontend for Connection {
     }
 
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io> {
-        self.transmission
-            .complete(Tag(tag), result.map(as_answer).map_err(as_failure))
-            .map(|command| as_io(command, self.since))
+        self.protocol.complete(tag, result)
     }
 
     fn send(&mut self, context: &mut ClientContext<'_>) -> Result<bool, Disconnect> {
         let mut allowed_bytes = context.max_copy_bytes();
         let mut pieces = SmallVec::<[IoSlice; 32]>::new();
-        for piece in self.transmission.unsent().take(MAX_PIECES_PER_WRITE) {
+        for piece in self.protocol.unsent().take(MAX_PIECES_PER_WRITE) {
             if allowed_bytes == 0 {
                 break;
             }
@@ -175,18 +153,18 @@ impl Frontend for Connection {
         }
         let bytes = self.socket.write(&pieces)?;
         drop(pieces);
-        let freed_bytes = self.transmission.sent(bytes);
+        let freed_bytes = self.protocol.sent(bytes);
         context.release(freed_bytes);
         self.socket.update_interest(context.registry())?;
 
-        let (unsent, congested) = (self.transmission.unsent().next().is_some(), self.socket.is_congested());
+        let (unsent, congested) = (self.protocol.unsent().next().is_some(), self.socket.is_congested());
         if !unsent {
             self.reply_unread_since = None;
         } else if freed_bytes > 0 || self.reply_unread_since.is_none() {
             // Only a whole reply counts as progress, so a client cannot hold memory by reading a byte now and then.
             self.reply_unread_since = Some(context.now());
         }
-        if self.input == Input::Ended && self.transmission.is_idle() && !congested {
+        if self.input == Input::Ended && self.protocol.is_idle() && !congested {
             return Err(Disconnect::Left);
         }
         Ok(unsent && !congested)
@@ -196,9 +174,8 @@ impl Frontend for Connection {
         self.socket.is_congested()
     }
 
-    /// NBD states a disk's size only once, in the handshake.
-    fn announce_growth(&mut self, _: Export) -> bool {
-        false
+    fn announce_growth(&mut self, export: Export) -> bool {
+        self.protocol.announce_growth(export)
     }
 
     fn has_hung_up(&self) -> bool {
@@ -207,46 +184,16 @@ impl Frontend for Connection {
 
     fn ending(&mut self) -> Ending {
         if self.input != Input::Ended && !self.socket.has_hung_up() {
-            Ending::Lost
-        } else if self.must_disconnect && !self.has_disconnected() {
-            Ending::Broken
-        } else {
-            Ending::Closed
+            return Ending::Lost;
         }
+        // The client's hang-up may have overtaken its last request, which is then still in the socket.
+        let mut rest = [0; 64];
+        let bytes =
+            if self.input == Input::Socket { self.socket.read_now(&mut rest).unwrap_or(0) } else { 0 };
+        self.protocol.ending(&rest[..bytes])
     }
 
     fn stalled_since(&self) -> Option<Time> {
         [self.payload_awaited_since, self.reply_unread_since].into_iter().flatten().min()
-    }
-}
-
-fn as_io(command: Command, since: Option<Generation>) -> Io {
-    match command {
-        Command::Read { offset, length } => Io::Read { offset, length },
-        Command::Write { offset, data } => Io::Write { offset, data },
-        Command::Zero { offset, length } => Io::Zero { offset, length },
-        Command::Status { offset, length } => {
-            since.map_or(Io::Status { offset, length }, |since| Io::Changes { offset, length, since })
-        }
-    }
-}
-
-fn as_answer(outcome: Outcome) -> Answer {
-    match outcome {
-        Outcome::Done => Answer::Done,
-        Outcome::Data(pieces) => Answer::Data(pieces),
-        Outcome::Extents(extents) => Answer::Extents(
-            extents.into_iter().map(|it| Extent { length: it.length, zero: it.zero }).collect(),
-        ),
-    }
-}
-
-fn as_failure(error: IoError) -> Failure {
-    match error {
-        IoError::OutOfRange => Failure::PastEnd,
-        IoError::NoSpace => Failure::NoSpace,
-        IoError::ReadOnly => Failure::ReadOnly,
-        IoError::Damaged => Failure::Damaged,
-        IoError::Fenced => Failure::Fenced,
     }
 }

@@ -1,0 +1,96 @@
+//! Translates between NBD's transmission phase and the client library's I/O.
+
+use paddock_client::{Disconnect, Ending, Export, Generation, Io, IoError, Outcome, RequestCost};
+use paddock_frontend_stream::{Protocol, Step};
+use paddock_nbd::{Answer, Command, Extent, Failure, Tag, Transmission};
+use paddock_stream::Payload;
+
+pub(crate) struct Requests {
+    pub(crate) transmission: Transmission,
+    /// If set, block status shows the changes since this generation instead of what is allocated.
+    pub(crate) since: Option<Generation>,
+    /// Only `NBD_CMD_DISC` shows that the client is done with the disk. The socket's end may be a relay's doing, and
+    /// the client behind that then reconnects.
+    pub(crate) must_disconnect: bool,
+}
+
+impl Protocol for Requests {
+    fn decode(
+        &mut self,
+        input: &mut &[u8],
+        admit: impl FnMut(RequestCost) -> bool,
+    ) -> Result<Step, Disconnect> {
+        Ok(match self.transmission.decode(input, admit).map_err(Disconnect::protocol)? {
+            paddock_nbd::Step::Command(tag, command) => Step::Io(tag.0, as_io(command, self.since)),
+            paddock_nbd::Step::NeedsInput => Step::NeedsInput,
+            paddock_nbd::Step::Deferred => Step::Deferred,
+            paddock_nbd::Step::Disconnect => Step::Ended,
+        })
+    }
+
+    fn payload(&mut self) -> Option<&mut Payload> {
+        self.transmission.payload()
+    }
+
+    fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io> {
+        self.transmission
+            .complete(Tag(tag), result.map(as_answer).map_err(as_failure))
+            .map(|command| as_io(command, self.since))
+    }
+
+    fn unsent(&self) -> impl Iterator<Item = &[u8]> {
+        self.transmission.unsent()
+    }
+
+    fn sent(&mut self, bytes: usize) -> usize {
+        self.transmission.sent(bytes)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.transmission.is_idle()
+    }
+
+    /// NBD states a disk's size only once, in the handshake.
+    fn announce_growth(&mut self, _: Export) -> bool {
+        false
+    }
+
+    fn ending(&self, rest: &[u8]) -> Ending {
+        if self.must_disconnect && !self.transmission.ends_with(rest) {
+            Ending::Broken
+        } else {
+            Ending::Closed
+        }
+    }
+}
+
+fn as_io(command: Command, since: Option<Generation>) -> Io {
+    match command {
+        Command::Read { offset, length } => Io::Read { offset, length },
+        Command::Write { offset, data } => Io::Write { offset, data },
+        Command::Zero { offset, length } => Io::Zero { offset, length },
+        Command::Status { offset, length } => {
+            since.map_or(Io::Status { offset, length }, |since| Io::Changes { offset, length, since })
+        }
+    }
+}
+
+fn as_answer(outcome: Outcome) -> Answer {
+    match outcome {
+        Outcome::Done => Answer::Done,
+        Outcome::Data(pieces) => Answer::Data(pieces),
+        Outcome::Extents(extents) => Answer::Extents(
+            extents.into_iter().map(|it| Extent { length: it.length, zero: it.zero }).collect(),
+        ),
+    }
+}
+
+fn as_failure(error: IoError) -> Failure {
+    match error {
+        IoError::OutOfRange => Failure::PastEnd,
+        IoError::NoSpace => Failure::NoSpace,
+        IoError::ReadOnly => Failure::ReadOnly,
+        IoError::Damaged => Failure::Damaged,
+        IoError::Fenced => Failure::Fenced,
+    }
+}

@@ -1,0 +1,45 @@
+//! What a [`Connection`](crate::Connection) needs from the protocol that it carries.
+
+use paddock_client::{Disconnect, Ending, Export, Io, IoError, Outcome, RequestCost};
+use paddock_stream::Payload;
+
+pub trait Protocol: Send {
+    /// Consumes the front of `input`, up to the next I/O. No request takes memory until `admit` has agreed.
+    fn decode(
+        &mut self,
+        input: &mut &[u8],
+        admit: impl FnMut(RequestCost) -> bool,
+    ) -> Result<Step, Disconnect>;
+
+    /// The data of an admitted write, while part of it has yet to arrive.
+    fn payload(&mut self) -> Option<&mut Payload>;
+
+    /// See [`Frontend::complete`](paddock_client::Frontend::complete).
+    fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io>;
+
+    /// The bytes to send, as pieces for a vectored write.
+    fn unsent(&self) -> impl Iterator<Item = &[u8]>;
+
+    /// Returns the admitted memory of the requests whose replies have now left entirely.
+    fn sent(&mut self, bytes: usize) -> usize;
+
+    /// Whether the client is owed no reply.
+    fn is_idle(&self) -> bool;
+
+    /// See [`Frontend::announce_growth`](paddock_client::Frontend::announce_growth).
+    fn announce_growth(&mut self, export: Export) -> bool;
+
+    /// What it means that the other side has ended the connection. `rest` is the start of what was never decoded.
+    fn ending(&self, rest: &[u8]) -> Ending;
+}
+
+pub enum Step {
+    /// I/O to submit, with its tag.
+    Io(usize, Io),
+    /// The input is used up.
+    NeedsInput,
+    /// The next request was not admitted.
+    Deferred,
+    /// No more input is taken. The connection ends once the protocol is idle.
+    Ended,
+}
