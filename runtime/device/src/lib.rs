@@ -2,15 +2,14 @@
 //! with any [`BlockStore`](paddock_store_api::BlockStore).
 //!
 //! Each turn of the loop submits operations, calls [`Driver::drive`], sends the replies, and calls
-//! [`Driver::drive_background`] just before it sleeps. When either call returns a [`Batch`], the loop
-//! performs the batch and repeats the call.
+//! [`Driver::drive_background`] just before it sleeps.
 
-mod batch;
 mod block_device;
 mod candidate;
 pub mod direct;
 mod driver;
 mod file;
+mod inline;
 mod lone_retries;
 mod pool;
 mod progress;
@@ -21,9 +20,8 @@ mod space_monitor;
 mod split;
 mod timings;
 
-pub use batch::{Batch, Outcomes};
 pub use candidate::{Candidate, CandidateError, MIN_DEVICE_BYTES};
-pub use driver::{Backend, Driver, Slice};
+pub use driver::{Backend, Driver};
 pub use file::{FileError, StoreFile, is_no_space};
 pub use progress::Progress;
 pub use timings::{Timing, Timings};

@@ -22,5 +22,5 @@ pub use endpoint::{Directory, Endpoint};
 pub use frames::MAX_FRAME_BYTES;
 pub use lane::Lane;
 pub use link::{LinkError, Loss};
-pub use links::{LinkEvent, LinkId, Links, Released};
+pub use links::{LinkEvent, LinkId, Links};
 pub use listener::{Accepted, AdminConnection, Dispatcher, Listener};

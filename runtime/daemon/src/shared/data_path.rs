@@ -1,7 +1,7 @@
 //! What other threads can see of a node's data threads. Nothing here waits for the replica or its drive.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -17,11 +17,6 @@ use tracing::warn;
 
 use crate::Clock;
 
-/// The data thread that always runs. Only this one dials peers, receives inputs from other threads, and is woken by the
-/// drive and by the replica's timers.
-pub(crate) const FIRST_THREAD: usize = 0;
-/// The replica and the store take over a quarter of the time, so more threads would only wait for their lock.
-pub(crate) const MAX_DATA_THREADS: usize = 4;
 /// How often a frozen thread looks whether it may go on.
 const THAW_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,7 +28,7 @@ pub(crate) enum DataInput {
 }
 
 pub(crate) struct DataPath {
-    threads: [OnceLock<Arc<LoopHandle<DataInput>>>; MAX_DATA_THREADS],
+    thread: Arc<LoopHandle<DataInput>>,
     device: Progress,
     pub(crate) file: Arc<StoreFile>,
     is_frozen: AtomicBool,
@@ -44,30 +39,20 @@ pub(crate) struct DataPath {
 }
 
 impl DataPath {
-    pub(crate) fn new(first: Arc<LoopHandle<DataInput>>, driver: &Driver) -> Self {
-        let path = Self {
-            threads: Default::default(),
+    pub(crate) fn new(thread: Arc<LoopHandle<DataInput>>, driver: &Driver) -> Self {
+        Self {
+            thread,
             device: driver.progress(),
             file: Arc::clone(driver.file()),
             is_frozen: false.into(),
             log_write: Stopwatch::default(),
             lease_micros: 0.into(),
             closed: Notify::new(),
-        };
-        path.add_thread(FIRST_THREAD, first);
-        path
-    }
-
-    pub(crate) fn add_thread(&self, index: usize, thread: Arc<LoopHandle<DataInput>>) {
-        self.threads[index].get_or_init(|| thread);
-    }
-
-    pub(crate) fn has_thread(&self, index: usize) -> bool {
-        self.threads[index].get().is_some()
+        }
     }
 
     pub(crate) fn mailbox(&self) -> &Mailbox<DataInput> {
-        &self.thread(FIRST_THREAD).mailbox
+        &self.thread.mailbox
     }
 
     pub(crate) fn lease(&self) -> Time {
@@ -118,15 +103,6 @@ impl DataPath {
     }
 
     pub(crate) fn longest_turn(&self, now: Time) -> Duration {
-        self.threads
-            .iter()
-            .filter_map(OnceLock::get)
-            .map(|thread| thread.busy_for(now))
-            .max()
-            .unwrap_or_default()
-    }
-
-    pub(crate) fn thread(&self, index: usize) -> &Arc<LoopHandle<DataInput>> {
-        self.threads[index].get().expect("a thread is started before it is given anything")
+        self.thread.busy_for(now)
     }
 }

@@ -11,7 +11,7 @@ use paddock_control::ControlPlane;
 use paddock_credentials::{Authority, Credential, WebTokenVerifier};
 use paddock_event_loop::Stopwatch;
 
-pub(crate) use self::data_path::{DataInput, DataPath, FIRST_THREAD, MAX_DATA_THREADS};
+pub(crate) use self::data_path::{DataInput, DataPath};
 use crate::log_thread::LogJob;
 use crate::web_pages::PageHandler;
 

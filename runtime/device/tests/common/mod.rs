@@ -57,18 +57,13 @@ impl Loop {
         mut finished: impl FnMut(u64, Result<Done, OpError>),
     ) -> io::Result<()> {
         self.store.expire(Time::ZERO + self.opened.elapsed());
-        while let Some(batch) = self.driver.drive(&mut self.store)? {
-            batch.perform()?.hand_to(&mut self.store);
-        }
+        while self.driver.drive(&mut self.store)? {}
         let had_results = self.store.has_done();
         while let Some((token, result)) = self.store.poll_done() {
             finished(token, result);
         }
-        let mut slice = self.driver.slice();
-        while let Some(batch) = self.driver.drive_background(&mut self.store, &mut slice)? {
-            batch.perform()?.hand_to(&mut self.store);
-        }
-        if !(had_results || slice.is_spent() || self.store.has_done()) {
+        let has_more = self.driver.drive_background(&mut self.store)?;
+        if !(had_results || has_more || self.store.has_done()) {
             match self.poll.poll(&mut self.events, Some(timeout)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => result?,

@@ -25,8 +25,6 @@ pub(super) struct Entry {
     pub(super) deadline: Instant,
     /// Zero if a frame has been sent or received since the last idle check.
     pub(super) idle_for: Duration,
-    /// How many frames have been received since [`Links::take_traffic`](super::Links::take_traffic).
-    pub(super) frames: usize,
     /// The socket may have bytes that no further event will announce.
     pub(super) readable: bool,
     /// The peer has hung up, so reading must go on after a short read, until it reports the close.
@@ -63,7 +61,6 @@ impl Entry {
             waiting: VecDeque::new(),
             deadline,
             idle_for: Duration::ZERO,
-            frames: 0,
             readable: false,
             hung_up: false,
             in_to_read: false,
@@ -78,11 +75,6 @@ impl Entry {
             (_, Side::Dialed(Target::Node(node))) => Some(Peer::Node(node)),
             _ => None,
         }
-    }
-
-    pub(super) fn count_received(&mut self, frames: usize) {
-        self.idle_for = Duration::ZERO;
-        self.frames += frames;
     }
 
     pub(super) fn schedule_read(&mut self, id: LinkId, to_read: &mut VecDeque<LinkId>) {

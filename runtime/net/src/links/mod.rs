@@ -6,10 +6,10 @@
 //! 3. [`Links::send`] and [`Links::reply`] at will, which only queue;
 //! 4. call [`Links::flush`], which gives each link one write for all its frames.
 
+mod accept;
 mod dial;
 mod entry;
 mod share;
-mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -30,7 +30,6 @@ use self::dial::{Route, Target};
 use self::entry::{Entry, Phase, Side};
 pub(crate) use self::share::Share;
 use self::share::Shares;
-pub use self::transfer::Released;
 use crate::link::Buffers;
 use crate::{Endpoint, Lane, LinkError, Loss};
 
@@ -268,7 +267,7 @@ impl Links {
         entry.schedule_read(id, &mut self.to_read);
         let Some((from, _)) = from else { return self.finish_handshake(id) };
         if self.events.len() > earlier {
-            entry.count_received(self.events.len() - earlier);
+            entry.idle_for = Duration::ZERO;
             self.last_heard_on.insert(from, id);
         }
         Ok(())

@@ -6,6 +6,7 @@
 //! long, and every other peer is served in each turn.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use paddock_types::{GatewayId, Peer};
 
@@ -68,7 +69,7 @@ impl Links {
             frame,
         }));
         if count > 0 {
-            entry.count_received(count);
+            entry.idle_for = Duration::ZERO;
             self.last_heard_on.insert(from, id);
         }
         entry.schedule_read(id, &mut self.to_read);

@@ -9,23 +9,12 @@ use paddock_credentials::Role;
 use paddock_net::{LinkEvent, Loss, MAX_FRAME_BYTES};
 use paddock_types::Peer;
 
-use crate::harness::{Client, Cluster, Echo, wait_until};
+use crate::harness::{Cluster, wait_until};
 
 #[test]
 fn frames_of_every_size_come_back_whole_and_in_order_through_full_sockets() {
     let cluster = Cluster::new();
-    assert_echoes_every_size(&cluster.node("n1"), cluster.gateway("g1"));
-}
-
-#[test]
-fn a_peer_notices_nothing_when_its_link_changes_loops() {
-    let cluster = Cluster::new();
-    let node = cluster.node("n1");
-    node.seen.restless.store(true, Ordering::SeqCst);
-    assert_echoes_every_size(&node, cluster.gateway("g1"));
-}
-
-fn assert_echoes_every_size(node: &Echo, mut gateway: Client) {
+    let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
     let sizes = [0, 1, 4096, 16_383, 16_384, 70_001, MAX_FRAME_BYTES - 1].repeat(16);
     let frames: Vec<Vec<u8>> =
         (0u8..).zip(sizes).map(|(seed, size)| (seed..251).cycle().take(size + 1).collect()).collect();

@@ -109,12 +109,6 @@ impl Client {
         }
     }
 
-    fn pass_links_to(&mut self, other: &mut Self) {
-        for link in Vec::from_iter(self.links.accepted()) {
-            other.links.take_over(self.links.release(link).unwrap());
-        }
-    }
-
     /// The first `count` replies, or `None` if the link goes down first.
     pub(crate) fn replies(&mut self, count: usize) -> Option<Vec<Bytes>> {
         let (mut replies, mut down) = (Vec::new(), false);
@@ -155,8 +149,6 @@ pub(crate) struct Seen {
     pub(crate) frames: AtomicUsize,
     /// The most events that one turn has brought.
     pub(crate) longest_turn: AtomicUsize,
-    /// Makes the node move every link to another loop at each turn, with its replies still unsent.
-    pub(crate) restless: AtomicBool,
     accepted: Mutex<Vec<Accepted>>,
     stopped: AtomicBool,
 }
@@ -207,16 +199,10 @@ impl Echo {
 }
 
 fn echo(mut node: Client, seen: &Seen) {
-    let mut other = Client::new(node.endpoint.clone());
     while !seen.stopped.load(Ordering::SeqCst) {
         seen.accepted.lock().unwrap().drain(..).for_each(|accepted| node.links.add_accepted(accepted));
         node.echo(seen);
         seen.most_queued_bytes.fetch_max(node.links.queued_bytes(), Ordering::SeqCst);
-        if seen.restless.load(Ordering::SeqCst) {
-            node.pass_links_to(&mut other);
-            other.echo(seen);
-            other.pass_links_to(&mut node);
-        }
     }
 }
 
