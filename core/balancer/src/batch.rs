@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_membership::{MAX_MOVES_INTO_NODE, Member, PlannedMove, Rebalance, SpaceEstimate, State};
-use paddock_types::{NodeId, SlotId};
+use paddock_membership::{Drive, MAX_MOVES_INTO_NODE, PlannedMove, Rebalance, SpaceEstimate, State};
+use paddock_types::{DriveId, SlotId};
 
 use crate::Tuning;
 use crate::scan::NeededMove;
@@ -28,7 +28,7 @@ pub(crate) struct Batch {
     /// The index of the next needed move to look at.
     next: usize,
     /// How many moves will be open after this batch, for each incoming replica and in all.
-    incoming: BTreeMap<NodeId, usize>,
+    incoming: BTreeMap<DriveId, usize>,
     open: usize,
     opened: BTreeSet<SlotId>,
     /// The slots whose moves are called off because they did not fit.
@@ -41,7 +41,7 @@ impl Batch {
     pub(crate) fn begin(state: &State, space: &SpaceEstimate) -> Self {
         let mut oversized = BTreeSet::new();
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
-        let max_steps = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(MIN_MOVES_IN_BATCH);
+        let max_steps = (MOVES_TIMES_MEMBERS / state.drives().len().max(1)).max(MIN_MOVES_IN_BATCH);
         for (slot, moving) in state.moves() {
             let (epoch, backfilled, step) = (moving.epoch, moving.is_reported(), state.planned_move(slot));
             if backfilled && steps.hand_over.len() < max_steps {
@@ -134,14 +134,14 @@ impl Batch {
         state: &State,
         space: &SpaceEstimate,
         needed: NeededMove,
-        mut replicas: [NodeId; 3],
+        mut replicas: [DriveId; 3],
     ) {
         let NeededMove { slot, incoming_replica, target, .. } = needed;
         let is_first_move =
             state.slot_count(incoming_replica) == 0 && !self.incoming.contains_key(&incoming_replica);
         // A running home drive gets its seat back first, if it stays and has room.
         let home = state.move_in(slot).map(|moving| replicas[moving.seat]).filter(|&it| state.is_present(it));
-        let stays = |home| state.member(home).is_some_and(Member::is_target);
+        let stays = |home| state.drive(home).is_some_and(Drive::is_target);
         if home.is_some_and(|home| stays(home) && space.free_slots_on(home) != Some(0))
             || self.opened.contains(&slot)
             || (is_first_move && self.first_moves == MAX_FIRST_MOVES)
@@ -149,7 +149,7 @@ impl Batch {
             return;
         }
         // Prefer to replace a replica that is absent or has no seat, which gains the slot a copy.
-        replicas.sort_by_key(|&node| state.is_source(node, slot));
+        replicas.sort_by_key(|&drive| state.is_source(drive, slot));
         let step = replicas
             .map(|outgoing_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
             .into_iter()

@@ -112,6 +112,6 @@ fn is_being_refilled(state: &State, slot: SlotId) -> bool {
 }
 
 fn last_rejoin_in(state: &State, slot: SlotId) -> Epoch {
-    let members = state.replicas_of(slot).into_iter().flatten().filter_map(|node| state.member(node));
-    members.map(|member| member.rejoin_epoch).max().unwrap_or_default()
+    let members = state.replicas_of(slot).into_iter().flatten().filter_map(|drive| state.drive(drive));
+    members.map(|record| record.rejoin_epoch).max().unwrap_or_default()
 }

@@ -13,7 +13,7 @@ mod stopwatches;
 
 use std::time::Duration;
 
-use paddock_membership::{Elapsed, Event, HoldElapsed, Member, MemberState, Reports, State, store_of};
+use paddock_membership::{Drive, Elapsed, Event, HoldElapsed, MemberState, Reports, State, store_of};
 use paddock_types::{Epoch, NodeId, Position, Time};
 
 use self::leveller::Leveller;
@@ -183,9 +183,9 @@ impl Balancer {
         let members = u32::try_from(state.members().count()).unwrap_or(u32::MAX);
         let interval = self.tuning.watermark_interval * members.div_ceil(100).max(1);
         let just_rejoined =
-            |member: &Member| member.state.is_present() && member.watermark.boot != member.rejoin_epoch;
+            |record: &Drive| record.state.is_present() && record.watermark.boot != record.rejoin_epoch;
         let all_due = *self.all_watermarks_checked.get_or_insert(now) + interval;
-        let is_urgent = state.members().any(|(_, member)| just_rejoined(member));
+        let is_urgent = state.drives().any(|(_, record)| just_rejoined(record));
         self.watermarks_due =
             if is_urgent { all_due.min(self.watermarks_checked + self.tuning.tick) } else { all_due };
         if now < self.watermarks_due {
@@ -197,11 +197,11 @@ impl Balancer {
         if takes_all {
             self.all_watermarks_checked = Some(now);
         }
-        let wanted = state.members().filter(|(_, member)| takes_all || just_rejoined(member));
-        let advanced = wanted.filter_map(|(node, member)| {
-            store_of(reports, node)
-                .filter(|store| member.is_newer_watermark(store.watermark))
-                .map(|store| (node, store.watermark))
+        let wanted = state.drives().filter(|(_, record)| takes_all || just_rejoined(record));
+        let advanced = wanted.filter_map(|(drive, record)| {
+            store_of(reports, drive)
+                .filter(|store| record.is_newer_watermark(store.watermark))
+                .map(|store| (drive, store.watermark))
         });
         let watermarks: Vec<_> = advanced.collect();
         (!watermarks.is_empty()).then_some(Event::Watermarks(watermarks))

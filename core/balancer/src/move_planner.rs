@@ -80,7 +80,10 @@ impl MovePlanner {
         self.next_batch = self.schedule(state);
         // An old copy may still have the last good copy of a block.
         let is_empty = |node| {
-            reports.contains_key(&Peer::Node(node)) && store_of(reports, node).is_none_or(|it| !it.has_copies)
+            reports.contains_key(&Peer::Node(node))
+                && state
+                    .drives_of(node)
+                    .all(|(drive, _)| store_of(reports, drive).is_none_or(|it| !it.has_copies))
         };
         let retiring = state
             .members()

@@ -4,7 +4,7 @@
 //! the target.
 
 use paddock_membership::State;
-use paddock_types::{NodeId, SlotId};
+use paddock_types::{DriveId, SlotId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Scan {
@@ -17,8 +17,8 @@ pub(crate) struct Scan {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct NeededMove {
     pub(crate) slot: SlotId,
-    pub(crate) incoming_replica: NodeId,
-    pub(crate) target: [NodeId; 3],
+    pub(crate) incoming_replica: DriveId,
+    pub(crate) target: [DriveId; 3],
     /// The slot is short of a copy.
     pub(crate) urgent: bool,
 }
@@ -28,9 +28,10 @@ impl Scan {
     pub(crate) fn advance(&mut self, state: &State, slice: usize) -> Option<Vec<NeededMove>> {
         let mut slots = state.slots_from(self.next);
         for (slot, replicas) in slots.by_ref().take(slice) {
-            let Some(target) = state.placement().target(slot) else { return Some(Vec::new()) };
-            for incoming_replica in target.into_iter().filter(|node| !replicas.contains(node)) {
-                let urgent = replicas.iter().any(|&node| state.is_out(node) || !state.is_holder(node, slot));
+            let Some(target) = state.target(slot) else { return Some(Vec::new()) };
+            for incoming_replica in target.into_iter().filter(|drive| !replicas.contains(drive)) {
+                let urgent =
+                    replicas.iter().any(|&drive| state.is_out(drive) || !state.is_holder(drive, slot));
                 let needed_moves = if urgent { &mut self.urgent } else { &mut self.routine };
                 needed_moves.push(NeededMove { slot, incoming_replica, target, urgent });
             }

@@ -6,9 +6,9 @@ use std::fmt;
 
 use paddock_membership::words::{count, list, natural, span};
 use paddock_membership::{
-    BlockId, Disk, Intent, Member, MemberState, Reports, Seat, SpaceEstimate, State, store_of,
+    BlockId, Disk, Drive, Intent, Member, MemberState, Reports, Seat, SpaceEstimate, State, store_of,
 };
-use paddock_types::{NodeId, Peer};
+use paddock_types::{DriveId, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::{Findings, Health, Level, hints, running};
@@ -148,7 +148,7 @@ impl ExceptionList<'_> {
         let (out, empty) = (&findings.out_of_lost_slots, &findings.without_data_in_lost_slots);
         let prefix =
             format!("too few copies are left of {}; out, or back without data", count(slots, "slot"));
-        self.nodes(Code::DataLost, &prefix, |node, _| out.contains(&node) || empty.contains(&node));
+        self.drives(Code::DataLost, &prefix, |drive, _| out.contains(&drive) || empty.contains(&drive));
         if out.is_empty() {
             self.advise(
                 Code::DataLost,
@@ -161,25 +161,24 @@ impl ExceptionList<'_> {
     fn in_unverified_seats(&mut self) {
         let state = self.state;
         let (mut unverified, mut awaited) = (BTreeSet::new(), BTreeSet::new());
-        for (node, _) in state.members().filter(|(_, member)| member.state.is_present()) {
-            for id in state.unverified_slots(node).filter(|&slot| !state.has_lost_data(slot)) {
+        for (drive, _) in state.drives().filter(|(_, record)| record.state.is_present()) {
+            for id in state.unverified_slots(drive).filter(|&slot| !state.has_lost_data(slot)) {
                 // A drive beside two that are running, and have their data, is only catching up.
-                let is_missed = |seat: &Seat| {
-                    seat.standing.may_have_had_writes() && !state.is_source(seat.drive.host(), id)
-                };
+                let is_missed =
+                    |seat: &Seat| seat.standing.may_have_had_writes() && !state.is_source(seat.drive, id);
                 for seat in state.slot(id).into_iter().flat_map(|slot| slot.seats).filter(is_missed) {
-                    unverified.insert(node);
-                    awaited.insert(seat.drive.host());
+                    unverified.insert(drive);
+                    awaited.insert(seat.drive);
                 }
             }
         }
-        let unverified = list(&Vec::from_iter(unverified.into_iter().map(|node| state.name_of(node))));
+        let unverified = list(&Vec::from_iter(unverified.into_iter().map(|drive| state.drive_name(drive))));
         let prefix = format!(
             "nothing is known to be lost, but the drives of {unverified} can be verified only by nodes that are \
              absent or have lost data"
         );
-        self.nodes(Code::DrivesUnverified, &prefix, |node, _| awaited.contains(&node));
-        if awaited.iter().all(|&node| state.is_present(node)) {
+        self.drives(Code::DrivesUnverified, &prefix, |drive, _| awaited.contains(&drive));
+        if awaited.iter().all(|&drive| state.is_present(drive)) {
             self.advise(
                 Code::DrivesUnverified,
                 "if no drive was put back from an older copy, paddock accept-loss",
@@ -191,11 +190,11 @@ impl ExceptionList<'_> {
         let state = self.state;
         let (mut gateways, mut rolled_back) = (Vec::new(), BTreeSet::new());
         for peer in running(state) {
-            let Some(node) = reports.get(&peer).and_then(|received| received.report.gateway.rolled_back)
+            let Some(drive) = reports.get(&peer).and_then(|received| received.report.gateway.rolled_back)
             else {
                 continue;
             };
-            rolled_back.insert(node);
+            rolled_back.insert(drive);
             gateways.push(match peer {
                 Peer::Node(node) => state.name_of(node),
                 Peer::Gateway(gateway) => state.host_name(gateway),
@@ -203,7 +202,7 @@ impl ExceptionList<'_> {
         }
         let prefix =
             format!("reads and writes on {} need both other replicas, after a revert of", list(&gateways));
-        self.nodes(Code::RollbackSeen, &prefix, |node, _| rolled_back.contains(&node));
+        self.drives(Code::RollbackSeen, &prefix, |drive, _| rolled_back.contains(&drive));
     }
 
     fn in_blocks(&mut self) {
@@ -251,14 +250,14 @@ impl ExceptionList<'_> {
             |_, member| member.state == MemberState::Away,
         );
         self.nodes(Code::NodesOut, "out, and not yet replaced", |node, member| {
-            member.state == MemberState::Out && state.slot_count(node) > 0
+            member.state == MemberState::Out && state.host_slot_count(node) > 0
         });
-        let awaited = state.members().filter(|&(node, member)| {
-            member.state == MemberState::Out
-                && !member.is_given_up
-                && (state.backs_damaged_copies(node) || state.damage_in_slots_of(node).next().is_some())
+        let awaited = state.drives().filter(|&(drive, record)| {
+            record.state == MemberState::Out
+                && !record.is_given_up
+                && (state.backs_damaged_copies(drive) || state.damage_in_slots_of(drive).next().is_some())
         });
-        let awaited = Vec::from_iter(awaited.map(|(node, _)| state.name_of(node)));
+        let awaited = Vec::from_iter(awaited.map(|(drive, _)| state.drive_name(drive)));
         if !awaited.is_empty() {
             let next = format!(
                 "start {}: a node that is out may have the last good copy of a damaged block; \
@@ -273,42 +272,44 @@ impl ExceptionList<'_> {
             );
             self.advise(Code::BlocksLost, &next);
         }
-        self.nodes(Code::NodesFlapping, "rejoining again and again without catching up", |_, member| {
-            member.is_flapping() && member.state != MemberState::Out
+        self.drives(Code::NodesFlapping, "rejoining again and again without catching up", |_, record| {
+            record.is_flapping() && record.state != MemberState::Out
         });
         let spanning = state.hosts_that_span_zones();
         self.nodes(Code::HostSpansZones, "in different zones, but on one host", |_, member| {
             member.state != MemberState::Out && member.host().is_some_and(|host| spanning.contains(host))
         });
-        self.nodes(Code::Rebuilding, "rebuilding lost data", |node, member| {
-            member.state.is_present() && state.has_lost_data_on(node)
+        self.drives(Code::Rebuilding, "rebuilding lost data", |drive, record| {
+            record.state.is_present() && state.has_lost_data_on(drive)
         });
-        self.nodes(Code::CatchingUp, "catching up", |_, member| member.state == MemberState::CatchingUp);
+        self.drives(Code::CatchingUp, "catching up", |_, record| record.state == MemberState::CatchingUp);
         self.nodes(Code::Drained, "drained", |node, member| {
-            member.intent == Intent::Drain && state.slot_count(node) == 0
+            member.intent == Intent::Drain && state.host_slot_count(node) == 0
         });
         self.nodes(Code::Maintenance, "reserved for maintenance", |_, member| member.maintenance.is_some());
     }
 
     fn in_space(&mut self, reports: &Reports, space: &SpaceEstimate, findings: &Findings) {
-        let near = |node, member: &Member| {
-            let store = store_of(reports, node).filter(|_| member.state.is_present());
+        let near = |drive, record: &Drive| {
+            let store = store_of(reports, drive).filter(|_| record.state.is_present());
             let limits = store.into_iter().flat_map(|store| store.utilization.limits());
             limits.filter(|&(_, percent)| percent > NEAR_FULL_PERCENT).map(|(limit, _)| limit)
         };
         let limits: BTreeSet<_> =
-            self.state.members().flat_map(|(node, member)| near(node, member)).collect();
+            self.state.drives().flat_map(|(drive, record)| near(drive, record)).collect();
         let limits = Vec::from_iter(limits).join(", ").replace('_', " ");
-        self.nodes(Code::NearFull, &format!("over {NEAR_FULL_PERCENT}% full ({limits})"), |node, member| {
-            near(node, member).next().is_some()
-        });
-        if findings.outgoing.iter().any(|&node| space.must_keep_slots(node)) {
-            self.nodes(Code::RecoveryHeld, "the other nodes could not hold the data of", |node, _| {
-                findings.outgoing.contains(&node) && space.must_keep_slots(node)
+        self.drives(
+            Code::NearFull,
+            &format!("over {NEAR_FULL_PERCENT}% full ({limits})"),
+            |drive, record| near(drive, record).next().is_some(),
+        );
+        if findings.outgoing.iter().any(|&drive| space.must_keep_slots(drive)) {
+            self.drives(Code::RecoveryHeld, "the other nodes could not hold the data of", |drive, _| {
+                findings.outgoing.contains(&drive) && space.must_keep_slots(drive)
             });
         } else {
-            self.nodes(Code::RecoveryHeld, "no space for more slots on", |node, _| {
-                findings.incoming.contains(&node) && space.free_slots_on(node) == Some(0)
+            self.drives(Code::RecoveryHeld, "no space for more slots on", |drive, _| {
+                findings.incoming.contains(&drive) && space.free_slots_on(drive) == Some(0)
             });
         }
     }
@@ -342,6 +343,11 @@ impl ExceptionList<'_> {
     fn nodes(&mut self, code: Code, prefix: &str, concerns: impl Fn(NodeId, &Member) -> bool) {
         let concerned = self.state.members().filter(|&(node, member)| concerns(node, member));
         self.names(code, prefix, concerned.map(|(_, member)| member.name.clone()).collect());
+    }
+
+    fn drives(&mut self, code: Code, prefix: &str, concerns: impl Fn(DriveId, &Drive) -> bool) {
+        let concerned = self.state.drives().filter(|&(drive, record)| concerns(drive, record));
+        self.names(code, prefix, concerned.map(|(drive, _)| self.state.drive_name(drive)).collect());
     }
 
     fn names(&mut self, code: Code, prefix: &str, mut nodes: Vec<String>) {

@@ -14,8 +14,8 @@ use paddock_types::{GatewayId, Peer};
 /// The gateways that say that they owe a hint, or have just sent one to a present node that is behind or may be.
 pub(crate) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let owes = |peer| reports.get(&peer).is_some_and(|it| it.report.gateway.hints_owed > 0);
-    let present = state.members().filter(|(_, member)| member.state.is_present());
-    let behind = present.filter_map(|(node, _)| store_of(reports, node)).filter(|it| it.slots_behind > 0);
+    let present = state.drives().filter(|(_, record)| record.state.is_present());
+    let behind = present.filter_map(|(drive, _)| store_of(reports, drive)).filter(|it| it.slots_behind > 0);
     let hinting = BTreeSet::from_iter(behind.filter_map(|store| store.hinted_by));
     let senders = state
         .gateways()

@@ -14,7 +14,7 @@ use paddock_membership::words::count;
 use paddock_membership::{
     MemberState, Rates, ReceivedReport, Reports, SpaceEstimate, Standing, State, store_of,
 };
-use paddock_types::{Epoch, GatewayId, NodeId, Peer};
+use paddock_types::{DriveId, Epoch, GatewayId, Peer};
 pub use preview::Preview;
 use serde::{Deserialize, Serialize};
 pub use stopping::{reason_not_to_stop, relied_on_without};
@@ -85,16 +85,16 @@ pub struct SlotCounts {
 #[derive(Default)]
 struct Findings {
     copies_left: u64,
-    /// The nodes that have slots still to receive, and to give up.
-    incoming: BTreeSet<NodeId>,
-    outgoing: BTreeSet<NodeId>,
+    /// The drives that have slots still to receive, and to give up.
+    incoming: BTreeSet<DriveId>,
+    outgoing: BTreeSet<DriveId>,
     /// Slots that the heartbeats say are behind. One slot may be counted by several processes.
     behind: usize,
     /// The gateways whose latest writes no report covers.
     unaccounted: BTreeSet<GatewayId>,
-    /// The nodes that are out, and those that have lost data, among the replicas of the lost slots.
-    out_of_lost_slots: BTreeSet<NodeId>,
-    without_data_in_lost_slots: BTreeSet<NodeId>,
+    /// The drives that are out, and those that have lost data, among the replicas of the lost slots.
+    out_of_lost_slots: BTreeSet<DriveId>,
+    without_data_in_lost_slots: BTreeSet<DriveId>,
     /// Whether a replica of any stalled slot is absent.
     stalls_for_absent_node: bool,
 }
@@ -129,8 +129,8 @@ impl Health {
         // A gateway can forge damage, so it counts no longer than a gateway's word does.
         if waited < state.settings().grace {
             findings.behind += state.slots_to_repair().len();
-            let present = state.members().filter(|(_, member)| member.state.is_present());
-            let stores = present.filter_map(|(node, _)| store_of(reports, node));
+            let present = state.drives().filter(|(_, record)| record.state.is_present());
+            let stores = present.filter_map(|(drive, _)| store_of(reports, drive));
             findings.behind += stores.filter(|store| store.has_unlisted_damage).count();
         }
         // No wait cures a lost block. Its slot does not count as degraded, so that nodes can still be rebooted.
@@ -174,45 +174,47 @@ impl Health {
                 MemberState::Out => self.nodes.out += 1,
             }
             self.removals_pending |= state.may_retire(node);
-            if member.state.is_present() && state.has_lost_data_on(node) {
-                findings.copies_left += state.unheld_slots(node).count() as u64;
+        }
+        for (drive, record) in state.drives() {
+            if record.state.is_present() && state.has_lost_data_on(drive) {
+                findings.copies_left += state.unheld_slots(drive).count() as u64;
             }
         }
     }
 
     fn count_slots(&mut self, state: &State, findings: &mut Findings) {
-        let not_up = state.members().filter(|(_, member)| member.state != MemberState::Up);
-        let not_up: BTreeSet<_> = not_up.map(|(node, _)| node).collect();
+        let not_up = state.drives().filter(|(_, record)| record.state != MemberState::Up);
+        let not_up: BTreeSet<_> = not_up.map(|(drive, _)| drive).collect();
         let mut stalled = Vec::new();
         for (slot, replicas) in state.slots() {
             self.slots.in_use += 1;
-            if replicas.iter().any(|&node| not_up.contains(&node) || !state.is_verified(node, slot)) {
+            if replicas.iter().any(|&drive| not_up.contains(&drive) || !state.is_verified(drive, slot)) {
                 self.slots.degraded += 1;
                 if state.is_stalled(slot) {
                     stalled.push(slot);
                 }
             }
-            let target = state.placement().target(slot).unwrap_or(replicas);
-            let incoming_replicas = target.iter().filter(|node| !replicas.contains(node));
+            let target = state.target(slot).unwrap_or(replicas);
+            let incoming_replicas = target.iter().filter(|drive| !replicas.contains(drive));
             let copies = incoming_replicas.clone().count();
             if copies > 0 || state.planned_move(slot).is_some() {
                 self.slots.moving += 1;
                 findings.copies_left += copies as u64;
                 findings.incoming.extend(incoming_replicas);
-                findings.outgoing.extend(replicas.iter().filter(|node| !target.contains(node)));
+                findings.outgoing.extend(replicas.iter().filter(|drive| !target.contains(drive)));
             }
         }
         self.slots.stalled = stalled.len();
         for &slot in &stalled {
             let replicas = state.replicas_of(slot).expect("the slot is in use");
-            findings.stalls_for_absent_node |= replicas.iter().any(|&node| !state.is_present(node));
+            findings.stalls_for_absent_node |= replicas.iter().any(|&drive| !state.is_present(drive));
             if state.has_lost_data(slot) {
                 self.slots.lost += 1;
-                for node in replicas {
-                    if state.is_out(node) {
-                        findings.out_of_lost_slots.insert(node);
-                    } else if state.slot(slot).and_then(|it| it.standing_of(node)) == Some(Standing::Lost) {
-                        findings.without_data_in_lost_slots.insert(node);
+                for drive in replicas {
+                    if state.is_out(drive) {
+                        findings.out_of_lost_slots.insert(drive);
+                    } else if state.slot(slot).and_then(|it| it.standing_of(drive)) == Some(Standing::Lost) {
+                        findings.without_data_in_lost_slots.insert(drive);
                     }
                 }
             }

@@ -54,7 +54,7 @@ impl Preview {
     fn between(state: &State, after: &State, reports: &Reports) -> Self {
         let mut copies = 0;
         for (slot, replicas) in state.slots() {
-            let target = |state: &State| state.placement().target(slot).unwrap_or(replicas);
+            let target = |state: &State| state.target(slot).unwrap_or(replicas);
             let incoming_replicas = target(after).into_iter().filter(|node| !replicas.contains(node));
             copies += incoming_replicas.filter(|node| !target(state).contains(node)).count() as u64;
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_membership::{MemberState, Reports, State, store_of};
-use paddock_types::NodeId;
+use paddock_types::{DriveId, NodeId};
 
 use crate::hints;
 
@@ -24,11 +24,14 @@ pub fn relied_on_without(state: &State, wave: &[NodeId]) -> BTreeMap<NodeId, &'s
     let elsewhere = state.members().filter(|(_, member)| !zones.contains(&member.zone));
     // After a change of a node's zone, a slot has two replicas in one zone until it has moved.
     let conflicts = state.zone_conflicts().filter_map(|slot| state.replicas_of(slot));
-    let sharing = conflicts.filter(|replicas| replicas.iter().any(|node| wave.contains(node))).flatten();
+    let sharing = conflicts
+        .map(|replicas| replicas.map(DriveId::host))
+        .filter(|replicas| replicas.iter().any(|node| wave.contains(node)))
+        .flatten();
     sharing
         .map(|node| (node, "with copies of the same slots"))
         .chain(elsewhere.map(|(node, _)| (node, "in another zone")))
-        .filter(|&(node, _)| state.is_present(node) && !wave.contains(&node))
+        .filter(|&(node, _)| state.is_host_present(node) && !wave.contains(&node))
         .collect()
 }
 
@@ -43,20 +46,21 @@ pub fn reason_not_to_stop(
     waited: Duration,
 ) -> Option<String> {
     let relied_on = relied_on_without(state, wave);
-    let describe = |node| format!("{}, {},", state.name_of(node), relied_on[&node]);
-    let others = relied_on.keys().filter(|&&node| state.slot_count(node) > 0);
-    let stores = Vec::from_iter(others.filter_map(|&node| Some((node, store_of(reports, node)?))));
-    for (node, store) in &stores {
+    let describe = |drive| format!("{}, {},", state.drive_name(drive), relied_on[&drive.host()]);
+    let others = relied_on.keys().flat_map(|&node| state.drives_of(node)).map(|(drive, _)| drive);
+    let others = others.filter(|&drive| state.slot_count(drive) > 0);
+    let stores = Vec::from_iter(others.filter_map(|drive| Some((drive, store_of(reports, drive)?))));
+    for (drive, store) in &stores {
         if store.utilization.limits().iter().any(|&(_, percent)| percent >= FULL_PERCENT) {
-            return Some(format!("{} is full", describe(*node)));
+            return Some(format!("{} is full", describe(*drive)));
         }
     }
     let unaccounted = hints::unaccounted_gateways(state, reports, asked);
     if hints::are_overruled(state, reports, &unaccounted, waited) {
         return None;
     }
-    if let Some((node, _)) = stores.iter().find(|(_, store)| store.slots_behind > 0) {
-        return Some(format!("{} has missed writes", describe(*node)));
+    if let Some((drive, _)) = stores.iter().find(|(_, store)| store.slots_behind > 0) {
+        return Some(format!("{} has missed writes", describe(*drive)));
     }
     if let Some(gateway) =
         hints::senders(state, reports).into_iter().chain(hints::unheard(state, reports)).next()

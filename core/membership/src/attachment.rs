@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use paddock_types::{GatewayId, NodeId, ObjectIndex};
+use paddock_types::{DriveId, GatewayId, NodeId, ObjectIndex};
 
 use crate::{Disk, GatewayMember, GatewayProcess, Hold, Role, State, SwitchOverRequest};
 
@@ -102,7 +102,11 @@ impl State {
     /// The node that makes the disk's background attachment. Any choice would do on which all nodes agree and
     /// that spreads the work.
     fn background_node(&self, disk: &Disk) -> Option<NodeId> {
-        self.slot(disk.slot_of(ObjectIndex(0)))?.homes().into_iter().find(|&node| self.is_present(node))
+        self.slot(disk.slot_of(ObjectIndex(0)))?
+            .homes()
+            .into_iter()
+            .find(|&it| self.is_present(it))
+            .map(DriveId::host)
     }
 
     /// The gateway, if this very process of it is thought to be running.

@@ -1,9 +1,9 @@
-//! The blocks that nodes report as damaged. They are shown to the operator, can start a consistency check, and
+//! The blocks that drives report as damaged. They are shown to the operator, can start a consistency check, and
 //! keep other copies from being given up. But no read depends on them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_types::{BLOCK_BYTES, LayerId, NodeId, ObjectId, SlotId, Stamp};
+use paddock_types::{BLOCK_BYTES, DriveId, LayerId, ObjectId, SlotId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Disk, State};
@@ -16,7 +16,7 @@ pub struct BlockId {
 }
 
 impl BlockId {
-    /// The most blocks that one node lists. It keeps the state small, however badly a drive fails.
+    /// The most blocks that one drive lists. It keeps the state small, however badly a drive fails.
     pub const MAX_LISTED: usize = 64;
 
     pub fn offset(self) -> u64 {
@@ -25,14 +25,14 @@ impl BlockId {
 }
 
 impl State {
-    /// The blocks that the node last said were damaged, in order. There are none while it is out.
-    pub fn damage_on(&self, node: NodeId) -> &[BlockId] {
-        self.damage.get(&node).filter(|_| !self.is_out(node)).map_or(&[], Vec::as_slice)
+    /// The blocks that the drive last said were damaged, in order. There are none while it is out.
+    pub fn damage_on(&self, drive: DriveId) -> &[BlockId] {
+        self.damage.get(&drive).filter(|_| !self.is_out(drive)).map_or(&[], Vec::as_slice)
     }
 
-    /// The lists of the nodes that are not out.
-    pub(crate) fn damage_lists(&self) -> impl Iterator<Item = (NodeId, &[BlockId])> {
-        self.damage.keys().map(|&node| (node, self.damage_on(node)))
+    /// The lists of the drives that are not out.
+    pub(crate) fn damage_lists(&self) -> impl Iterator<Item = (DriveId, &[BlockId])> {
+        self.damage.keys().map(|&drive| (drive, self.damage_on(drive)))
     }
 
     /// The blocks on those lists. A block comes once for each list that has it.
@@ -40,66 +40,66 @@ impl State {
         self.damage_lists().flat_map(|(_, blocks)| blocks)
     }
 
-    /// Whether this is the node's last list, even if the node is out.
-    pub fn lists_damage(&self, node: NodeId, blocks: &[BlockId]) -> bool {
-        self.damage.get(&node).map_or(&[][..], Vec::as_slice) == blocks
+    /// Whether this is the drive's last list, even if the drive is out.
+    pub fn lists_damage(&self, drive: DriveId, blocks: &[BlockId]) -> bool {
+        self.damage.get(&drive).map_or(&[][..], Vec::as_slice) == blocks
     }
 
-    pub(crate) fn list_damage(&mut self, node: NodeId, blocks: &[BlockId]) {
+    pub(crate) fn list_damage(&mut self, drive: DriveId, blocks: &[BlockId]) {
         if blocks.is_empty() {
-            self.damage.remove(&node);
+            self.damage.remove(&drive);
         } else {
-            self.damage.insert(node, blocks.to_vec());
+            self.damage.insert(drive, blocks.to_vec());
         }
     }
 
-    /// Whether another replica lists damage in a block of which this node may have a good copy. A full list may
+    /// Whether another replica lists damage in a block of which this drive may have a good copy. A full list may
     /// leave out any block.
-    pub fn backs_damaged_copies(&self, node: NodeId) -> bool {
+    pub fn backs_damaged_copies(&self, drive: DriveId) -> bool {
         let may_share_slots = |other| {
-            self.slot_count(node) > 0 && self.expect_member(other).zone != self.expect_member(node).zone
+            self.slot_count(drive) > 0 && self.expect_drive(other).zone != self.expect_drive(drive).zone
         };
-        self.damage_in_slots_of(node).any(|block| !self.damage_on(node).contains(&block))
-            || self.may_have_lost_block(node)
+        self.damage_in_slots_of(drive).any(|block| !self.damage_on(drive).contains(&block))
+            || self.may_have_lost_block(drive)
             || self
                 .damage_lists()
                 .any(|(other, it)| it.len() == BlockId::MAX_LISTED && may_share_slots(other))
     }
 
-    /// Whether a block is lost, and the node has gone `Out` without offering its old copies. The state does not know which
+    /// Whether a block is lost, and the drive has gone `Out` without offering its old copies. The state does not know which
     /// slots those are.
-    pub(crate) fn may_have_lost_block(&self, node: NodeId) -> bool {
-        self.is_out(node) && !self.expect_member(node).is_given_up && self.lost_blocks().next().is_some()
+    pub(crate) fn may_have_lost_block(&self, drive: DriveId) -> bool {
+        self.is_out(drive) && !self.expect_drive(drive).is_given_up && self.lost_blocks().next().is_some()
     }
 
-    pub(crate) fn has_full_list(&self, node: NodeId) -> bool {
-        self.damage_on(node).len() == BlockId::MAX_LISTED
+    pub(crate) fn has_full_list(&self, drive: DriveId) -> bool {
+        self.damage_on(drive).len() == BlockId::MAX_LISTED
     }
 
-    /// The blocks that any replica lists in the node's slots.
-    pub fn damage_in_slots_of(&self, node: NodeId) -> impl Iterator<Item = BlockId> {
+    /// The blocks that any replica lists in the drive's slots.
+    pub fn damage_in_slots_of(&self, drive: DriveId) -> impl Iterator<Item = BlockId> {
         self.listed_blocks().copied().filter(move |block| {
-            self.slots.nodes(block.object.slot).is_some_and(|replicas| replicas.contains(&node))
+            self.slots.drives(block.object.slot).is_some_and(|replicas| replicas.contains(&drive))
         })
     }
 
     /// The slots with a damaged block that a running replica may yet repair. A full list may leave out any block.
     pub fn slots_to_repair(&self) -> BTreeSet<SlotId> {
         let may_be_repaired = |block: &&BlockId| {
-            self.slots.nodes(block.object.slot).into_iter().flatten().any(|node| {
-                let listed = self.damage_on(node);
-                self.is_present(node) && listed.len() < BlockId::MAX_LISTED && !listed.contains(block)
+            self.slots.drives(block.object.slot).into_iter().flatten().any(|drive| {
+                let listed = self.damage_on(drive);
+                self.is_present(drive) && listed.len() < BlockId::MAX_LISTED && !listed.contains(block)
             })
         };
         self.listed_blocks().filter(may_be_repaired).map(|block| block.object.slot).collect()
     }
 
-    /// The disk of each block that a node lists. A disk comes once for each such block.
+    /// The disk of each block that a drive lists. A disk comes once for each such block.
     pub(crate) fn damaged_disks(&self) -> impl Iterator<Item = &Disk> {
         self.listed_blocks().filter_map(|block| self.disk_of(self.layer(block.object.layer)?.lineage))
     }
 
-    /// Whether a node lists a block of the disk's top layer, which is the only layer that can have an orphan
+    /// Whether a drive lists a block of the disk's top layer, which is the only layer that can have an orphan
     /// write.
     pub(crate) fn has_damaged_top(&self, disk: &Disk) -> bool {
         self.listed_blocks().any(|block| block.object.layer == disk.top)
@@ -118,18 +118,18 @@ impl State {
     /// The blocks that are damaged on every running replica. At least two replicas must list a block, because
     /// a damaged stamp that only one has may be an orphan write, whose loss harms nobody.
     pub fn lost_blocks(&self) -> impl Iterator<Item = (&Disk, BlockId)> {
-        let mut listed_by: BTreeMap<BlockId, Vec<NodeId>> = BTreeMap::new();
-        for (node, blocks) in self.damage_lists() {
+        let mut listed_by: BTreeMap<BlockId, Vec<DriveId>> = BTreeMap::new();
+        for (drive, blocks) in self.damage_lists() {
             for &block in blocks {
-                listed_by.entry(block).or_default().push(node);
+                listed_by.entry(block).or_default().push(drive);
             }
         }
-        listed_by.into_iter().filter_map(|(block, nodes)| {
+        listed_by.into_iter().filter_map(|(block, drives)| {
             let slot = self.slot(block.object.slot)?;
             let replicas = Vec::from_iter(slot.holders());
-            let copies = replicas.iter().filter(|node| nodes.contains(node)).count();
+            let copies = replicas.iter().filter(|drive| drives.contains(drive)).count();
             let is_lost = !slot.replica_set().was_never_acknowledged(copies)
-                && replicas.iter().all(|&node| nodes.contains(&node) || !self.is_present(node));
+                && replicas.iter().all(|&drive| drives.contains(&drive) || !self.is_present(drive));
             let disk = self.disk_of(self.layer(block.object.layer)?.lineage)?;
             is_lost.then_some((disk, block))
         })

@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 use std::iter;
 
-use paddock_types::{DiskId, Epoch, LayerId, Lineage, NodeId, SlotId};
+use paddock_types::{DiskId, DriveId, Epoch, LayerId, Lineage, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -33,8 +33,8 @@ pub(crate) struct AcceptedLoss {
 pub struct LossPlan {
     /// The nodes that the operator has named. Those that are absent are removed.
     pub named: Vec<NodeId>,
-    /// The nodes that are no longer waited for, because they are out, or have lost their seats.
-    pub given_up: BTreeSet<NodeId>,
+    /// The drives that are no longer waited for, because they are out, or have lost their seats.
+    pub given_up: BTreeSet<DriveId>,
     /// The slots in which nothing is known to be lost.
     pub unverified_slots: Vec<SlotId>,
     /// The exceptions among those: a remaining copy may have damaged blocks. The copy that is given up may have had
@@ -69,15 +69,15 @@ impl State {
     /// the slots that miss a named node's copy, and can go on without giving up any other node that is out.
     pub fn plan_loss(&self, named: &[NodeId]) -> Result<LossPlan, Refusal> {
         let mut state = self.clone();
-        for &node in named.iter().filter(|&&node| !self.is_present(node)) {
+        for &node in named.iter().filter(|&&node| !self.is_host_present(node)) {
             state = state.dry_run_alone(&Command::SetIntent { node, intent: Intent::Remove })?;
         }
-        let is_covered = |slot, replicas: [NodeId; 3]| {
+        let is_covered = |slot, replicas: [DriveId; 3]| {
             named.is_empty()
                 || (replicas
                     .iter()
-                    .any(|&node| named.contains(&node) && !state.has_copy_in_reach(node, slot))
-                    && replicas.iter().all(|node| named.contains(node) || !state.is_out(*node)))
+                    .any(|&it| named.contains(&it.host()) && !state.has_copy_in_reach(it, slot))
+                    && replicas.iter().all(|&it| named.contains(&it.host()) || !state.is_out(it)))
         };
         let mut plan = LossPlan { named: named.to_vec(), ..LossPlan::default() };
         let mut numbers = Vec::new();
@@ -90,24 +90,24 @@ impl State {
             }
             let is_data_lost = state.has_lost_data(slot);
             if is_data_lost { &mut plan.lost_slots } else { &mut plan.unverified_slots }.push(slot);
-            let is_damaged = |node| state.has_copy_in_reach(node, slot) && state.may_lack_data(node, slot);
+            let is_damaged = |drive| state.has_copy_in_reach(drive, slot) && state.may_lack_data(drive, slot);
             if !is_data_lost && replicas.into_iter().any(is_damaged) {
                 plan.damaged_slots.push(slot);
             }
             numbers.extend([u64::from(slot.0), is_data_lost.into()]);
             for seat in state.slot(slot).into_iter().flat_map(|it| it.seats) {
-                let (node, member) = (seat.drive.host(), state.expect_member(seat.drive.host()));
+                let (drive, record) = (seat.drive, state.expect_drive(seat.drive));
                 // These epochs tell this absence or loss from any later one.
-                let left_at = if state.is_out(node) { member.left_at.0 } else { 0 };
+                let left_at = if state.is_out(drive) { record.left_at.0 } else { 0 };
                 numbers.extend([
-                    node.0.into(),
+                    drive.to_bits(),
                     seat.standing.is_held().into(),
                     seat.since.0,
                     left_at,
-                    member.lost_at.0,
+                    record.lost_at.0,
                 ]);
-                if state.is_out(node) || seat.standing == Standing::Lost {
-                    plan.given_up.insert(node);
+                if state.is_out(drive) || seat.standing == Standing::Lost {
+                    plan.given_up.insert(drive);
                 }
             }
         }
@@ -121,7 +121,7 @@ impl State {
                 .extend(disk.history.snapshots.iter().filter(is_changed).map(|it| (disk.id, it.id)));
         }
         // A named node that was running when the plan was shown was not going to be removed.
-        numbers.extend(named.iter().map(|&node| u64::from(self.is_present(node))));
+        numbers.extend(named.iter().map(|&node| u64::from(self.is_host_present(node))));
         numbers.extend(plan.disks.iter().map(|disk| disk.0));
         numbers.extend(plan.snapshots.iter().map(|(_, snapshot)| snapshot.0));
         let mut hasher = Xxh3::new();
@@ -132,32 +132,32 @@ impl State {
     }
 
     /// Whether the node's copy may have a damaged block. A full list may leave out any.
-    fn may_lack_data(&self, node: NodeId, slot: SlotId) -> bool {
-        self.damage_on(node).iter().any(|it| it.object.slot == slot) || self.has_full_list(node)
+    fn may_lack_data(&self, drive: DriveId, slot: SlotId) -> bool {
+        self.damage_on(drive).iter().any(|it| it.object.slot == slot) || self.has_full_list(drive)
     }
 
     /// Whether the slot has enough nodes that are not out, once those that can be replaced have been.
-    fn can_go_on_after_loss(&self, slot: SlotId, replicas: [NodeId; 3]) -> bool {
+    fn can_go_on_after_loss(&self, slot: SlotId, replicas: [DriveId; 3]) -> bool {
         let steps = self.replacements(slot);
-        let is_replaced = |node| steps.iter().any(|step| step.outgoing_replica == node);
-        ReplicaSet::new(replicas).has_enough_copies(|node| !self.is_out(node) || is_replaced(node))
+        let is_replaced = |drive| steps.iter().any(|step| step.outgoing_replica == drive);
+        ReplicaSet::new(replicas).has_enough_copies(|drive| !self.is_out(drive) || is_replaced(drive))
     }
 
     /// The running nodes of the slot's target to put in place of its replicas that are out, in the order of the steps.
     pub(crate) fn replacements(&self, slot: SlotId) -> Vec<PlannedMove> {
-        let Some((target, mut replicas)) = self.placement().target(slot).zip(self.slots.nodes(slot)) else {
+        let Some((target, mut replicas)) = self.target(slot).zip(self.slots.drives(slot)) else {
             return Vec::new();
         };
         let next_step = || {
-            let out = replicas.into_iter().filter(|&node| self.is_out(node));
+            let out = replicas.into_iter().filter(|&drive| self.is_out(drive));
             let mut steps = out.flat_map(|outgoing_replica| {
                 target.map(|incoming_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
             });
             let step = steps.find(|&step| {
                 self.is_present(step.incoming_replica) && self.leads_to(target, replicas, step)
             })?;
-            replicas =
-                replicas.map(|node| if node == step.outgoing_replica { step.incoming_replica } else { node });
+            replicas = replicas
+                .map(|drive| if drive == step.outgoing_replica { step.incoming_replica } else { drive });
             Some(step)
         };
         iter::from_fn(next_step).collect()
@@ -169,7 +169,7 @@ impl State {
         let is_unverified_since_override = |seat: &Seat| {
             seat.standing == Standing::Unverified && self.slots.is_doubted_since_override(seat.drive)
         };
-        !slot.replica_set().has_enough_copies(|node| !self.is_out(node))
+        !slot.replica_set().has_enough_copies(|drive| !self.is_out(drive))
             || slot.seats.iter().any(is_unverified_since_override)
     }
 
@@ -194,8 +194,8 @@ impl State {
     }
 
     /// Whether the node holds a seat, and is running or expected back.
-    pub(crate) fn has_copy_in_reach(&self, node: NodeId, slot: SlotId) -> bool {
-        !self.is_out(node) && self.is_holder(node, slot)
+    pub(crate) fn has_copy_in_reach(&self, drive: DriveId, slot: SlotId) -> bool {
+        !self.is_out(drive) && self.is_holder(drive, slot)
     }
 
     /// The epoch in which an operator last accepted that the slot's data is lost.

@@ -56,6 +56,9 @@ pub struct Member {
     pub heartbeat: Option<(Session, HeartbeatId)>,
 }
 
+/// A drive, as the cluster knows it. A node has one, which shares its record.
+pub type Drive = Member;
+
 impl Member {
     /// A node that rejoins this often without catching up once is flapping.
     pub const FLAPPING_REJOINS: u8 = 6;

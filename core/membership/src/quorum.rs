@@ -8,19 +8,19 @@
 //! different reasons, and a replica that is not a full copy would count for some and not for others. Ask the
 //! question that states your reason.
 
-use paddock_types::{Epoch, NodeId};
+use paddock_types::{DriveId, Epoch};
 
 use crate::{Move, Seat, Standing};
 
 /// How many of a slot's seats make a majority.
 const MAJORITY: usize = ReplicaSet::COPIES / 2 + 1;
 
-/// The nodes that store one slot in one epoch, and which subsets of them are enough for what.
+/// The drives that store one slot in one epoch, and which subsets of them are enough for what.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaSet {
-    seats: [(NodeId, Standing); Self::COPIES],
+    seats: [(DriveId, Standing); Self::COPIES],
     /// The seat that a move changes, and its holder after the handover.
-    next: Option<(usize, Option<NodeId>)>,
+    next: Option<(usize, Option<DriveId>)>,
 }
 
 impl ReplicaSet {
@@ -28,91 +28,91 @@ impl ReplicaSet {
     pub const COPIES: usize = 3;
 
     /// Three verified holders, and no move.
-    pub fn new(holders: [NodeId; Self::COPIES]) -> Self {
-        Self::of(holders.map(|node| Seat::new(node.drive(), Epoch::default())), None)
+    pub fn new(holders: [DriveId; Self::COPIES]) -> Self {
+        Self::of(holders.map(|drive| Seat::new(drive, Epoch::default())), None)
     }
 
     pub(crate) fn of(seats: [Seat; Self::COPIES], moving: Option<Move>) -> Self {
         Self {
-            seats: seats.map(|seat| (seat.drive.host(), seat.standing)),
+            seats: seats.map(|seat| (seat.drive, seat.standing)),
             next: moving.map(|moving| (moving.seat, moving.incoming())),
         }
     }
 
-    /// Whether a write may be acknowledged once these nodes have stored it (quorum-write rule).
+    /// Whether a write may be acknowledged once these drives have stored it (quorum-write rule).
     ///
     /// In a move that takes a majority of the seats both before and after the handover (joint-quorum
     /// rule). If D replaces A, a write on only A and B would be left on B alone when A deletes its copy.
-    pub fn is_write_quorum(self, has_stored: impl Fn(NodeId) -> bool) -> bool {
+    pub fn is_write_quorum(self, has_stored: impl Fn(DriveId) -> bool) -> bool {
         self.is_joint_majority(has_stored)
     }
 
-    /// Whether the answers of these nodes are enough to decide a read or a listing (quorum-read rule): one of
+    /// Whether the answers of these drives are enough to decide a read or a listing (quorum-read rule): one of
     /// them has each acknowledged write, and one of them would have refused a gateway that is behind or
     /// fenced.
-    pub fn is_read_quorum(self, has_answered: impl Fn(NodeId) -> bool) -> bool {
+    pub fn is_read_quorum(self, has_answered: impl Fn(DriveId) -> bool) -> bool {
         self.is_joint_majority(has_answered)
     }
 
-    /// Whether a read must write a version back before returning it, given the nodes that have reported the
+    /// Whether a read must write a version back before returning it, given the drives that have reported the
     /// version. Otherwise a later read could miss all of them, and return the version before.
-    pub fn needs_read_repair(self, has_reported: impl Fn(NodeId) -> bool) -> bool {
+    pub fn needs_read_repair(self, has_reported: impl Fn(DriveId) -> bool) -> bool {
         !self.is_joint_majority(has_reported)
     }
 
-    /// Whether the copies on these nodes hold every acknowledged write between them, so that the slot is
+    /// Whether the copies on these drives hold every acknowledged write between them, so that the slot is
     /// neither stalled nor lost (no-silent-loss rule). An incoming replica is not a copy until the handover.
-    pub fn has_enough_copies(self, has_copy: impl Fn(NodeId) -> bool) -> bool {
+    pub fn has_enough_copies(self, has_copy: impl Fn(DriveId) -> bool) -> bool {
         is_majority(self.holders(), has_copy)
     }
 
     /// Whether a replica that missed writes but kept its data may serve after resyncing from these sources
     /// (catch-up rule). A write that it missed is on both other replicas, so one source is enough, even one
     /// that has left the slot since.
-    pub fn can_catch_up_from(self, sources: &[NodeId]) -> bool {
+    pub fn can_catch_up_from(self, sources: &[DriveId]) -> bool {
         !sources.is_empty()
     }
 
-    /// Whether a drive has every acknowledged write once it has been made equal to these nodes. It takes two seats
+    /// Whether a drive has every acknowledged write once it has been made equal to these drives. It takes two seats
     /// that are verified and heard, or vacant.
-    pub fn can_fill_from(self, is_heard: impl Fn(NodeId) -> bool) -> bool {
-        let is_known = |&(node, standing): &(NodeId, Standing)| match standing {
-            Standing::Verified => is_heard(node),
+    pub fn can_fill_from(self, is_heard: impl Fn(DriveId) -> bool) -> bool {
+        let is_known = |&(drive, standing): &(DriveId, Standing)| match standing {
+            Standing::Verified => is_heard(drive),
             Standing::Vacant => true,
             Standing::Unverified | Standing::Lost => false,
         };
         self.seats.into_iter().filter(is_known).count() >= MAJORITY
     }
 
-    /// Whether an unverified holder has every write that it has acknowledged, once it has resynced from these nodes.
+    /// Whether an unverified holder has every write that it has acknowledged, once it has resynced from these drives.
     /// Such a write may be on any one other seat, unless that is vacant.
-    pub fn can_verify_from(self, holder: NodeId, is_heard: impl Fn(NodeId) -> bool) -> bool {
-        let mut others = self.seats.into_iter().filter(|&(node, _)| node != holder);
-        others.all(|(node, it)| !it.may_have_had_writes() || (it.is_held() && is_heard(node)))
+    pub fn can_verify_from(self, holder: DriveId, is_heard: impl Fn(DriveId) -> bool) -> bool {
+        let mut others = self.seats.into_iter().filter(|&(drive, _)| drive != holder);
+        others.all(|(drive, it)| !it.may_have_had_writes() || (it.is_held() && is_heard(drive)))
     }
 
-    /// Whether the node's answer shows every write that it has acknowledged, together with the answers of these nodes.
+    /// Whether the drive's answer shows every write that it has acknowledged, together with the answers of these drives.
     /// Only an unverified holder that has not resynced needs those.
-    pub fn is_backed(self, node: NodeId, has_answered: impl Fn(NodeId) -> bool) -> bool {
-        !self.seats.contains(&(node, Standing::Unverified)) || self.can_verify_from(node, has_answered)
+    pub fn is_backed(self, drive: DriveId, has_answered: impl Fn(DriveId) -> bool) -> bool {
+        !self.seats.contains(&(drive, Standing::Unverified)) || self.can_verify_from(drive, has_answered)
     }
 
-    /// Whether the node holds a seat beside an unverified one, and so may have the last copy of a write.
-    pub fn is_needed_to_verify(self, node: NodeId) -> bool {
-        self.holders().contains(&Some(node))
-            && self.seats.iter().any(|&(other, standing)| other != node && standing == Standing::Unverified)
+    /// Whether the drive holds a seat beside an unverified one, and so may have the last copy of a write.
+    pub fn is_needed_to_verify(self, drive: DriveId) -> bool {
+        self.holders().contains(&Some(drive))
+            && self.seats.iter().any(|&(other, standing)| other != drive && standing == Standing::Unverified)
     }
 
-    /// Every node that a write is sent to, and so every node that may have a write that was never
+    /// Every drive that a write is sent to, and so every drive that may have a write that was never
     /// acknowledged.
-    pub fn every_replica(self) -> impl Iterator<Item = NodeId> {
+    pub fn every_replica(self) -> impl Iterator<Item = DriveId> {
         self.holders().into_iter().flatten().chain(self.next.and_then(|(_, incoming)| incoming))
     }
 
-    /// Whether these nodes include [every replica](Self::every_replica). Only their answers can show that no
+    /// Whether these drives include [every replica](Self::every_replica). Only their answers can show that no
     /// write of a dead gateway is hidden anywhere (unclean-disk rule), or that no good copy of a block is
     /// left. No answers can show that while a seat is lost, since its drive may be put back.
-    pub fn is_every_replica(self, is_included: impl Fn(NodeId) -> bool) -> bool {
+    pub fn is_every_replica(self, is_included: impl Fn(DriveId) -> bool) -> bool {
         self.seats.iter().all(|&(_, standing)| standing != Standing::Lost)
             && self.every_replica().all(is_included)
     }
@@ -124,12 +124,12 @@ impl ReplicaSet {
         possible_copies < MAJORITY
     }
 
-    fn holders(self) -> [Option<NodeId>; Self::COPIES] {
-        self.seats.map(|(node, standing)| standing.is_held().then_some(node))
+    fn holders(self) -> [Option<DriveId>; Self::COPIES] {
+        self.seats.map(|(drive, standing)| standing.is_held().then_some(drive))
     }
 
-    fn is_joint_majority(self, counts: impl Fn(NodeId) -> bool) -> bool {
-        let after_handover = |(seat, holder): (usize, Option<NodeId>)| {
+    fn is_joint_majority(self, counts: impl Fn(DriveId) -> bool) -> bool {
+        let after_handover = |(seat, holder): (usize, Option<DriveId>)| {
             let mut holders = self.holders();
             holders[seat] = holder;
             holders
@@ -139,8 +139,8 @@ impl ReplicaSet {
     }
 }
 
-fn is_majority(holders: [Option<NodeId>; ReplicaSet::COPIES], counts: impl Fn(NodeId) -> bool) -> bool {
-    holders.into_iter().flatten().filter(|&node| counts(node)).count() >= MAJORITY
+fn is_majority(holders: [Option<DriveId>; ReplicaSet::COPIES], counts: impl Fn(DriveId) -> bool) -> bool {
+    holders.into_iter().flatten().filter(|&drive| counts(drive)).count() >= MAJORITY
 }
 
 #[cfg(test)]
@@ -149,26 +149,26 @@ mod tests {
 
     use super::*;
 
-    /// Every subset of the nodes. The seats are those of A, B and C, and D is the only other drive.
+    /// Every subset of the drives. The seats are those of A, B and C, and D is the only other drive.
     const SUBSETS: [&str; 16] =
         ["", "A", "B", "C", "D", "AB", "AC", "AD", "BC", "BD", "CD", "ABC", "ABD", "ACD", "BCD", "ABCD"];
     const TWO_OF_ABC: &str = "AB AC BC";
 
-    type Question = fn(ReplicaSet, &dyn Fn(NodeId) -> bool) -> bool;
+    type Question = fn(ReplicaSet, &dyn Fn(DriveId) -> bool) -> bool;
 
-    fn node(name: char) -> NodeId {
-        NodeId(name.into())
+    fn drive(name: char) -> DriveId {
+        paddock_types::NodeId(name.into()).drive(1)
     }
 
     /// `next` is who has the seat of A after the move, if there is one.
     fn set(standings: [Standing; 3], next: Option<Option<char>>) -> ReplicaSet {
-        let seats = [0, 1, 2].map(|seat| (node(['A', 'B', 'C'][seat]), standings[seat]));
-        ReplicaSet { seats, next: next.map(|incoming| (0, incoming.map(node))) }
+        let seats = [0, 1, 2].map(|seat| (drive(['A', 'B', 'C'][seat]), standings[seat]));
+        ReplicaSet { seats, next: next.map(|incoming| (0, incoming.map(drive))) }
     }
 
     /// The sets that the question accepts, and of which it accepts no part.
     fn least(replicas: ReplicaSet, question: Question) -> Vec<&'static str> {
-        let accepts = |subset: &str| question(replicas, &|id| subset.chars().any(|it| node(it) == id));
+        let accepts = |subset: &str| question(replicas, &|id| subset.chars().any(|it| drive(it) == id));
         let is_least = |subset: &&str| subset.chars().all(|it| !accepts(&subset.replace(it, "")));
         SUBSETS.into_iter().filter(|subset| accepts(subset)).filter(is_least).collect()
     }
@@ -176,14 +176,14 @@ mod tests {
     #[test]
     fn each_question_needs_exactly_these_nodes() {
         let quorums: [Question; 3] = [
-            |set, nodes| set.is_write_quorum(nodes),
-            |set, nodes| set.is_read_quorum(nodes),
-            |set, nodes| !set.needs_read_repair(nodes),
+            |set, drives| set.is_write_quorum(drives),
+            |set, drives| set.is_read_quorum(drives),
+            |set, drives| !set.needs_read_repair(drives),
         ];
         let others: [Question; 3] = [
-            |set, nodes| set.can_fill_from(nodes),
-            |set, nodes| set.can_verify_from(node('B'), nodes),
-            |set, nodes| set.is_every_replica(nodes),
+            |set, drives| set.can_fill_from(drives),
+            |set, drives| set.can_verify_from(drive('B'), drives),
+            |set, drives| set.is_every_replica(drives),
         ];
         // The seat of A and its move; a quorum; a fill's sources, what verifies B, and every replica.
         let table = [
@@ -212,10 +212,10 @@ mod tests {
             let (before, during) =
                 [None, Some(next)].map(|next| set([standing, Verified, Verified], next)).into();
             let mut after = before;
-            after.seats[0] = next.map_or((node('A'), Vacant), |incoming| (node(incoming), Verified));
+            after.seats[0] = next.map_or((drive('A'), Vacant), |incoming| (drive(incoming), Verified));
             for (written, read) in [(before, before), (before, during), (during, before), (during, after)] {
-                for writers in least(written, |set, nodes| set.is_write_quorum(nodes)) {
-                    for readers in least(read, |set, nodes| set.is_read_quorum(nodes)) {
+                for writers in least(written, |set, drives| set.is_write_quorum(drives)) {
+                    for readers in least(read, |set, drives| set.is_read_quorum(drives)) {
                         assert!(writers.chars().any(|it| readers.contains(it)), "{writers} {readers}");
                     }
                 }
@@ -233,11 +233,11 @@ mod tests {
             let standing = |name: char| standings["ABC".find(name).expect("a seat")];
             let replicas = set(standings, None);
             for pair in TWO_OF_ABC.split(' ').filter(|pair| pair.chars().all(|it| standing(it) != Vacant)) {
-                for heard in least(replicas, |set, nodes| set.can_fill_from(nodes)) {
+                for heard in least(replicas, |set, drives| set.can_fill_from(drives)) {
                     let shows = |it| heard.contains(it) && standing(it) == Verified;
                     assert!(pair.chars().any(shows), "{standings:?}: a fill from {heard} misses {pair}");
                 }
-                for heard in least(replicas, |set, nodes| set.can_verify_from(node('B'), nodes)) {
+                for heard in least(replicas, |set, drives| set.can_verify_from(drive('B'), drives)) {
                     let shows = |it| heard.contains(it) && standing(it).is_held();
                     assert!(
                         pair.chars().any(shows),
@@ -251,7 +251,7 @@ mod tests {
     #[test]
     fn one_source_is_enough_for_a_catch_up_and_one_copy_is_not_enough_for_an_acknowledgement() {
         let set = set([Verified; 3], None);
-        assert!(!set.can_catch_up_from(&[]) && set.can_catch_up_from(&[node('B')]));
+        assert!(!set.can_catch_up_from(&[]) && set.can_catch_up_from(&[drive('B')]));
         assert_eq!([0, 1, 2, 3].map(|copies| set.was_never_acknowledged(copies)), [true, true, false, false]);
     }
 }

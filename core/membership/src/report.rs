@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{DiskId, Epoch, GatewayId, NodeId, Peer, Position, SlotId, Time, Utilization, Watermark};
+use paddock_types::{
+    DiskId, DriveId, Epoch, GatewayId, Peer, Position, SlotId, Time, Utilization, Watermark,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Format, State, Traffic};
@@ -40,23 +42,23 @@ pub struct HeartbeatId {
     pub commits: u64,
 }
 
-pub fn store_of(reports: &Reports, node: NodeId) -> Option<StoreReport> {
-    reports.get(&Peer::Node(node))?.report.store
+pub fn store_of(reports: &Reports, drive: DriveId) -> Option<StoreReport> {
+    reports.get(&Peer::Node(drive.host()))?.report.store
 }
 
 impl State {
     /// Whether a quorum of some slot may still serve requests that the entry at `position` has fenced. One node
     /// is no quorum, and a node that has been reported gone has lost its lease (lease rule).
     pub fn may_ignore_fence(&self, position: Position, reports: &Reports) -> bool {
-        let has_installed = |node| store_of(reports, node).is_some_and(|store| store.installed >= position);
-        self.members().filter(|&(node, member)| member.may_have_lease() && !has_installed(node)).count() > 1
+        let has_installed = |drive| store_of(reports, drive).is_some_and(|store| store.installed >= position);
+        self.drives().filter(|&(drive, record)| record.may_have_lease() && !has_installed(drive)).count() > 1
     }
 
     /// The latest epoch under which no node can serve any more, since each has left it or lost its lease.
     pub fn retired_epoch(&self, reports: &Reports) -> Epoch {
-        let leased = self.members().filter(|(_, member)| member.may_have_lease());
-        let installed = leased.map(|(node, member)| {
-            store_of(reports, node).map_or(member.rejoin_epoch, |store| store.epoch.max(member.rejoin_epoch))
+        let leased = self.drives().filter(|(_, record)| record.may_have_lease());
+        let installed = leased.map(|(drive, record)| {
+            store_of(reports, drive).map_or(record.rejoin_epoch, |store| store.epoch.max(record.rejoin_epoch))
         });
         Epoch(installed.fold(self.epoch(), Epoch::min).0.saturating_sub(1))
     }
@@ -174,7 +176,7 @@ pub struct GatewayReport {
     pub traffic: Option<Traffic>,
     /// A node whose watermark the gateway has seen fall within one process, and whose answers it no longer
     /// counts. It is only shown, because a gateway may lie.
-    pub rolled_back: Option<NodeId>,
+    pub rolled_back: Option<DriveId>,
 }
 
 impl GatewayReport {

@@ -3,7 +3,7 @@
 //! Every acknowledged write is on two seats. Each change below keeps that true, and [`Seat::after`] is the only way
 //! in which a seat changes.
 
-use paddock_types::{DriveId, Epoch, NodeId};
+use paddock_types::{DriveId, Epoch};
 
 /// A place for one copy of a slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,9 +56,9 @@ impl Seat {
         Self { drive, standing: Standing::Verified, since }
     }
 
-    /// The node whose drive holds the seat.
-    pub fn holder(self) -> Option<NodeId> {
-        self.standing.is_held().then(|| self.drive.host())
+    /// The drive that holds the seat.
+    pub fn holder(self) -> Option<DriveId> {
+        self.standing.is_held().then_some(self.drive)
     }
 
     /// The seat after the change, or `None` if that cannot happen to it.
@@ -96,11 +96,13 @@ impl Standing {
 
 #[cfg(test)]
 mod tests {
+    use paddock_types::NodeId;
+
     use super::*;
 
     #[test]
     fn each_change_has_exactly_these_outcomes() {
-        let (home, other, then, now) = (DriveId(1), DriveId(2), Epoch(3), Epoch(4));
+        let (home, other, then, now) = (NodeId(1).drive(1), NodeId(2).drive(1), Epoch(3), Epoch(4));
         // The outcomes for a seat that is verified, unverified, vacant and lost. A dash is a refusal.
         let table = [
             (SeatChange::FellBehind, "Lost Lost - -", (home, then)),

@@ -1,10 +1,10 @@
-//! Estimates from the heartbeats whether nodes have space for more slots.
+//! Estimates from the heartbeats whether drives have space for more slots.
 //!
 //! Nobody knows the size of each slot. Hashing makes slots alike, so the mean will do. The balancer holds
 //! moves back by this estimate, and `paddock status` explains that by the same one. Where it errs, the incoming
-//! replica's store stops the fill, and the node reports the slot as oversized.
+//! replica's store stops the fill, and the drive reports the slot as oversized.
 
-use paddock_types::{NodeId, ReserveAccess, SlotId};
+use paddock_types::{DriveId, ReserveAccess, SlotId};
 
 use crate::report::store_of;
 use crate::{Reports, State, StoreReport};
@@ -14,34 +14,34 @@ pub struct SpaceEstimate<'a> {
     reports: &'a Reports,
     /// The mean size of one copy of a slot.
     pub slot_bytes: u64,
-    /// The nodes in service could not hold three copies of everything. Filling them up would only
-    /// add an outage to the loss of a copy, so the slots of nodes out of service stay where they are.
+    /// The drives in service could not hold three copies of everything. Filling them up would only
+    /// add an outage to the loss of a copy, so the slots of drives out of service stay where they are.
     pub overcommitted: bool,
 }
 
 impl<'a> SpaceEstimate<'a> {
     pub fn of(state: &'a State, reports: &'a Reports) -> Self {
         let (mut used, mut copies, mut usable, mut all_heard) = (0, 0, 0, true);
-        for (node, member) in state.members() {
-            let Some(store) = store_of(reports, node) else {
-                all_heard &= !member.is_target();
+        for (drive, record) in state.drives() {
+            let Some(store) = store_of(reports, drive) else {
+                all_heard &= !record.is_target();
                 continue;
             };
-            // A node that has lost its data has less data than its slots contain, and would lower the mean.
-            if member.state.is_present() && !state.has_lost_data_on(node) {
+            // A drive that has lost its data has less data than its slots contain, and would lower the mean.
+            if record.state.is_present() && !state.has_lost_data_on(drive) {
                 used += u128::from(store.used_bytes);
-                copies += u128::from(state.slot_count(node));
+                copies += u128::from(state.slot_count(drive));
             }
-            usable += if member.is_target() { u128::from(usable_bytes(store)) } else { 0 };
+            usable += if record.is_target() { u128::from(usable_bytes(store)) } else { 0 };
         }
         let slot_bytes = used.checked_div(copies).unwrap_or(0);
         let overcommitted = all_heard && slot_bytes * 3 * state.slots.len() as u128 > usable;
         Self { state, reports, slot_bytes: slot_bytes.try_into().unwrap_or(u64::MAX), overcommitted }
     }
 
-    /// How many more slots fit on the node. `None` until it has been heard.
-    pub fn free_slots_on(&self, node: NodeId) -> Option<usize> {
-        let store = store_of(self.reports, node)?;
+    /// How many more slots fit on the drive. `None` until it has been heard.
+    pub fn free_slots_on(&self, drive: DriveId) -> Option<usize> {
+        let store = store_of(self.reports, drive)?;
         if store.oversized_slot.is_some()
             || store
                 .utilization
@@ -55,14 +55,14 @@ impl<'a> SpaceEstimate<'a> {
         Some(slots.try_into().unwrap_or(usize::MAX))
     }
 
-    /// Whether the node reports that this slot did not fit.
-    pub fn is_oversized(&self, slot: SlotId, node: NodeId) -> bool {
-        store_of(self.reports, node).is_some_and(|store| store.oversized_slot == Some(slot))
+    /// Whether the drive reports that this slot did not fit.
+    pub fn is_oversized(&self, slot: SlotId, drive: DriveId) -> bool {
+        store_of(self.reports, drive).is_some_and(|store| store.oversized_slot == Some(slot))
     }
 
     /// Whether the outgoing replica's copies must stay where they are.
-    pub fn must_keep_slots(&self, outgoing_replica: NodeId) -> bool {
-        self.overcommitted && !self.state.expect_member(outgoing_replica).is_target()
+    pub fn must_keep_slots(&self, outgoing_replica: DriveId) -> bool {
+        self.overcommitted && !self.state.expect_drive(outgoing_replica).is_target()
     }
 }
 

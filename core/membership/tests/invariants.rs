@@ -93,20 +93,24 @@ impl History {
         let rejoin_epoch = state.member(node)?.rejoin_epoch;
         Some(match roll {
             ..32 => self.cluster.departure(name),
-            32..50 => Event::CaughtUp { node, rejoin_epoch },
+            32..50 => Event::CaughtUp { drive: node.drive(1), rejoin_epoch },
             50..60 => Event::Verified {
-                node,
+                drive: node.drive(1),
                 rejoin_epoch,
                 as_of: state.epoch(),
-                except: state.slots_of(node).filter(|_| self.rng.u8(..8) == 0).collect(),
+                except: state.slots_of(node.drive(1)).filter(|_| self.rng.u8(..8) == 0).collect(),
                 watermark: Watermark { boot: rejoin_epoch, ..state.member(node)?.watermark },
             },
-            60..62 => Event::Unreadable { node, rejoin_epoch, slots: state.slots_of(node).take(2).collect() },
+            60..62 => Event::Unreadable {
+                drive: node.drive(1),
+                rejoin_epoch,
+                slots: state.slots_of(node.drive(1)).take(2).collect(),
+            },
             62..72 => {
                 let steps = state.slots().map(|(slot, replicas)| PlannedMove {
                     slot,
                     outgoing_replica: replicas[self.rng.usize(..3)],
-                    incoming_replica: node,
+                    incoming_replica: node.drive(1),
                 });
                 let hand_over = state.moves().map(|(slot, moving)| (slot, moving.epoch)).collect();
                 Event::Rebalance(Rebalance { hand_over, call_off: Vec::new(), open: steps.collect() })
@@ -148,7 +152,8 @@ impl History {
         for name in NAMES {
             _ = cluster.command(Command::SetIntent { node: id(name), intent: Intent::Serve });
             cluster.join(name, "z4");
-            _ = cluster.order(Event::CaughtUp { node: id(name), rejoin_epoch: cluster.state.epoch() });
+            _ = cluster
+                .order(Event::CaughtUp { drive: id(name).drive(1), rejoin_epoch: cluster.state.epoch() });
         }
         _ = cluster.command(cluster.state.plan_loss(&[]).unwrap().command());
         NAMES.into_iter().for_each(|name| _ = cluster.verify(name));
@@ -165,11 +170,11 @@ fn check_state(state: &State, in_three_zones: bool) {
         let slot = state.slot(id).unwrap();
         assert_eq!(slot.all_replicas().collect::<BTreeSet<_>>().len(), slot.all_replicas().count());
         assert!(slot.all_replicas().all(|node| slot.assignment(node) <= Some(state.epoch())));
-        let zones = BTreeSet::from(replicas.map(|node| &state.member(node).unwrap().zone));
+        let zones = BTreeSet::from(replicas.map(|node| &state.member(node.host()).unwrap().zone));
         assert!(!in_three_zones || zones.len() == 3);
     }
     for (node, member) in state.members() {
-        assert_eq!(state.slot_count(node) as usize, state.slots_of(node).count());
+        assert_eq!(state.slot_count(node.drive(1)) as usize, state.slots_of(node.drive(1)).count());
         assert!(member.state != MemberState::Away || member.absence.is_some());
     }
 }
@@ -197,9 +202,9 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
         assert!(made_epoch || (old.seats == new.seats && old.all_replicas().eq(new.all_replicas())));
         for (was, is) in old.seats.into_iter().zip(new.seats) {
             let node = is.drive.host();
-            let reports = |event: &Event| matches!(event, Event::Backfilled { node: n, moves, .. } if *n == node && moves.contains(&(id, is.since)));
+            let reports = |event: &Event| matches!(event, Event::Backfilled { drive: n, moves, .. } if *n == node.drive(1) && moves.contains(&(id, is.since)));
             let is_filled = old.moving.is_some_and(|moving| {
-                (moving.incoming(), moving.epoch) == (Some(node), is.since)
+                (moving.incoming(), moving.epoch) == (Some(node.drive(1)), is.since)
                     && (moving.is_reported() || events().any(reports))
             });
             let is_kept = (was.drive, was.since) == (is.drive, is.since);
@@ -212,7 +217,7 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
             let store = |state: &State| state.member(node).map(|member| member.watermark.store);
             let is_other_store = was.standing.is_held() && is_kept && store(before) != store(after);
             assert!(!(is_other_store && is.standing.is_held()), "{node} keeps its seat with another store");
-            let verifies = |event: &Event| matches!(event, Event::Verified { node: n, except, .. } if *n == node && !except.contains(&id));
+            let verifies = |event: &Event| matches!(event, Event::Verified { drive: n, except, .. } if *n == node.drive(1) && !except.contains(&id));
             let is_verified =
                 is_kept && (was.standing, is.standing) == (Standing::Unverified, Standing::Verified);
             assert!(

@@ -22,7 +22,7 @@ fn is_levelling(cluster: &Cluster, slot: SlotId) -> bool {
 }
 
 fn standing(cluster: &Cluster, name: &str, slot: SlotId) -> Standing {
-    cluster.state.slot(slot).unwrap().standing_of(id(name)).unwrap()
+    cluster.state.slot(slot).unwrap().standing_of(id(name).drive(1)).unwrap()
 }
 
 fn failure(cluster: &Cluster) -> Event {
@@ -99,13 +99,13 @@ fn a_levelling_displaces_a_lost_seat_s_fill_only_once_and_not_for_long() {
 
     let fill = cluster.state.move_in(slot).unwrap();
     cluster.run_for(seconds(600));
-    assert_eq!((fill.incoming(), cluster.state.move_in(slot)), (Some(id("n1")), Some(fill)));
+    assert_eq!((fill.incoming(), cluster.state.move_in(slot)), (Some(id("n1").drive(1)), Some(fill)));
 }
 
 #[test]
 fn a_node_that_is_away_keeps_its_seats_from_a_newcomer_and_gets_them_back_whatever_the_limits() {
     let mut cluster = Cluster::new(3, 3).with_disks(64);
-    let seats = cluster.state.slot_count(id("n1"));
+    let seats = cluster.state.slot_count(id("n1").drive(1));
     cluster.fills = false;
     cluster.join("n4", "z1");
     cluster.run_for(seconds(5));
@@ -114,14 +114,14 @@ fn a_node_that_is_away_keeps_its_seats_from_a_newcomer_and_gets_them_back_whatev
     cluster.run_for(seconds(1));
     cluster.fills = true;
     cluster.run_for(seconds(60));
-    assert_eq!(cluster.state.unheld_slots(id("n1")).count(), seats as usize);
+    assert_eq!(cluster.state.unheld_slots(id("n1").drive(1)).count(), seats as usize);
 
     cluster.command(Command::PauseRecovery(true)).unwrap();
     cluster.store("n1").utilization.capacity = 91;
     cluster.start("n1");
     cluster.order_all(cluster.backfill_events());
     assert_eq!(
-        (cluster.state.unheld_slots(id("n1")).count(), cluster.state.slot_count(id("n1"))),
+        (cluster.state.unheld_slots(id("n1").drive(1)).count(), cluster.state.slot_count(id("n1").drive(1))),
         (0, seats)
     );
 }
@@ -137,7 +137,7 @@ fn a_seat_whose_home_drive_is_too_full_to_get_it_back_can_move_to_a_newcomer() {
 
     cluster.store("n1").utilization.capacity = 99;
     cluster.run_for(seconds(10));
-    assert!(cluster.state.moves().any(|(_, moving)| moving.incoming() == Some(id("n4"))));
+    assert!(cluster.state.moves().any(|(_, moving)| moving.incoming() == Some(id("n4").drive(1))));
 }
 
 #[test]
@@ -147,8 +147,9 @@ fn a_wave_of_thirty_among_six_hundred_takes_few_and_small_events_and_no_move() {
         |i| Event::command(Command::CreateDisk { name: format!("d{i}"), size: 4096 * GIB }, Position(600));
     cluster.order_all((0..800).map(create).collect());
     let (wave, epoch) = (Vec::from_iter((1..=30).map(|i| format!("n{i}"))), cluster.state.epoch());
-    let unheld =
-        |cluster: &Cluster| wave.iter().map(|it| cluster.state.unheld_slots(id(it)).count()).sum::<usize>();
+    let unheld = |cluster: &Cluster| {
+        wave.iter().map(|it| cluster.state.unheld_slots(id(it).drive(1)).count()).sum::<usize>()
+    };
     cluster.log.clear();
 
     cluster.order_all(wave.iter().map(|name| cluster.departure(name)).collect());

@@ -52,7 +52,9 @@ fn one_command_gives_up_a_node_that_did_not_survive_a_blackout_and_cuts_nobody_o
     assert!(unverified.message.starts_with("nothing is known to be lost"));
 
     let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
-    assert!(plan.lost_slots.is_empty() && plan.disks.is_empty() && plan.given_up.iter().eq(&[id("n2")]));
+    assert!(
+        plan.lost_slots.is_empty() && plan.disks.is_empty() && plan.given_up.iter().eq(&[id("n2").drive(1)])
+    );
     cluster.command(plan.command()).unwrap();
     assert_eq!((cluster.member("n2").state, cluster.member("n2").intent), (MemberState::Out, Intent::Remove));
     assert_eq!((cluster.disk("d1"), cluster.state.lost_slots()), (&before, vec![]));
@@ -67,7 +69,7 @@ fn a_plan_names_the_slots_in_which_the_third_seat_may_have_the_last_data_of_a_bl
     let (disk, index) = (cluster.disk("d1"), ObjectIndex(0));
     let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
     let blocks = vec![BlockId { object, block: 0 }];
-    cluster.order(Event::Damaged { node: id("n1"), blocks }).unwrap();
+    cluster.order(Event::Damaged { drive: id("n1").drive(1), blocks }).unwrap();
     let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
     assert!(plan.unverified_slots.contains(&object.slot));
     assert_eq!(plan.damaged_slots, [object.slot]);
@@ -79,7 +81,9 @@ fn a_plan_names_the_slots_whose_damage_no_list_shows() {
     let (disk, node, index) = (cluster.disk("d1").clone(), id("n1"), ObjectIndex(0));
     let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
     let blocks = (0..).map(|block| BlockId { object, block });
-    cluster.order(Event::Damaged { node, blocks: blocks.take(BlockId::MAX_LISTED).collect() }).unwrap();
+    cluster
+        .order(Event::Damaged { drive: node.drive(1), blocks: blocks.take(BlockId::MAX_LISTED).collect() })
+        .unwrap();
     black_out(&mut cluster, &["n2"]);
     let plan = cluster.state.plan_loss(&[id("n2")]).unwrap();
     assert!(plan.unverified_slots.len() > 1 && plan.damaged_slots == plan.unverified_slots, "{plan:?}");
@@ -109,7 +113,7 @@ fn naming_a_node_gives_up_no_other_that_is_out() {
     let mut cluster = Cluster::new(6, 6).with_disks(4);
     black_out(&mut cluster, &["n2", "n5"]);
     cluster.run_for(seconds(3600));
-    let of_other = Vec::from_iter(cluster.state.slots_of(id("n5")));
+    let of_other = Vec::from_iter(cluster.state.slots_of(id("n5").drive(1)));
 
     cluster.command(cluster.state.plan_loss(&[id("n2")]).unwrap().command()).unwrap();
     assert_eq!(cluster.state.lost_slots(), of_other);

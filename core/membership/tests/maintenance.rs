@@ -177,7 +177,7 @@ fn a_reserved_node_is_given_no_slot() {
     cluster.command(begin(&["n4"])).unwrap();
     cluster.fills = true;
     cluster.run_for(seconds(60));
-    assert!(cluster.moves_opened() > 0 && cluster.state.slot_count(id("n4")) == 0);
+    assert!(cluster.moves_opened() > 0 && cluster.state.slot_count(id("n4").drive(1)) == 0);
 }
 
 #[test]

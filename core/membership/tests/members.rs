@@ -96,7 +96,7 @@ fn the_longest_reading_that_a_node_can_propose_does_not_crash_the_leader() {
 #[test]
 fn a_node_that_keeps_leaving_is_replaced_only_if_it_never_catches_up() {
     let mut cluster = Cluster::new(9, 3).with_disks(8);
-    let slots_of_n2 = cluster.state.slot_count(id("n2"));
+    let slots_of_n2 = cluster.state.slot_count(id("n2").drive(1));
     for _ in 0..149 {
         cluster.stop("n1");
         cluster.stop("n2");
@@ -106,24 +106,24 @@ fn a_node_that_keeps_leaving_is_replaced_only_if_it_never_catches_up() {
         cluster.catch_up("n2");
         cluster.run_for(seconds(4));
     }
-    assert_eq!(cluster.state.slot_count(id("n1")), 0);
-    assert!(cluster.member("n2").is_target() && cluster.state.slot_count(id("n2")) >= slots_of_n2);
+    assert_eq!(cluster.state.slot_count(id("n1").drive(1)), 0);
+    assert!(cluster.member("n2").is_target() && cluster.state.slot_count(id("n2").drive(1)) >= slots_of_n2);
 }
 
 #[test]
 fn a_node_that_keeps_crashing_is_replaced_although_it_is_never_reported_gone() {
     let mut cluster = Cluster::new(9, 3).with_disks(8);
-    let slots = cluster.state.slot_count(id("n1"));
+    let slots = cluster.state.slot_count(id("n1").drive(1));
     for _ in 0..20 {
         cluster.start("n1");
         cluster.run_for(seconds(2));
     }
-    assert_eq!(cluster.state.slot_count(id("n1")), 0);
+    assert_eq!(cluster.state.slot_count(id("n1").drive(1)), 0);
     assert!(cluster.codes().contains(&Code::NodesFlapping));
 
     cluster.catch_up("n1");
     cluster.settle();
-    assert_eq!(cluster.state.slot_count(id("n1")), slots);
+    assert_eq!(cluster.state.slot_count(id("n1").drive(1)), slots);
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn a_node_that_seldom_rejoins_and_never_catches_up_is_replaced_within_two_grace_
     }
     cluster.run_for(seconds(40));
 
-    let slots = cluster.state.slot_count(id("n1"));
+    let slots = cluster.state.slot_count(id("n1").drive(1));
     paddock_known_issue::expect_failure("keeps its slots", || assert_eq!(slots, 0, "n1 keeps its slots"));
 }
 
@@ -201,7 +201,10 @@ fn a_removed_node_hands_over_everything_before_it_goes_and_stays_gone() {
     assert_eq!(cluster.command(remove("n2")), Err(Refusal::TooFewZones { zones: 2 }));
     assert_eq!(cluster.order(Event::Retire { node: id("n1") }), Err(Refusal::Stale));
     cluster.settle();
-    assert_eq!((cluster.member("n1").state, cluster.state.slot_count(id("n1"))), (MemberState::Out, 0));
+    assert_eq!(
+        (cluster.member("n1").state, cluster.state.slot_count(id("n1").drive(1))),
+        (MemberState::Out, 0)
+    );
 
     let again = cluster.arrival("n1", "z1");
     assert_eq!(cluster.arrive(again), Err(Refusal::Removed { name: "n1".into() }));
@@ -259,7 +262,7 @@ fn a_node_that_is_removed_before_it_is_reported_gone_gets_no_grace() {
 
     assert_eq!(cluster.member("n1").state, MemberState::Out);
     cluster.settle();
-    assert_eq!(cluster.state.slot_count(id("n1")), 0);
+    assert_eq!(cluster.state.slot_count(id("n1").drive(1)), 0);
 }
 
 #[test]
@@ -392,12 +395,12 @@ fn listed_damage_holds_a_wait_up_for_the_grace_period_and_a_lost_block_is_never_
     let block = BlockId { object: ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, block: 0 };
     let health = |cluster: &Cluster, waited| Health::after_waiting(&cluster.state, &cluster.reports, waited);
     for node in ["n1", "n2"] {
-        cluster.order(Event::Damaged { node: id(node), blocks: vec![block] }).unwrap();
+        cluster.order(Event::Damaged { drive: id(node).drive(1), blocks: vec![block] }).unwrap();
         assert_eq!(health(&cluster, grace / 2).slots.degraded, 1);
         assert!(health(&cluster, grace).is_settled(grace), "a gateway may have forged it");
     }
 
-    cluster.order(Event::Damaged { node: id("n3"), blocks: vec![block] }).unwrap();
+    cluster.order(Event::Damaged { drive: id("n3").drive(1), blocks: vec![block] }).unwrap();
 
     assert!(!health(&cluster, grace).is_settled(grace));
     assert_eq!(cluster.health().level, Level::Degraded);
@@ -491,7 +494,7 @@ fn a_removal_that_waits_for_another_node_ends_when_the_host_is_rebuilt_and_enrol
         let mut cluster = Cluster::new(3, 3).with_disks(2);
         cluster.stop("n1");
         cluster.command(Command::RemoveNode { node: id("n1"), force: true, clock: 1000 }).unwrap();
-        assert!(cluster.state.slot_count(id("n1")) > 0);
+        assert!(cluster.state.slot_count(id("n1").drive(1)) > 0);
         if is_wiped {
             cluster.wipe("n1");
         }
@@ -566,8 +569,8 @@ fn a_store_loses_its_seats_if_the_forced_log_has_another_entry_in_the_place_of_t
         let mut arrival = forced.arrival("n1", "");
         arrival.proof.relies_on = abandoned.state.mark();
         forced.arrive(arrival).unwrap();
-        let slot = forced.state.slots_of(id("n1")).next().unwrap();
-        assert_eq!(forced.state.is_holder(id("n1"), slot), !has_deleted);
+        let slot = forced.state.slots_of(id("n1").drive(1)).next().unwrap();
+        assert_eq!(forced.state.is_holder(id("n1").drive(1), slot), !has_deleted);
     }
 }
 
@@ -585,7 +588,7 @@ fn a_store_loses_its_seats_if_the_forced_log_ends_in_other_events_at_the_positio
         let mut arrival = forced.arrival("n1", "");
         arrival.proof.relies_on = abandoned.state.mark();
         forced.arrive(arrival).unwrap();
-        let slot = forced.state.slots_of(id("n1")).next().unwrap();
-        assert_eq!(forced.state.is_holder(id("n1"), slot), abandoned_term == 1);
+        let slot = forced.state.slots_of(id("n1").drive(1)).next().unwrap();
+        assert_eq!(forced.state.is_holder(id("n1").drive(1), slot), abandoned_term == 1);
     }
 }

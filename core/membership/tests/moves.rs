@@ -26,7 +26,11 @@ fn hand_over(slot: SlotId, moving: Move) -> Event {
 
 fn open(slot: SlotId, outgoing_replica: NodeId, incoming_replica: NodeId) -> Event {
     Event::Rebalance(Rebalance {
-        open: vec![PlannedMove { slot, outgoing_replica, incoming_replica }],
+        open: vec![PlannedMove {
+            slot,
+            outgoing_replica: outgoing_replica.drive(1),
+            incoming_replica: incoming_replica.drive(1),
+        }],
         ..Rebalance::default()
     })
 }
@@ -34,12 +38,12 @@ fn open(slot: SlotId, outgoing_replica: NodeId, incoming_replica: NodeId) -> Eve
 #[test]
 fn a_node_away_past_grace_is_replaced_and_nothing_else_moves() {
     let mut cluster = Cluster::new(9, 3).with_disks(32);
-    let held = cluster.state.slot_count(id("n1")) as usize;
+    let held = cluster.state.slot_count(id("n1").drive(1)) as usize;
     cluster.stop("n1");
     cluster.run_for(seconds(600));
     assert_eq!(cluster.codes(), [Code::NodesOut, Code::Rebalancing]);
     cluster.settle();
-    assert_eq!((cluster.moves_opened(), cluster.state.slot_count(id("n1"))), (held, 0));
+    assert_eq!((cluster.moves_opened(), cluster.state.slot_count(id("n1").drive(1))), (held, 0));
 }
 
 #[test]
@@ -48,7 +52,7 @@ fn status_says_that_a_move_may_wait_for_a_node_that_is_out_while_another_copy_is
     let (disk, index) = (cluster.disk("d1"), ObjectIndex(0));
     let block = BlockId { object: ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, block: 0 };
     let [out, damaged, _] = cluster.state.slot(block.object.slot).unwrap().homes();
-    let name = cluster.state.member(out).unwrap().name.clone();
+    let name = cluster.state.member(out.host()).unwrap().name.clone();
     let advice = |cluster: &Cluster| {
         cluster.health().exceptions.into_iter().find(|it| it.code == Code::NodesOut).unwrap().next
     };
@@ -57,13 +61,13 @@ fn status_says_that_a_move_may_wait_for_a_node_that_is_out_while_another_copy_is
     cluster.run_for(seconds(600));
     assert_eq!(advice(&cluster), Code::NodesOut.next_step());
 
-    cluster.order(Event::Damaged { node: damaged, blocks: vec![block] }).unwrap();
+    cluster.order(Event::Damaged { drive: damaged, blocks: vec![block] }).unwrap();
 
     assert!(advice(&cluster).starts_with(&format!("start {name}: ")), "{}", advice(&cluster));
 
-    cluster.command(Command::RemoveNode { node: out, force: false, clock: 0 }).unwrap();
+    cluster.command(Command::RemoveNode { node: out.host(), force: false, clock: 0 }).unwrap();
     assert!(advice(&cluster).ends_with("--force"), "{}", advice(&cluster));
-    cluster.command(Command::RemoveNode { node: out, force: true, clock: 0 }).unwrap();
+    cluster.command(Command::RemoveNode { node: out.host(), force: true, clock: 0 }).unwrap();
     assert_eq!(advice(&cluster), Code::NodesOut.next_step());
 }
 
@@ -76,7 +80,7 @@ fn a_join_storm_is_one_quick_rebalance_in_few_epochs() {
     }
     let stormy = cluster.state.epoch();
     assert!(cluster.settle() <= seconds(5));
-    let moved: u32 = (10..=15).map(|i| cluster.state.slot_count(id(&format!("n{i}")))).sum();
+    let moved: u32 = (10..=15).map(|i| cluster.state.slot_count(id(&format!("n{i}")).drive(1))).sum();
     assert_eq!(cluster.moves_opened(), moved as usize);
     assert!(moved > 7000 && cluster.state.epoch().0 - stormy.0 <= 16);
 }
@@ -134,7 +138,7 @@ fn a_move_is_called_off_when_its_target_changes() {
     cluster.command(Command::SetIntent { node: id("n10"), intent: Intent::Drain }).unwrap();
     cluster.order(hand_over(slot, moving)).unwrap();
     cluster.settle();
-    assert_eq!(cluster.state.slot_count(id("n10")), 0);
+    assert_eq!(cluster.state.slot_count(id("n10").drive(1)), 0);
 }
 
 #[test]
@@ -169,9 +173,12 @@ fn slots_that_lack_a_copy_move_first() {
     cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Remove }).unwrap();
     cluster.join("n7", "z1");
     cluster.run_for(seconds(5));
-    assert!(cluster.state.moves().filter(|(_, moving)| moving.incoming() == Some(id("n7"))).count() > 100);
+    assert!(
+        cluster.state.moves().filter(|(_, moving)| moving.incoming() == Some(id("n7").drive(1))).count()
+            > 100
+    );
     let mut steps = cluster.state.moves().filter_map(|(slot, _)| cluster.state.planned_move(slot));
-    assert!(steps.all(|step| step.outgoing_replica == id("n1")));
+    assert!(steps.all(|step| step.outgoing_replica == id("n1").drive(1)));
 }
 
 #[test]
@@ -217,7 +224,7 @@ fn a_full_node_is_given_nothing_and_a_paused_recovery_opens_nothing() {
 fn a_preview_names_what_will_move() {
     let mut cluster = Cluster::new(9, 3).with_disks(16);
     for name in (1..=9).map(|i| format!("n{i}")) {
-        cluster.store(&name).used_bytes = u64::from(cluster.state.slot_count(id(&name))) * GIB;
+        cluster.store(&name).used_bytes = u64::from(cluster.state.slot_count(id(&name).drive(1))) * GIB;
     }
     let command = Command::SetWeight { node: id("n1"), weight: 3 };
     let preview = Preview::of(&cluster.state, &cluster.reports, &command).unwrap();
@@ -242,7 +249,7 @@ fn lost_slots_stall_their_disks_until_the_operator_accepts_the_loss() {
     assert_eq!((cluster.health().slots.stalled, cluster.codes()[0]), (lost.len(), Code::DataLost));
     accept(&mut cluster).unwrap();
     assert!(cluster.disk("d1").unclean && cluster.disk("d1").generation == cluster.state.latest_generation());
-    assert!(cluster.state.unverified_slots(id("n2")).eq(lost.iter().copied()));
+    assert!(cluster.state.unverified_slots(id("n2").drive(1)).eq(lost.iter().copied()));
 
     for name in ["n2", "n4", "n5", "n6"] {
         _ = cluster.verify(name);

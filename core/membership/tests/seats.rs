@@ -20,7 +20,8 @@ fn served() -> Cluster {
 #[track_caller]
 fn standings(cluster: &Cluster) -> [Standing; 3] {
     let of = |slot| {
-        ["n1", "n2", "n3"].map(|name| cluster.state.slot(slot).unwrap().standing_of(id(name)).unwrap())
+        ["n1", "n2", "n3"]
+            .map(|name| cluster.state.slot(slot).unwrap().standing_of(id(name).drive(1)).unwrap())
     };
     let mut all = Vec::from_iter(cluster.disk("d1").slots().into_iter().map(of));
     all.dedup();
@@ -82,7 +83,7 @@ fn a_rejoin_has_three_outcomes() {
         change(&mut arrival);
         cluster.arrive(arrival).unwrap();
         assert_eq!(standings(&cluster), [expected, Verified, Verified], "{name}");
-        assert_eq!(cluster.state.has_lost_data_on(id("n1")), expected == Lost, "{name}");
+        assert_eq!(cluster.state.has_lost_data_on(id("n1").drive(1)), expected == Lost, "{name}");
     }
 }
 
@@ -92,7 +93,7 @@ fn a_store_that_has_lost_stamps_loses_only_their_seats() {
     let slot = cluster.disk("d1").slots()[0];
     let arrival = Arrival { losses: Losses::Slots(vec![slot, SlotId(1 << 30)]), ..cluster.arrival("n1", "") };
     cluster.arrive(arrival).unwrap();
-    assert!(cluster.state.unheld_slots(id("n1")).eq([slot]));
+    assert!(cluster.state.unheld_slots(id("n1").drive(1)).eq([slot]));
 }
 
 #[test]
@@ -140,10 +141,10 @@ fn a_report_verifies_all_but_the_slots_that_it_lists_and_no_seat_that_was_marked
     lose_power(&mut cluster, "n1");
     let (slots, marked_at) = (cluster.disk("d1").slots(), cluster.state.epoch());
     let report = |cluster: &mut Cluster, as_of, except: &[SlotId]| {
-        let Event::Verified { node, rejoin_epoch, watermark, .. } = cluster.verification("n1") else {
+        let Event::Verified { drive: node, rejoin_epoch, watermark, .. } = cluster.verification("n1") else {
             unreachable!()
         };
-        let event = Event::Verified { node, rejoin_epoch, as_of, except: except.into(), watermark };
+        let event = Event::Verified { drive: node, rejoin_epoch, as_of, except: except.into(), watermark };
         let is_spent = cluster.state.is_spent(&event);
         assert_eq!(cluster.order(event).is_err(), is_spent);
         cluster.state.check_invariants();
@@ -157,17 +158,18 @@ fn a_report_verifies_all_but_the_slots_that_it_lists_and_no_seat_that_was_marked
     assert_eq!(accept_loss(&mut cluster).unverified_slots, slots[1..2]);
     assert_eq!(report(&mut cluster, marked_at, &[]), slots[1..2]);
     cluster.verify("n1").unwrap();
-    assert_eq!(cluster.state.doubted_at(id("n1")), None);
+    assert_eq!(cluster.state.doubted_at(id("n1").drive(1)), None);
 }
 
 #[test]
 fn a_report_from_before_a_forced_quorum_verifies_nothing() {
     let mut cluster = served();
-    let Event::Verified { node, rejoin_epoch, watermark, .. } = cluster.verification("n1") else {
+    let Event::Verified { drive: node, rejoin_epoch, watermark, .. } = cluster.verification("n1") else {
         unreachable!()
     };
     force_quorum(&mut cluster);
-    let given_up = Event::Verified { node, rejoin_epoch, as_of: Epoch(99), except: Vec::new(), watermark };
+    let given_up =
+        Event::Verified { drive: node, rejoin_epoch, as_of: Epoch(99), except: Vec::new(), watermark };
     assert_eq!(cluster.order(given_up), Err(Refusal::Stale));
     cluster.start("n1");
     assert_eq!(standings(&cluster), [Unverified; 3]);
@@ -205,7 +207,7 @@ fn a_store_that_is_put_back_regains_no_seat_that_the_others_have_done_without() 
         cluster.store("n1").watermark = former;
         cluster.start("n1");
         assert_eq!(standings(&cluster)[0], expected);
-        assert!(cluster.state.has_lost_data_on(id("n1")));
+        assert!(cluster.state.has_lost_data_on(id("n1").drive(1)));
     }
 }
 
@@ -218,7 +220,7 @@ fn a_seat_with_an_unreadable_page_is_levelled_away_only_beside_two_sound_ones() 
         let mut cluster = served();
         trouble(&mut cluster);
         let (rejoin_epoch, slots) = (cluster.member("n1").rejoin_epoch, cluster.disk("d1").slots());
-        let outcome = cluster.order(Event::Unreadable { node: id("n1"), rejoin_epoch, slots });
+        let outcome = cluster.order(Event::Unreadable { drive: id("n1").drive(1), rejoin_epoch, slots });
         assert_eq!((outcome.is_ok(), standings(&cluster)[0]), (expected, Verified));
     }
 }

@@ -2,15 +2,15 @@
 
 use paddock_gateway::{ClientId, Export, Gateway, IoError, OpenError, Outcome, Output};
 use paddock_membership::State;
-use paddock_types::{DiskId, NodeId, Time};
+use paddock_types::{DiskId, DriveId, NodeId, Time};
 use paddock_wire::Request;
 
 use crate::ControlRequest;
 
-/// An output of a [`Gateway`], addressed to a node, to the control thread, or to a client's front end.
+/// An output of a [`Gateway`], addressed to a drive, to the control thread, or to a client's front end.
 #[derive(Debug)]
 pub enum GatewayEffect {
-    Request { to: NodeId, request: Request },
+    Request { to: DriveId, request: Request },
     ToControl(ControlRequest),
     Opened { client: ClientId, result: Result<Export, OpenError> },
     Done { client: ClientId, tag: u64, result: Result<Outcome, IoError> },

@@ -122,7 +122,7 @@ impl DamageTracker {
         (self.found, self.is_final) = (mem::take(&mut recheck.found), recheck.is_final);
         self.recheck = None;
         if !cx.view.lists_damage(cx.me, &self.found) {
-            cx.propose(Event::Damaged { node: cx.me, blocks: self.found.clone() });
+            cx.propose(Event::Damaged { drive: cx.me, blocks: self.found.clone() });
         }
     }
 }

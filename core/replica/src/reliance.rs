@@ -66,7 +66,7 @@ impl Reliance {
     /// the replicas that a forced quorum goes back to. One of those is a source of the second move.
     pub(crate) fn check_source(&mut self, state: &State, slot: SlotId, asker: Peer) -> Result<(), Blocked> {
         let moving = state.slot(slot).and_then(|slot| slot.moving);
-        let is_for_move = |it: Move| it.incoming().is_none_or(|node| asker == Peer::Node(node));
+        let is_for_move = |it: Move| it.incoming().is_none_or(|drive| asker == Peer::Node(drive.host()));
         if moving.is_some_and(|it| is_for_move(it) && self.recorded_epoch < it.epoch) {
             self.wanted = self.wanted.max(state.position());
             return Err(Blocked::AwaitsRecord);

@@ -52,8 +52,7 @@ pub struct ScrubProgress {
 
 impl Scrub {
     pub(crate) fn new(cx: &Context<impl BlockStore>) -> Self {
-        let slot =
-            fastrand::Rng::with_seed(cx.view.position().0 << 32 | u64::from(cx.me.0)).u32(..SLOT_COUNT);
+        let slot = fastrand::Rng::with_seed(cx.view.position().0 << 32 ^ cx.me.to_bits()).u32(..SLOT_COUNT);
         Self {
             object: *whole_slot(SlotId(slot)).start(),
             pages: Vec::new(),

@@ -2,15 +2,15 @@
 
 use std::io;
 
-use paddock_types::NodeId;
+use paddock_types::DriveId;
 use serde::{Deserialize, Serialize};
 
-/// The cluster and node that a store was formatted for. It opens for no other.
+/// The cluster and drive that a store was formatted for. It opens for no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// Any number that tells this cluster from others.
     pub cluster: u64,
-    pub node: NodeId,
+    pub drive: DriveId,
 }
 
 /// Why a store was not opened. Except after a device error, nothing has been written.
@@ -29,8 +29,10 @@ pub enum OpenError {
     OlderFormat { found: u32, known: u32 },
     #[error("it belongs to another cluster; use that cluster's credentials, or erase the store")]
     OtherCluster { found: Identity },
-    #[error("it belongs to another node (id {}); start it under that node's name, or erase it", found.node)]
+    #[error("it belongs to another node (id {}); start it under that node's name, or erase it", found.drive.host())]
     OtherNode { found: Identity },
+    #[error("it is drive {} of this node", found.drive.number())]
+    OtherDrive { found: Identity },
     #[error("the device has {found} bytes, and the store needs {needed}")]
     TooSmall { found: u64, needed: u64 },
     #[error("its metadata is corrupt beyond repair; a node started on it rebuilds from the other replicas")]

@@ -14,7 +14,7 @@ use crate::model::{SlotModel, build_at, data_of, object};
 
 pub const MIB: u64 = 1 << 20;
 pub const FIRST: BlockRange = BlockRange { start: 0, end: 1 };
-pub const IDENTITY: Identity = Identity { cluster: 7, node: NodeId(1) };
+pub const IDENTITY: Identity = Identity { cluster: 7, drive: NodeId(1).drive(1) };
 
 pub struct Bench<E: Engine> {
     pub store: E::Store,

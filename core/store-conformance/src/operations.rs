@@ -191,7 +191,10 @@ pub(crate) fn a_foreign_device_is_refused_untouched<E: Engine>() {
     };
     let ours = Bench::<E>::new(settings::<E>(64 * MIB)).device;
     assert!(matches!(refusal(&ours, Identity { cluster: 8, ..IDENTITY }), OpenError::OtherCluster { .. }));
-    assert!(matches!(refusal(&ours, Identity { node: NodeId(2), ..IDENTITY }), OpenError::OtherNode { .. }));
+    assert!(matches!(
+        refusal(&ours, Identity { drive: NodeId(2).drive(1), ..IDENTITY }),
+        OpenError::OtherNode { .. }
+    ));
     assert!(matches!(refusal(&MemoryDevice::fixed(1, 8 * MIB), IDENTITY), OpenError::TooSmall { .. }));
 
     let mut ext4 = MemoryDevice::new(1);

@@ -169,10 +169,10 @@ impl Worker {
         while let Some(event) = self.links.poll() {
             match event {
                 LinkEvent::Reply { from, frame, .. } => match Reply::decode(frame) {
-                    Ok(reply) => self.core.reply(now, from, reply),
+                    Ok(reply) => self.core.reply(now, from.drive(1), reply),
                     Err(error) => tracing::warn!(node = %from, "ignored a reply: {error}"),
                 },
-                LinkEvent::Down(node) => self.core.disconnected(now, node),
+                LinkEvent::Down(node) => self.core.disconnected(now, node.drive(1)),
                 LinkEvent::Lost { .. } => {}
                 LinkEvent::Request { .. } => unreachable!("a worker accepts no links"),
             }
@@ -182,7 +182,9 @@ impl Worker {
     fn run_core(&mut self, now: Time) {
         while let Some(output) = self.core.poll(now) {
             match output.into() {
-                GatewayEffect::Request { to, request } => self.links.send(to, |head| request.encode(head)),
+                GatewayEffect::Request { to, request } => {
+                    self.links.send(to.host(), |head| request.encode(head))
+                }
                 GatewayEffect::Done { tag, result, .. } => {
                     self.clients.done(now, &mut self.core, tag, result)
                 }

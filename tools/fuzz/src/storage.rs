@@ -166,10 +166,10 @@ impl Cluster {
         let Node { id, mut device, .. } = self.nodes.remove(index);
         device.lose_power();
         for node in &mut self.nodes {
-            node.replica.disconnected(self.now, id);
+            node.replica.disconnected(self.now, id.drive(1));
         }
         for gateway in self.gateways.iter_mut().flatten() {
-            gateway.disconnected(self.now, id);
+            gateway.disconnected(self.now, id.drive(1));
         }
         self.start_node(index, device);
     }
@@ -265,7 +265,7 @@ impl Cluster {
 
     fn start_node(&mut self, index: usize, mut device: MemoryDevice) {
         let (id, session) = (NodeId::of(NODES[index]), Session(self.next_number()));
-        let owner = Identity { cluster: 1, node: id };
+        let owner = Identity { cluster: 1, drive: id.drive(1) };
         let settings = paddock_page_store::Settings::new(
             owner,
             StoreId(id.0.into()),
@@ -274,7 +274,8 @@ impl Cluster {
         )
         .tiny();
         let store = Store::open(&mut device, settings).expect("the store is sound");
-        let mut replica = Replica::new(id, store, self.view.clone(), self.now, replica::Tuning::default());
+        let mut replica =
+            Replica::new(id.drive(1), store, self.view.clone(), self.now, replica::Tuning::default());
         replica.set_lease(Time::NEVER);
         replica.heartbeat_answered(self.now, Time::NEVER);
         self.nodes.insert(index, Node { id, device, replica, session });
@@ -340,15 +341,19 @@ impl Cluster {
             replica::Output::Reply { link: link @ FIRST_GATEWAY_LINK.., reply } => {
                 let index = usize::try_from(link - FIRST_GATEWAY_LINK).expect("it is an index");
                 if let Some(gateway) = &mut self.gateways[index] {
-                    gateway.reply(now, from, reply);
+                    gateway.reply(now, from.drive(1), reply);
                 }
             }
             replica::Output::Reply { link, mut reply } => {
                 reply.body = self.forged_answer.take().unwrap_or(reply.body);
-                self.nodes[usize::try_from(link).expect("it is an index")].replica.reply(now, from, reply);
+                self.nodes[usize::try_from(link).expect("it is an index")].replica.reply(
+                    now,
+                    from.drive(1),
+                    reply,
+                );
             }
             replica::Output::Request { to, request } => {
-                self.deliver(to, Caller { link: index as u64, peer: Peer::Node(from) }, request);
+                self.deliver(to.host(), Caller { link: index as u64, peer: Peer::Node(from) }, request);
             }
             replica::Output::Propose(event) => self.events.push_back(event),
             replica::Output::Behind(_) => {}
@@ -369,8 +374,8 @@ impl Cluster {
     fn handle_gateway_output(&mut self, caller: Caller, output: gateway::Output) {
         match output {
             gateway::Output::Request { to, .. }
-                if self.unreachable.is_some_and(|it| self.nodes[it].id == to) => {}
-            gateway::Output::Request { to, request } => self.deliver(to, caller, request),
+                if self.unreachable.is_some_and(|it| self.nodes[it].id == to.host()) => {}
+            gateway::Output::Request { to, request } => self.deliver(to.host(), caller, request),
             gateway::Output::Propose(event) => self.events.push_back(event),
             gateway::Output::Opened { client, result } => _ = self.opened.insert(client, result.is_ok()),
             gateway::Output::Done { tag: UNWATCHED, .. } => {}

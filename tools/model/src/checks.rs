@@ -92,8 +92,8 @@ impl World {
     pub(crate) fn check_invariants(&mut self) -> Checked {
         let state = *self.latest();
         let version_on = |seat: &Seat| {
-            let is_sound = seat.standing == Standing::Verified && self.harm[seat.drive.host()].is_none();
-            is_sound.then(|| self.drives[seat.drive.host()].image.block.version)
+            let is_sound = seat.standing == Standing::Verified && self.harm[seat.drive].is_none();
+            is_sound.then(|| self.drives[seat.drive].image.block.version)
         };
         let sound = state.slot.seats.each_ref().map(version_on);
         let highest = sound.into_iter().flatten().max().unwrap_or_default();

@@ -1,27 +1,28 @@
 //! The replicated state of one slot and one disk, and the events that change it.
 
 use paddock_membership::{Move, MoveKind, ReplicaSet, Seat, SeatChange, Slot, Standing};
-use paddock_types::{Epoch, Generation, NodeId};
+use paddock_types::{DriveId, Epoch, Generation, NodeId};
 
 use crate::switch::{Rules, Switch};
 
-pub(crate) const NODES: [NodeId; 5] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4)];
+pub(crate) const NODES: [DriveId; 5] =
+    [NodeId(0).drive(1), NodeId(1).drive(1), NodeId(2).drive(1), NodeId(3).drive(1), NodeId(4).drive(1)];
 
 /// One value for each node.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PerNode<T>(pub [T; NODES.len()]);
 
-impl<T> std::ops::Index<NodeId> for PerNode<T> {
+impl<T> std::ops::Index<DriveId> for PerNode<T> {
     type Output = T;
 
-    fn index(&self, node: NodeId) -> &T {
-        &self.0[node.0 as usize]
+    fn index(&self, node: DriveId) -> &T {
+        &self.0[node.host().0 as usize]
     }
 }
 
-impl<T> std::ops::IndexMut<NodeId> for PerNode<T> {
-    fn index_mut(&mut self, node: NodeId) -> &mut T {
-        &mut self.0[node.0 as usize]
+impl<T> std::ops::IndexMut<DriveId> for PerNode<T> {
+    fn index_mut(&mut self, node: DriveId) -> &mut T {
+        &mut self.0[node.host().0 as usize]
     }
 }
 
@@ -31,7 +32,7 @@ pub(crate) type Watermark = (Epoch, u32);
 /// What a node says when it has finished a resync.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Report {
-    pub node: NodeId,
+    pub node: DriveId,
     pub watermark: Watermark,
     /// The epoch of the move, or the one since which the seat has been unverified.
     pub since: Epoch,
@@ -39,9 +40,9 @@ pub(crate) struct Report {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Event {
-    Leave(NodeId),
-    Rejoin { node: NodeId, watermark: Watermark, recorded: usize, is_proven: bool },
-    OpenFill { seat: usize, incoming: NodeId },
+    Leave(DriveId),
+    Rejoin { node: DriveId, watermark: Watermark, recorded: usize, is_proven: bool },
+    OpenFill { seat: usize, incoming: DriveId },
     OpenLevelling { seat: usize },
     Resynced(Report),
     Verified(Report),
@@ -74,7 +75,7 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub(crate) fn founded() -> Self {
-        let seats = [0, 1, 2].map(|seat| Seat::new(NODES[seat].drive(), Epoch(0)));
+        let seats = [0, 1, 2].map(|seat| Seat::new(NODES[seat], Epoch(0)));
         Self {
             position: 0,
             epoch: Epoch(0),
@@ -95,13 +96,13 @@ impl Cluster {
         Slot { moving, ..self.slot }.replica_set()
     }
 
-    pub(crate) fn is_unverified(&self, node: NodeId) -> bool {
+    pub(crate) fn is_unverified(&self, node: DriveId) -> bool {
         self.slot.standing_of(node) == Some(Standing::Unverified)
     }
 
     /// Whether the seat is verified, and its holder present.
     pub(crate) fn is_sound(&self, seat: Seat) -> bool {
-        seat.standing == Standing::Verified && self.is_present[seat.drive.host()]
+        seat.standing == Standing::Verified && self.is_present[seat.drive]
     }
 
     pub(crate) fn is_at_rest(&self) -> bool {
@@ -155,7 +156,7 @@ impl Cluster {
             Event::OpenFill { seat, incoming } => {
                 require(self.slot.moving.is_none() && self.is_present[incoming])?;
                 require(self.slot.seat_of(incoming).is_none())?;
-                self.slot.moving = Some(Move::fill(self.epoch, seat, incoming.drive()));
+                self.slot.moving = Some(Move::fill(self.epoch, seat, incoming));
             }
             Event::OpenLevelling { seat } => self.open_levelling(seat, rules)?,
             Event::Resynced(report) => self.resynced(report)?,
@@ -187,7 +188,7 @@ impl Cluster {
         Some(self)
     }
 
-    fn rejoin(&mut self, node: NodeId, is_behind: bool, is_proven: bool, rules: Rules) {
+    fn rejoin(&mut self, node: DriveId, is_behind: bool, is_proven: bool, rules: Rules) {
         (self.is_present[node], self.watermarks[node]) = (true, (self.epoch, 0));
         self.call_off_for(node, rules);
         let Some(seat) = self.slot.seat_of(node) else { return };
@@ -201,7 +202,7 @@ impl Cluster {
     }
 
     /// Ends the move if it cannot go on, now that the node has left or rejoined.
-    fn call_off_for(&mut self, node: NodeId, rules: Rules) {
+    fn call_off_for(&mut self, node: DriveId, rules: Rules) {
         let (seat, has_rejoined) = (self.slot.seat_of(node), self.is_present[node]);
         self.slot.moving.take_if(|moving| match (moving.incoming(), seat) {
             (Some(incoming), _) => incoming == node && !rules.breaks(Switch::FillOutlastsRejoin),
@@ -236,7 +237,7 @@ impl Cluster {
     fn open_home_fill(&mut self) {
         let is_busy = self.slot.is_home_fill() || self.slot.moving.is_some_and(|it| it.incoming().is_none());
         let seats = self.slot.seats.into_iter().enumerate();
-        let due = seats.filter(|(_, seat)| !seat.standing.is_held() && self.is_present[seat.drive.host()]);
+        let due = seats.filter(|(_, seat)| !seat.standing.is_held() && self.is_present[seat.drive]);
         if let Some((index, seat)) = due.min_by_key(|(_, seat)| seat.standing).filter(|_| !is_busy) {
             self.slot.moving = Some(Move::fill(self.epoch, index, seat.drive));
         }
@@ -276,14 +277,13 @@ impl Cluster {
         self.is_unclean |= cuts_off;
         for index in 0..ReplicaSet::COPIES {
             let seat = self.slot.seats[index];
-            let is_skipped =
-                rules.breaks(Switch::AcceptSkipsLevelledDrive) && !self.is_present[seat.drive.host()];
+            let is_skipped = rules.breaks(Switch::AcceptSkipsLevelledDrive) && !self.is_present[seat.drive];
             let spare = NODES.into_iter().find(|&node| self.slot.seat_of(node).is_none());
             let change = match seat.standing {
                 Standing::Verified if rules.breaks(Switch::AcceptVerifiesNobody) => continue,
                 Standing::Verified | Standing::Unverified => SeatChange::Doubted,
                 Standing::Vacant | Standing::Lost if !cuts_off => SeatChange::Vacated(self.epoch),
-                Standing::Vacant if is_skipped => SeatChange::Taken(spare?.drive(), self.epoch),
+                Standing::Vacant if is_skipped => SeatChange::Taken(spare?, self.epoch),
                 Standing::Vacant | Standing::Lost => SeatChange::Taken(seat.drive, self.epoch),
             };
             self.change(index, change);
@@ -301,7 +301,7 @@ impl Cluster {
     fn change(&mut self, index: usize, change: SeatChange) -> Option<()> {
         let seat = self.slot.seats[index].after(change)?;
         self.slot.seats[index] = seat;
-        self.doubted_at[seat.drive.host()] = self.epoch;
+        self.doubted_at[seat.drive] = self.epoch;
         Some(())
     }
 }

@@ -1,7 +1,7 @@
 //! A drive and its node's process: what it stores, answers and deletes.
 
 use paddock_membership::Standing;
-use paddock_types::{Epoch, NodeId, Version};
+use paddock_types::{DriveId, Epoch, Version};
 
 use crate::block::Block;
 use crate::checks::Checked;
@@ -61,14 +61,14 @@ impl Drive {
 
 impl World {
     /// The node's view, once it has installed the log at least up to `position`. `None` if it is down.
-    pub(crate) fn view_of(&mut self, node: NodeId, position: usize) -> Option<Cluster> {
+    pub(crate) fn view_of(&mut self, node: DriveId, position: usize) -> Option<Cluster> {
         let process = self.drives[node].process.as_mut()?;
         process.position = process.position.max(position);
         Some(self.log[process.position])
     }
 
     /// Does nothing if the node is running and present.
-    pub(crate) fn rejoin(&mut self, node: NodeId) {
+    pub(crate) fn rejoin(&mut self, node: DriveId) {
         let Drive { image, is_proven, ref process, .. } = self.drives[node];
         if process.is_some() && self.latest().is_present[node] {
             return;
@@ -120,7 +120,7 @@ impl World {
     }
 
     /// Deletes an old copy once three others hold the slot. It first offers them its data.
-    pub(crate) fn reclaim(&mut self, node: NodeId) -> Checked {
+    pub(crate) fn reclaim(&mut self, node: DriveId) -> Checked {
         let Some(view) = self.view_of(node, 0).filter(|view| view.slot.assignment(node).is_none()) else {
             return Ok(());
         };

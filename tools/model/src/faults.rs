@@ -4,7 +4,7 @@
 //! or while the operator vouches for the drives.
 
 use paddock_membership::Standing;
-use paddock_types::{NodeId, Tag, Version};
+use paddock_types::{DriveId, Tag, Version};
 
 use crate::checks::{Checked, Violation, ensure};
 use crate::cluster::{Event, NODES};
@@ -25,19 +25,19 @@ pub(crate) enum Harm {
 
 impl World {
     /// A clean stop, or a crash that leaves the note.
-    pub(crate) fn stop(&mut self, node: NodeId) {
+    pub(crate) fn stop(&mut self, node: DriveId) {
         self.note(|| format!("{node:?} stops"));
         self.drives[node].process = None;
     }
 
-    pub(crate) fn lose_power(&mut self, node: NodeId) {
+    pub(crate) fn lose_power(&mut self, node: DriveId) {
         self.stop(node);
         self.drives[node].is_proven = false;
         self.faults += 1;
     }
 
     /// The drive goes back to some image that it has had, mostly a recent one.
-    pub(crate) fn roll_back(&mut self, node: NodeId) {
+    pub(crate) fn roll_back(&mut self, node: DriveId) {
         let past = &self.drives[node].past;
         let reach = if self.rng.bool() { past.len().min(2) } else { past.len() };
         if let Some(&image) = self.rng.choice(&past[past.len() - reach..]) {
@@ -45,7 +45,7 @@ impl World {
         }
     }
 
-    pub(crate) fn replace_image(&mut self, node: NodeId, image: Image) {
+    pub(crate) fn replace_image(&mut self, node: DriveId, image: Image) {
         let is_silent = image.watermark >= self.latest().watermarks[node];
         let forbids = |other| match self.harm[other] {
             Some(Harm::Silent) => other != node,
@@ -62,7 +62,7 @@ impl World {
         drive.past.push(std::mem::replace(&mut drive.image, image));
     }
 
-    pub(crate) fn rot(&mut self, node: NodeId) {
+    pub(crate) fn rot(&mut self, node: DriveId) {
         let version = &mut self.drives[node].image.block.version;
         if version.has_data() {
             *version = version.damaged();
@@ -82,7 +82,7 @@ impl World {
     }
 
     /// The gateway's write reaches only this node, and both then die.
-    pub(crate) fn leave_orphan(&mut self, node: NodeId) {
+    pub(crate) fn leave_orphan(&mut self, node: DriveId) {
         let id = self.gateways.len() - 1;
         self.follow_log(id, self.latest().position);
         self.begin(id, Purpose::Write);
@@ -112,7 +112,7 @@ impl World {
     }
 
     /// The gateway turns hostile, and hides a write on this node just before a snapshot.
-    pub(crate) fn forge_snapshot(&mut self, node: NodeId) -> Checked {
+    pub(crate) fn forge_snapshot(&mut self, node: DriveId) -> Checked {
         if self.latest().is_sealed || self.latest().is_unclean {
             return Ok(());
         }
@@ -125,7 +125,7 @@ impl World {
     }
 
     /// The paused gateway gets one request through.
-    pub(crate) fn stir(&mut self, node: NodeId) {
+    pub(crate) fn stir(&mut self, node: DriveId) {
         if let Some(id) = self.paused {
             self.follow_log(id, self.latest().position);
             self.ask(id, node);
@@ -163,7 +163,7 @@ impl World {
         }
         self.reached.accepted_losses += 1;
         let vacant = before.slot.seats.into_iter().find(|seat| seat.standing == Standing::Vacant);
-        let levelled = vacant.map(|seat| seat.drive.host()).filter(|&node| self.harm[node].is_none());
+        let levelled = vacant.map(|seat| seat.drive).filter(|&node| self.harm[node].is_none());
         for node in self.latest().slot.holders() {
             self.harm[node] = self.harm[node].or(Some(Harm::Vouched));
         }

@@ -1,7 +1,7 @@
 //! Those who read and write the block: one gateway for each generation, and the nodes that reconcile a sealed layer.
 
 use paddock_membership::Standing;
-use paddock_types::{Content, Generation, NodeId, Shown, Stamp, Tag, Version};
+use paddock_types::{Content, DriveId, Generation, Shown, Stamp, Tag, Version};
 
 use crate::checks::{Checked, Seen};
 use crate::cluster::{Cluster, Event, PerNode};
@@ -37,7 +37,7 @@ pub(crate) struct Call {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Request {
-    pub to: NodeId,
+    pub to: DriveId,
     pub generation: Generation,
     pub position: usize,
     pub write: Option<Version>,
@@ -89,7 +89,7 @@ impl World {
     }
 
     /// What the gateway would send to the node now.
-    pub(crate) fn request(&mut self, id: usize, to: NodeId) -> Option<Request> {
+    pub(crate) fn request(&mut self, id: usize, to: DriveId) -> Option<Request> {
         let Gateway { generation, is_running, is_hostile, call, position, calls } = self.gateways[id];
         self.log[position].slot.assignment(to).filter(|_| is_running)?;
         let write = if is_hostile {
@@ -101,7 +101,7 @@ impl World {
         Some(Request { to, generation, position, write, from: (id, calls) })
     }
 
-    pub(crate) fn ask(&mut self, id: usize, to: NodeId) {
+    pub(crate) fn ask(&mut self, id: usize, to: DriveId) {
         if let Some(request) = self.request(id, to) {
             self.deliver(request);
         }

@@ -1,7 +1,7 @@
 //! A node's resyncs. Each hears its sources one at a time, under one epoch, and then stores what it has found.
 
 use paddock_membership::{MoveKind, Standing};
-use paddock_types::{Epoch, NodeId, Shown, Version};
+use paddock_types::{DriveId, Epoch, Shown, Version};
 
 use crate::block::Block;
 use crate::checks::Checked;
@@ -28,7 +28,7 @@ pub(crate) struct Resync {
 
 impl World {
     /// Has the node hear one more source, for whatever resync its view asks of it.
-    pub(crate) fn hear(&mut self, node: NodeId, source: NodeId) -> Option<()> {
+    pub(crate) fn hear(&mut self, node: DriveId, source: DriveId) -> Option<()> {
         let view = self.view_of(node, 0)?;
         let mut resync = self.resync_of(node, &view)?;
         let theirs = self
@@ -52,7 +52,7 @@ impl World {
     }
 
     /// Has the node store and report what it has heard, if that is enough.
-    pub(crate) fn finish(&mut self, node: NodeId) -> Checked {
+    pub(crate) fn finish(&mut self, node: DriveId) -> Checked {
         let Some(view) = self.view_of(node, 0) else { return Ok(()) };
         let Some(resync) = self.resync_of(node, &view).filter(|it| self.has_heard_enough(node, &view, it))
         else {
@@ -99,7 +99,7 @@ impl World {
     }
 
     /// The resync that is under way, or a new one if the epoch or the reason has changed.
-    fn resync_of(&self, node: NodeId, view: &Cluster) -> Option<Resync> {
+    fn resync_of(&self, node: DriveId, view: &Cluster) -> Option<Resync> {
         view.slot.assignment(node).filter(|_| view.is_present[node])?;
         let seat = view.slot.seat_of(node);
         let reason = match view.slot.moving.map(|moving| (moving.kind, moving.seat)) {
@@ -124,7 +124,7 @@ impl World {
         Some(running.unwrap_or(Resync { reason, epoch, heard: PerNode::default(), acknowledged }))
     }
 
-    fn has_heard_enough(&self, node: NodeId, view: &Cluster, resync: &Resync) -> bool {
+    fn has_heard_enough(&self, node: DriveId, view: &Cluster, resync: &Resync) -> bool {
         let (replicas, is_heard) = (view.slot.replica_set(), |source| resync.heard[source].is_some());
         let count = resync.heard.0.iter().flatten().count();
         match resync.reason {
@@ -138,10 +138,10 @@ impl World {
     }
 
     /// The copy that the resync's answers call for.
-    fn found(&self, node: NodeId, view: &Cluster, resync: &Resync) -> Block {
+    fn found(&self, node: DriveId, view: &Cluster, resync: &Resync) -> Block {
         let own = self.drives[node].image.block;
         let shown = view.slot.seats.map(|seat| {
-            let host = seat.drive.host();
+            let host = seat.drive;
             let block = if host == node { Some(own) } else { resync.heard[host] };
             match (seat.standing, block) {
                 (Standing::Vacant, _) => Shown::Vacant,

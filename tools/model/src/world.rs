@@ -1,6 +1,6 @@
 //! One run: the log, the processes, and the draw of their steps and their faults.
 
-use paddock_types::{NodeId, Version};
+use paddock_types::{DriveId, Version};
 use strum::VariantArray;
 
 use crate::checks::{Checked, History, Violation, ensure};
@@ -277,7 +277,7 @@ impl World {
     }
 
     /// Nearly always a replica or a home drive of the slot.
-    fn some_node(&mut self) -> NodeId {
+    fn some_node(&mut self) -> DriveId {
         let slot = self.latest().slot;
         let nth = self.rng.usize(..4);
         slot.homes()
@@ -287,13 +287,13 @@ impl World {
             .unwrap_or_else(|| NODES[self.rng.usize(..NODES.len())])
     }
 
-    fn is_only_repairing(&self, node: NodeId) -> bool {
+    fn is_only_repairing(&self, node: DriveId) -> bool {
         let state = self.latest();
         let is_levelling = state.slot.moving.is_some_and(|moving| moving.incoming().is_none());
         state.slot.is_holder(node) && !state.is_unverified(node) && !is_levelling
     }
 
-    fn operate(&mut self, gateway: usize, node: NodeId, is_late: bool) {
+    fn operate(&mut self, gateway: usize, node: DriveId, is_late: bool) {
         let purpose = match self.rng.usize(..=self.reads_per_write) {
             0 => Purpose::Write,
             _ if self.rng.usize(..3) == 0 => Purpose::Check,

@@ -60,8 +60,8 @@ pub(crate) fn summary(state: &State) -> String {
     let mut line = format!("epoch {} ({}):", state.epoch(), state.epoch_record().cause);
     for (node, member) in state.members() {
         let voter = if state.is_voter(node) { "*" } else { "" };
-        let unheld = if state.unheld_slots(node).next().is_some() { "-" } else { "" };
-        let doubt = if state.doubted_at(node).is_some() { "?" } else { "" };
+        let unheld = if state.unheld_slots(node.drive(1)).next().is_some() { "-" } else { "" };
+        let doubt = if state.doubted_at(node.drive(1)).is_some() { "?" } else { "" };
         let _ = write!(line, " {}{voter}{unheld}{doubt}={:?}", member.name, member.state);
     }
     line

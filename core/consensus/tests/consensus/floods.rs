@@ -262,5 +262,5 @@ fn a_node_that_dies_while_credentials_are_being_revoked_is_reported_gone() {
         cluster.order(leader, Event::command(revoke, cluster.newest.position()), seconds(2)).unwrap();
     }
 
-    cluster.wait(LEASE, "it is gone", |cluster| !cluster.newest.is_present(cluster.id(victim)));
+    cluster.wait(LEASE, "it is gone", |cluster| !cluster.newest.is_host_present(cluster.id(victim)));
 }

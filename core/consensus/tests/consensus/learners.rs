@@ -18,7 +18,7 @@ fn a_join_storm_makes_ten_epochs_a_second_at_most_and_no_joiner_waits_long() {
         }
         cluster.run_for(millis(16));
         let mut overdue = started.iter().filter(|&&(_, at)| cluster.now - at >= millis(150));
-        assert!(overdue.all(|&(host, _)| cluster.newest.is_present(cluster.id(host))));
+        assert!(overdue.all(|&(host, _)| cluster.newest.is_host_present(cluster.id(host))));
     }
     cluster.settle(seconds(1));
     assert!(cluster.newest.epoch().0 - epoch.0 <= 11);
@@ -199,7 +199,7 @@ fn a_node_that_is_out_is_found_although_every_node_that_it_knew_is_gone() {
     cluster.run_for(seconds(10));
 
     cluster.start([3]);
-    cluster.wait(seconds(10), "it has rejoined", |cluster| cluster.newest.is_present(cluster.id(3)));
+    cluster.wait(seconds(10), "it has rejoined", |cluster| cluster.newest.is_host_present(cluster.id(3)));
 }
 
 #[test]

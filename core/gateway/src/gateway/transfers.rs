@@ -1,7 +1,7 @@
 //! Runs the transfers that fall to the node which this gateway is part of.
 
 use paddock_membership::Transfer;
-use paddock_types::{DiskId, NodeId};
+use paddock_types::{DiskId, DriveId};
 use paddock_wire::Reply;
 
 use super::Gateway;
@@ -57,7 +57,7 @@ impl Gateway {
         }
     }
 
-    pub(super) fn accept_for_transfer(&mut self, disk: DiskId, id: OperationId, from: NodeId, reply: Reply) {
+    pub(super) fn accept_for_transfer(&mut self, disk: DiskId, id: OperationId, from: DriveId, reply: Reply) {
         if let Some(copier) = self.copiers.get_mut(&disk).into_iter().flatten().find(|it| it.runs(id)) {
             copier.accept(&self.cx, id, from, reply);
             self.advance_transfers(disk);

@@ -12,7 +12,9 @@
 use std::iter;
 
 use paddock_membership::{Transfer, TransferSource};
-use paddock_types::{BlockRange, Blocks, BlocksBuilder, DiskId, LayerId, NodeId, ObjectIndex, Time, Version};
+use paddock_types::{
+    BlockRange, Blocks, BlocksBuilder, DiskId, DriveId, LayerId, ObjectIndex, Time, Version,
+};
 use paddock_wire::{FencingToken, Reply, Target};
 
 use super::transfer::{self, Step};
@@ -66,14 +68,14 @@ impl RunningStep {
         Self { id, turn, disk, transfer, step, lost: None, phase }
     }
 
-    pub(super) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
+    pub(super) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
         match &mut self.phase {
             Phase::Resting(_) => {}
-            Phase::Listing(listing) => listing.accept(cx, node, reply),
-            Phase::Reading(chain) => chain.read.accept(cx, node, reply),
-            Phase::Surveying(survey) => survey.accept(cx, node, reply),
-            Phase::Writing(write) => write.accept(cx, node, reply),
-            Phase::Pruning(prune) => prune.accept(cx, node, reply),
+            Phase::Listing(listing) => listing.accept(cx, drive, reply),
+            Phase::Reading(chain) => chain.read.accept(cx, drive, reply),
+            Phase::Surveying(survey) => survey.accept(cx, drive, reply),
+            Phase::Writing(write) => write.accept(cx, drive, reply),
+            Phase::Pruning(prune) => prune.accept(cx, drive, reply),
         }
     }
 

@@ -19,7 +19,7 @@ use std::iter;
 
 use paddock_membership::{Disk, Event, State, Transfer, TransferSource};
 use paddock_types::{
-    BlockRange, DiskId, GatewayId, LayerId, Lineage, NodeId, ObjectIndex, SlotId, Time, Version,
+    BlockRange, DiskId, DriveId, GatewayId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version,
 };
 use paddock_wire::Reply;
 
@@ -146,9 +146,9 @@ impl Copier {
         self.running.iter().any(|running| running.id == id)
     }
 
-    pub(crate) fn accept(&mut self, cx: &Context, id: OperationId, node: NodeId, reply: Reply) {
+    pub(crate) fn accept(&mut self, cx: &Context, id: OperationId, drive: DriveId, reply: Reply) {
         if let Some(running) = self.running.iter_mut().find(|running| running.id == id) {
-            running.accept(cx, node, reply);
+            running.accept(cx, drive, reply);
         }
     }
 

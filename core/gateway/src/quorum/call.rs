@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use paddock_membership::{ReplicaSet, Slot};
-use paddock_types::{Epoch, LayerId, NodeId, ObjectIndex, SlotId, Time};
+use paddock_types::{DriveId, Epoch, LayerId, ObjectIndex, SlotId, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
 
@@ -36,7 +36,7 @@ pub(crate) struct QuorumCall {
 /// The part of a call that concerns one replica.
 #[derive(Debug)]
 struct ReplicaCall {
-    node: NodeId,
+    drive: DriveId,
     /// The first request whose reply counts. Earlier ones were for another call, or asked for less than is
     /// wanted now.
     first: Option<RequestId>,
@@ -114,12 +114,12 @@ impl QuorumCall {
         &mut self,
         cx: &mut Context,
         tracker: &mut ReplicaTracker,
-        node: NodeId,
+        drive: DriveId,
         ask: impl FnOnce() -> RequestBody,
     ) -> bool {
         let Self { operation, first_turn, .. } = *self;
         let entry =
-            self.entries.iter_mut().find(|entry| entry.node == node).expect("only replicas are asked");
+            self.entries.iter_mut().find(|entry| entry.drive == drive).expect("only replicas are asked");
         let due = match entry.state {
             CallState::Unasked | CallState::Waiting => true,
             CallState::Asked { request, again_at } => {
@@ -130,7 +130,7 @@ impl QuorumCall {
             }
             CallState::Answered => false,
         };
-        if !due || !cx.view.is_present(node) {
+        if !due || !cx.view.is_present(drive) {
             return false;
         }
         let turn = entry.next_turn.unwrap_or(first_turn);
@@ -139,13 +139,13 @@ impl QuorumCall {
                 *again_at = until;
                 return false;
             }
-            if tracker.may_be_in_transit(node, *request) {
-                tracker.wait_for(cx, node, (operation, turn));
+            if tracker.may_be_in_transit(drive, *request) {
+                tracker.wait_for(cx, drive, (operation, turn));
                 return false;
             }
             self.turn_in_next_epoch = self.turn_in_next_epoch.max(turn);
         }
-        let Some(request) = tracker.send(cx, node, (operation, turn), ask()) else {
+        let Some(request) = tracker.send(cx, drive, (operation, turn), ask()) else {
             entry.state = CallState::Waiting;
             return false;
         };
@@ -160,10 +160,10 @@ impl QuorumCall {
         &mut self,
         cx: &mut Context,
         tracker: &mut ReplicaTracker,
-        ask: impl Fn(NodeId) -> RequestBody,
+        ask: impl Fn(DriveId) -> RequestBody,
     ) {
-        for node in self.slot.all_replicas() {
-            self.ask(cx, tracker, node, || ask(node));
+        for drive in self.slot.all_replicas() {
+            self.ask(cx, tracker, drive, || ask(drive));
         }
     }
 
@@ -171,32 +171,32 @@ impl QuorumCall {
     pub(crate) fn restart(&mut self, tracker: &mut ReplicaTracker) {
         self.end(tracker);
         for entry in &mut self.entries {
-            *entry = ReplicaCall::new(entry.node);
+            *entry = ReplicaCall::new(entry.drive);
         }
     }
 
     /// Keeps `node` from being asked before `until`, unless it has been asked already.
-    pub(crate) fn postpone(&mut self, node: NodeId, until: Time) {
-        let entry = self.entry_mut(node);
+    pub(crate) fn postpone(&mut self, drive: DriveId, until: Time) {
+        let entry = self.entry_mut(drive);
         if entry.state == CallState::Unasked {
             entry.state = CallState::Postponed { until };
         }
     }
 
     /// Lets a replica that has answered be asked something more.
-    pub(crate) fn reopen(&mut self, node: NodeId) {
-        let entry = self.entry_mut(node);
+    pub(crate) fn reopen(&mut self, drive: DriveId) {
+        let entry = self.entry_mut(drive);
         if entry.state == CallState::Answered {
-            *entry = ReplicaCall::new(node);
+            *entry = ReplicaCall::new(drive);
         }
     }
 
     /// Like [`Self::reopen`], but the replica is not asked before the resend interval has passed.
-    pub(crate) fn reopen_later(&mut self, cx: &Context, node: NodeId) {
-        let entry = self.entry_mut(node);
+    pub(crate) fn reopen_later(&mut self, cx: &Context, drive: DriveId) {
+        let entry = self.entry_mut(drive);
         if entry.state == CallState::Answered {
             let state = CallState::Refused { full: false, again_at: cx.now + cx.tuning.resend };
-            *entry = ReplicaCall { state, ..ReplicaCall::new(node) };
+            *entry = ReplicaCall { state, ..ReplicaCall::new(drive) };
         }
     }
 
@@ -205,11 +205,11 @@ impl QuorumCall {
     pub(crate) fn accept<T>(
         &mut self,
         cx: &Context,
-        node: NodeId,
+        drive: DriveId,
         reply: Reply,
         fits: impl FnOnce(ReplyBody) -> Option<T>,
     ) -> Option<T> {
-        let entry = self.entries.iter_mut().find(|entry| entry.node == node)?;
+        let entry = self.entries.iter_mut().find(|entry| entry.drive == drive)?;
         if entry.first.is_none_or(|first| reply.id < first) || entry.state == CallState::Answered {
             return None;
         }
@@ -222,24 +222,24 @@ impl QuorumCall {
         answer
     }
 
-    pub(crate) fn has_answered(&self, node: NodeId) -> bool {
-        self.state(node) == CallState::Answered
+    pub(crate) fn has_answered(&self, drive: DriveId) -> bool {
+        self.state(drive) == CallState::Answered
     }
 
     /// Whether `node` has refused a request that it was sent more than once.
-    pub(crate) fn has_refused(&self, node: NodeId) -> bool {
+    pub(crate) fn has_refused(&self, drive: DriveId) -> bool {
         self.entries
             .iter()
-            .any(|it| it.node == node && it.tries > 1 && matches!(it.state, CallState::Refused { .. }))
+            .any(|it| it.drive == drive && it.tries > 1 && matches!(it.state, CallState::Refused { .. }))
     }
 
-    pub(crate) fn is_full(&self, node: NodeId) -> bool {
-        matches!(self.state(node), CallState::Refused { full: true, .. })
+    pub(crate) fn is_full(&self, drive: DriveId) -> bool {
+        matches!(self.state(drive), CallState::Refused { full: true, .. })
     }
 
     /// Whether an answer from `node` is on its way, and not yet late.
-    pub(crate) fn expects(&self, tracker: &ReplicaTracker, node: NodeId) -> bool {
-        let CallState::Asked { request, .. } = self.state(node) else { return false };
+    pub(crate) fn expects(&self, tracker: &ReplicaTracker, drive: DriveId) -> bool {
+        let CallState::Asked { request, .. } = self.state(drive) else { return false };
         tracker.status(request) == RequestStatus::Pending
     }
 
@@ -263,9 +263,9 @@ impl QuorumCall {
             match entry.state {
                 CallState::Answered => {}
                 CallState::Asked { request, .. } => {
-                    tracker.hand_off(cx, entry.node, self.slot_id, Some(request))
+                    tracker.hand_off(cx, entry.drive, self.slot_id, Some(request))
                 }
-                _ => tracker.hand_off(cx, entry.node, self.slot_id, None),
+                _ => tracker.hand_off(cx, entry.drive, self.slot_id, None),
             }
         }
     }
@@ -273,14 +273,14 @@ impl QuorumCall {
     /// Must be called before the call is dropped, or the tracker would go on pinging replicas for its sake.
     pub(crate) fn end(&self, tracker: &mut ReplicaTracker) {
         for entry in &self.entries {
-            tracker.stop_waiting(entry.node, self.operation);
+            tracker.stop_waiting(entry.drive, self.operation);
         }
     }
 
     pub(crate) fn wait_reason(&self, cx: &Context, need: Need) -> WaitReason {
         let status = |entry: &ReplicaCall| match entry.state {
             CallState::Answered => CallStatus::Answered,
-            _ if !cx.view.is_present(entry.node) => CallStatus::Absent,
+            _ if !cx.view.is_present(entry.drive) => CallStatus::Absent,
             CallState::Asked { .. } | CallState::Waiting => CallStatus::Unanswered,
             CallState::Refused { full: true, .. } => CallStatus::Full,
             // An entry that has not been tried has been reopened, after an answer.
@@ -288,22 +288,22 @@ impl QuorumCall {
             CallState::Refused { .. } => CallStatus::Refused,
             CallState::Unasked | CallState::Postponed { .. } => CallStatus::NotAsked,
         };
-        let mut replicas = Vec::from_iter(self.entries.iter().map(|entry| (entry.node, status(entry))));
+        let mut replicas = Vec::from_iter(self.entries.iter().map(|entry| (entry.drive, status(entry))));
         // The return of a home drive may end the wait too.
         for (seat, home) in cx.view.slot(self.slot_id).into_iter().flat_map(|slot| slot.homes()).enumerate() {
-            if !cx.view.is_present(home) && replicas.iter().all(|&(node, _)| node != home) {
+            if !cx.view.is_present(home) && replicas.iter().all(|&(drive, _)| drive != home) {
                 replicas.insert(seat.min(replicas.len()), (home, CallStatus::Absent));
             }
         }
         WaitReason::Replicas { need, slot: self.slot_id, replicas }
     }
 
-    fn state(&self, node: NodeId) -> CallState {
-        self.entries.iter().find(|entry| entry.node == node).expect("only replicas are asked").state
+    fn state(&self, drive: DriveId) -> CallState {
+        self.entries.iter().find(|entry| entry.drive == drive).expect("only replicas are asked").state
     }
 
-    fn entry_mut(&mut self, node: NodeId) -> &mut ReplicaCall {
-        self.entries.iter_mut().find(|entry| entry.node == node).expect("only replicas are asked")
+    fn entry_mut(&mut self, drive: DriveId) -> &mut ReplicaCall {
+        self.entries.iter_mut().find(|entry| entry.drive == drive).expect("only replicas are asked")
     }
 
     pub(crate) fn check_invariants(&self, cx: &Context) {
@@ -320,8 +320,8 @@ impl QuorumCall {
 }
 
 impl ReplicaCall {
-    fn new(node: NodeId) -> Self {
-        Self { node, first: None, state: CallState::Unasked, tries: 0, next_turn: None }
+    fn new(drive: DriveId) -> Self {
+        Self { drive, first: None, state: CallState::Unasked, tries: 0, next_turn: None }
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use paddock_membership::MemberState;
-use paddock_types::{NodeId, ObjectIndex};
+use paddock_types::{DriveId, ObjectIndex};
 use paddock_wire::{IndexPage, Reply, ReplyBody, RequestBody, Target};
 
 use crate::context::Context;
@@ -18,7 +18,7 @@ pub(crate) struct Listing {
     pub call: QuorumCall,
     target: Target,
     from: ObjectIndex,
-    answers: BTreeMap<NodeId, ReplicaList>,
+    answers: BTreeMap<DriveId, ReplicaList>,
 }
 
 /// The result of a listing.
@@ -42,15 +42,15 @@ impl Listing {
         Self { call, target, from, answers: BTreeMap::new() }
     }
 
-    pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
+    pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
         let fits = |answer| match answer {
             ReplyBody::Listed { page, caught_up } if page.next.is_none_or(|next| next > self.from) => {
                 Some(ReplicaList { page, caught_up })
             }
             _ => None,
         };
-        if let Some(list) = self.call.accept(cx, node, reply, fits) {
-            self.answers.insert(node, list);
+        if let Some(list) = self.call.accept(cx, drive, reply, fits) {
+            self.answers.insert(drive, list);
         }
     }
 
@@ -61,12 +61,12 @@ impl Listing {
             return Some(Listed { page: self.union(), is_partial: false });
         }
         let is_coalesce = matches!(self.target, Target::Layer(_));
-        if is_coalesce && self.has_heard_all_but(|node| !cx.view.is_present(node)) {
+        if is_coalesce && self.has_heard_all_but(|drive| !cx.view.is_present(drive)) {
             return Some(Listed { page: self.union(), is_partial: true });
         }
         // A replica that was still catching up may have finished by the time that it is asked again.
-        for (&node, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
-            self.call.reopen_later(cx, node);
+        for (&drive, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
+            self.call.reopen_later(cx, drive);
         }
         let (Self { target, from, .. }, slot) = (&*self, self.call.slot_id());
         let request = RequestBody::List { target: *target, slot, from: *from };
@@ -79,23 +79,23 @@ impl Listing {
     /// need the space that this very coalesce frees in order to catch up. An unverified replica counts only
     /// together with every other holder (rejoin rule).
     fn has_heard_enough(&self, cx: &Context) -> bool {
-        let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
-        let is_out = |node| cx.view.member(node).is_none_or(|member| member.state == MemberState::Out);
+        let has_caught_up = |drive| self.answers.get(&drive).is_some_and(|list| list.caught_up);
+        let is_out = |drive| cx.view.drive(drive).is_none_or(|record| record.state == MemberState::Out);
         self.call.replicas().is_read_quorum(has_caught_up) || self.has_heard_all_but(is_out)
     }
 
     /// Whether a read quorum has answered, and every other replica too unless it is excused.
-    fn has_heard_all_but(&self, is_excused: impl Fn(NodeId) -> bool) -> bool {
-        let is_backed = |node| {
-            self.answers.contains_key(&node)
-                && self.call.replicas().is_backed(node, |it| self.answers.contains_key(&it))
+    fn has_heard_all_but(&self, is_excused: impl Fn(DriveId) -> bool) -> bool {
+        let is_backed = |drive| {
+            self.answers.contains_key(&drive)
+                && self.call.replicas().is_backed(drive, |it| self.answers.contains_key(&it))
         };
         self.call.replicas().is_read_quorum(is_backed)
             && self
                 .call
                 .replicas()
                 .every_replica()
-                .all(|node| self.answers.contains_key(&node) || is_excused(node))
+                .all(|drive| self.answers.contains_key(&drive) || is_excused(drive))
     }
 
     /// The union of the replicas' pages, cut off where the shortest ends. Beyond that, one replica's objects

@@ -1,7 +1,7 @@
 //! Has the replicas free some blocks of a coalesce's source, once their copies are on a write quorum. A coalesce
 //! would otherwise need space for its whole source a second time, which a full cluster does not have.
 
-use paddock_types::{BlockRange, Epoch, LayerId, NodeId, ObjectIndex};
+use paddock_types::{BlockRange, DriveId, Epoch, LayerId, ObjectIndex};
 use paddock_wire::{FencingToken, Reply, RequestBody};
 
 use crate::context::Context;
@@ -20,8 +20,8 @@ pub(crate) struct Prune {
 }
 
 impl Prune {
-    pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
-        self.call.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
+    pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
+        self.call.accept(cx, drive, reply, |answer| answer.is_done().then_some(()));
     }
 
     /// Sends whatever requests are needed now, and returns whether enough replicas have answered to take the next
@@ -30,7 +30,7 @@ impl Prune {
     /// Nobody is asked in a later epoch, in which the replicas that have acknowledged the copy may have lost it.
     pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> bool {
         if cx.view.epoch() != self.epoch
-            || self.call.replicas().is_write_quorum(|node| self.call.has_answered(node))
+            || self.call.replicas().is_write_quorum(|drive| self.call.has_answered(drive))
         {
             return true;
         }

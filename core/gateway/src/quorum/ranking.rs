@@ -2,7 +2,7 @@
 //! same answer.
 
 use paddock_membership::{MemberState, ReplicaSet};
-use paddock_types::NodeId;
+use paddock_types::DriveId;
 use paddock_wire::Target;
 use smallvec::SmallVec;
 
@@ -30,7 +30,7 @@ pub(super) struct Candidate {
     /// Among equals, the choice rotates from object to object. That spreads the load, and yet the reads of
     /// one object keep to the same nodes, whose caches have its stamps.
     rotation: usize,
-    pub node: NodeId,
+    pub drive: DriveId,
 }
 
 /// In a move, the two replicas that stay are the only two that are a quorum by themselves.
@@ -53,31 +53,32 @@ pub(super) fn best_first(
         _ => None,
     };
     let mut candidates = SmallVec::new();
-    for (turn, node) in (spec.index.0 as usize..).zip(call.slot.all_replicas()) {
-        let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else {
+    for (turn, drive) in (spec.index.0 as usize..).zip(call.slot.all_replicas()) {
+        let Some(record) = cx.view.drive(drive).filter(|record| record.state.is_present()) else {
             continue;
         };
-        let mut promptness = tracker.promptness(cx.now, node);
-        let is_left_out = left_out == Some(node);
+        let mut promptness = tracker.promptness(cx.now, drive);
+        let is_left_out = left_out == Some(drive);
         // When hundreds of clones boot at once, every replica is late now and then. If reads turned to the
         // replica that is left out whenever another was late, they would undo the plan, so it must have a
         // clean record.
-        if member.state == MemberState::CatchingUp || (is_left_out && tracker.was_late_lately(cx.now, node)) {
+        if record.state == MemberState::CatchingUp || (is_left_out && tracker.was_late_lately(cx.now, drive))
+        {
             promptness = promptness.max(Promptness::Avoided);
         }
         let role = match call.slot.moving {
-            Some(moving) if Some(node) == moving.incoming() => MoveRole::Incoming,
-            Some(_) if Some(node) == call.slot.outgoing() => MoveRole::Outgoing,
+            Some(moving) if Some(drive) == moving.incoming() => MoveRole::Incoming,
+            Some(_) if Some(drive) == call.slot.outgoing() => MoveRole::Outgoing,
             _ => MoveRole::Staying,
         };
         candidates.push(Candidate {
             promptness,
             role,
             is_left_out,
-            needs_own_batch: spec.range.count() > SMALL_BLOCKS || !tracker.has_batch(cx.now, node),
-            unanswered_bytes: tracker.unanswered_bytes(node),
+            needs_own_batch: spec.range.count() > SMALL_BLOCKS || !tracker.has_batch(cx.now, drive),
+            unanswered_bytes: tracker.unanswered_bytes(drive),
             rotation: turn % ReplicaSet::COPIES,
-            node,
+            drive,
         });
     }
     candidates.sort_unstable();

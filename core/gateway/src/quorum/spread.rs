@@ -6,7 +6,7 @@
 
 use paddock_membership::{MemberState, State};
 use paddock_placement::STRIPE_WIDTH;
-use paddock_types::{BlockRange, LayerId, NodeId, ObjectIndex};
+use paddock_types::{BlockRange, DriveId, LayerId, ObjectIndex};
 use smallvec::SmallVec;
 
 /// The blocks of a slot are divided into this many parts, each of which can leave out a different replica.
@@ -18,7 +18,7 @@ pub(crate) fn left_out(
     layer: LayerId,
     index: ObjectIndex,
     range: BlockRange,
-) -> Option<NodeId> {
+) -> Option<DriveId> {
     let (disk, column) = (state.disk_of_layer(layer)?, index.0 % STRIPE_WIDTH);
     let replicas = |column: u32| {
         let slot = state.slot(disk.slot_of(ObjectIndex(index.0 / STRIPE_WIDTH * STRIPE_WIDTH + column)));
@@ -26,20 +26,20 @@ pub(crate) fn left_out(
         slot.filter(|slot| slot.moving.is_none()).map(|slot| slot.homes())
     };
     let stripe: [_; STRIPE_WIDTH as usize] = std::array::from_fn(|at| replicas(at.try_into().ok()?));
-    let is_up = |node| state.member(node).is_some_and(|member| member.state == MemberState::Up);
+    let is_up = |drive| state.drive(drive).is_some_and(|record| record.state == MemberState::Up);
     let part = (index.0 / STRIPE_WIDTH + u32::from(range.start)) % PARTS;
     plan(&stripe, is_up).nth((part * STRIPE_WIDTH + column) as usize)?
 }
 
 /// The replica that each slot leaves out for its first part, then for its second, and so on.
 fn plan(
-    stripe: &[Option<[NodeId; 3]>],
-    is_up: impl Fn(NodeId) -> bool,
-) -> impl Iterator<Item = Option<NodeId>> {
-    let mut loads: SmallVec<[(NodeId, u32); 64]> = SmallVec::new();
-    let mut enter = |node| {
-        let at = loads.iter().position(|&(known, _)| known == node).unwrap_or_else(|| {
-            loads.push((node, if is_up(node) { 0 } else { u32::MAX / 2 }));
+    stripe: &[Option<[DriveId; 3]>],
+    is_up: impl Fn(DriveId) -> bool,
+) -> impl Iterator<Item = Option<DriveId>> {
+    let mut loads: SmallVec<[(DriveId, u32); 64]> = SmallVec::new();
+    let mut enter = |drive| {
+        let at = loads.iter().position(|&(known, _)| known == drive).unwrap_or_else(|| {
+            loads.push((drive, if is_up(drive) { 0 } else { u32::MAX / 2 }));
             loads.len() - 1
         });
         loads[at].1 += PARTS;
@@ -58,14 +58,21 @@ fn plan(
 mod tests {
     use super::*;
 
+    fn on(node: u32) -> DriveId {
+        paddock_types::NodeId(node).drive(1)
+    }
+
     #[test]
     fn however_an_image_falls_on_thirty_nodes_none_serves_near_three_times_the_mean() {
         let mut random = fastrand::Rng::with_seed(1);
         for _ in 0..3000 {
-            let stripe = [(); 16].map(|()| Some([0, 10, 20].map(|zone| NodeId(zone + random.u32(..10)))));
+            let stripe = [(); 16].map(|()| Some([0, 10, 20].map(|zone| on(zone + random.u32(..10)))));
             let mut reads = [0; 30];
             for (replicas, left_out) in stripe.iter().flatten().cycle().zip(plan(&stripe, |_| true)) {
-                replicas.iter().filter(|&&it| Some(it) != left_out).for_each(|it| reads[it.0 as usize] += 1);
+                replicas
+                    .iter()
+                    .filter(|&&it| Some(it) != left_out)
+                    .for_each(|it| reads[it.host().0 as usize] += 1);
             }
             let (most, all) = (reads.into_iter().max().unwrap(), reads.iter().sum::<u32>());
             assert!(f64::from(most) <= 2.6 * f64::from(all) / 30.0, "{stripe:?}");
@@ -74,7 +81,7 @@ mod tests {
 
     #[test]
     fn a_replica_that_is_not_up_is_always_the_one_left_out() {
-        let stripe = [[1, 2, 3], [2, 4, 5], [2, 6, 7]].map(|replicas| Some(replicas.map(NodeId)));
-        assert!(plan(&stripe, |node| node != NodeId(1)).step_by(3).all(|it| it == Some(NodeId(1))));
+        let stripe = [[1, 2, 3], [2, 4, 5], [2, 6, 7]].map(|replicas| Some(replicas.map(on)));
+        assert!(plan(&stripe, |drive| drive != on(1)).step_by(3).all(|it| it == Some(on(1))));
     }
 }

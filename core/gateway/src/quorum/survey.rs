@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_types::{BlockRange, Blocks, BlocksBuilder, NodeId, ObjectIndex, Version};
+use paddock_types::{BlockRange, Blocks, BlocksBuilder, DriveId, ObjectIndex, Version};
 use paddock_wire::{IndexPage, ObjectPage, Reply, ReplyBody, RequestBody, Target};
 
 use crate::context::Context;
@@ -21,8 +21,8 @@ pub(crate) struct Survey {
     pub call: QuorumCall,
     target: Target,
     subject: Subject,
-    pages: Vec<(NodeId, ObjectPage)>,
-    copies: Vec<(NodeId, Blocks)>,
+    pages: Vec<(DriveId, ObjectPage)>,
+    copies: Vec<(DriveId, Blocks)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,13 +46,13 @@ impl Survey {
         Self { call, target, subject, pages: Vec::new(), copies: Vec::new() }
     }
 
-    pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
-        self.call.accept(cx, node, reply, |answer| match (self.subject, answer) {
+    pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, reply: Reply) {
+        self.call.accept(cx, drive, reply, |answer| match (self.subject, answer) {
             (Subject::Objects(from), ReplyBody::Objects(page)) => {
-                page.next.is_none_or(|next| next > from).then(|| self.pages.push((node, page)))
+                page.next.is_none_or(|next| next > from).then(|| self.pages.push((drive, page)))
             }
             (Subject::Blocks(_), ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks)) => {
-                (blocks.range() == BlockRange::OBJECT).then(|| self.copies.push((node, blocks)))
+                (blocks.range() == BlockRange::OBJECT).then(|| self.copies.push((drive, blocks)))
             }
             _ => None,
         });
@@ -61,17 +61,17 @@ impl Survey {
     /// Sends whatever requests are needed now, and returns the result once every replica has answered.
     pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Unsettled> {
         let (replicas, target, slot) = (self.call.replicas(), self.target, self.call.slot_id());
-        let is_enough = |counts: &dyn Fn(NodeId) -> bool| {
+        let is_enough = |counts: &dyn Fn(DriveId) -> bool| {
             replicas.is_every_replica(counts) && replicas.is_read_quorum(counts)
         };
-        if is_enough(&|node| self.call.has_answered(node)) {
+        if is_enough(&|drive| self.call.has_answered(drive)) {
             return Some(match self.subject {
                 Subject::Objects(_) => Unsettled::Objects(self.unsettled_objects()),
                 Subject::Blocks(_) => Unsettled::Blocks(self.unsettled_blocks()),
             });
         }
         // Only an epoch can bring the missing replica, or take its seat. The others would then have to be asked again.
-        if is_enough(&|node| cx.view.is_present(node)) {
+        if is_enough(&|drive| cx.view.is_present(drive)) {
             self.call.ask_all(cx, tracker, |_| match self.subject {
                 Subject::Objects(from) => RequestBody::ObjectDigests { target, slot, from },
                 Subject::Blocks(index) => {
@@ -86,11 +86,11 @@ impl Survey {
     fn unsettled_objects(&self) -> IndexPage {
         let next = self.pages.iter().filter_map(|(_, page)| page.next).min();
         let mut copies = BTreeMap::<_, Vec<_>>::new();
-        for (node, page) in &self.pages {
+        for (drive, page) in &self.pages {
             for &(index, digest) in
                 page.objects.iter().filter(|&&(index, _)| next.is_none_or(|next| index < next))
             {
-                copies.entry(index).or_default().push((*node, digest));
+                copies.entry(index).or_default().push((*drive, digest));
             }
         }
         copies.retain(|_, copies| {
@@ -98,7 +98,7 @@ impl Survey {
                 || self
                     .call
                     .replicas()
-                    .needs_read_repair(|node| copies.iter().any(|&(has_it, _)| has_it == node))
+                    .needs_read_repair(|drive| copies.iter().any(|&(has_it, _)| has_it == drive))
         });
         IndexPage { objects: copies.into_keys().collect(), next }
     }
@@ -106,12 +106,12 @@ impl Survey {
     /// A damaged copy counts, since a read that meets it goes on to the others.
     fn unsettled_blocks(&self) -> Blocks {
         let copies =
-            Vec::from_iter(self.copies.iter().map(|(node, it)| (*node, Vec::from_iter(it.versions()))));
+            Vec::from_iter(self.copies.iter().map(|(drive, it)| (*drive, Vec::from_iter(it.versions()))));
         let mut unsettled = BlocksBuilder::new(0);
         for block in BlockRange::OBJECT.iter().map(usize::from) {
             let highest = copies.iter().map(|(_, versions)| versions[block]).max().unwrap_or_default();
-            let has_it = |node| {
-                copies.iter().any(|(it, versions)| *it == node && versions[block].is_same_write(highest))
+            let has_it = |drive| {
+                copies.iter().any(|(it, versions)| *it == drive && versions[block].is_same_write(highest))
             };
             unsettled.push(
                 if self.call.replicas().needs_read_repair(has_it) { highest } else { Version::UNWRITTEN },

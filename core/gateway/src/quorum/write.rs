@@ -7,7 +7,7 @@
 //! which costs a round trip.
 
 use paddock_membership::{MemberState, ReplicaSet};
-use paddock_types::{Blocks, LayerId, NodeId, ObjectIndex, ReserveAccess, Voucher};
+use paddock_types::{Blocks, DriveId, LayerId, ObjectIndex, ReserveAccess, Voucher};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
 
@@ -24,7 +24,7 @@ pub(crate) struct QuorumWrite {
     /// A replica has refused the write only because it is ahead of a coalesce (pruning rule).
     pub is_ahead_of_coalesce: bool,
     /// The replicas that have found the data corrupt. Each is sent it again, since the fault may have been its own.
-    found_corrupt: SmallVec<[NodeId; 2]>,
+    found_corrupt: SmallVec<[DriveId; 2]>,
 }
 
 #[derive(Debug)]
@@ -55,7 +55,7 @@ enum Stage {
     Reserving(ReserveAccess),
     /// The data is being sent. A replica that had space must store it, even if that now takes some of its
     /// reserve.
-    Storing { had_space: SmallVec<[NodeId; 4]> },
+    Storing { had_space: SmallVec<[DriveId; 4]> },
 }
 
 /// How a write ended.
@@ -79,14 +79,14 @@ impl QuorumWrite {
         Self { call, write, stage, is_ahead_of_coalesce: false, found_corrupt: SmallVec::new() }
     }
 
-    pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
+    pub(crate) fn accept(&mut self, cx: &Context, drive: DriveId, mut reply: Reply) {
         if reply.body == ReplyBody::Refused(Refusal::FullUntilPruned) {
             (self.is_ahead_of_coalesce, reply.body) = (true, ReplyBody::Refused(Refusal::Full));
         }
-        if reply.body == ReplyBody::Refused(Refusal::Corrupt) && !self.found_corrupt.contains(&node) {
-            self.found_corrupt.push(node);
+        if reply.body == ReplyBody::Refused(Refusal::Corrupt) && !self.found_corrupt.contains(&drive) {
+            self.found_corrupt.push(drive);
         }
-        self.call.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
+        self.call.accept(cx, drive, reply, |answer| answer.is_done().then_some(()));
     }
 
     /// Sends whatever requests are needed now, and returns the outcome once the write is decided.
@@ -112,14 +112,14 @@ impl QuorumWrite {
     ) -> Option<Written> {
         // For a guest's write, a silent replica's earlier word is good enough. A read repair does not count
         // on such a replica, or the read would wait for it although the third could use its reserve.
-        let is_awaited = |node| self.write.cause == WriteCause::Guest || tracker.may_answer(cx, node);
-        let has_space = |&node: &NodeId| {
-            (tracker.has_ample_space(node) && is_awaited(node)) || self.call.has_answered(node)
+        let is_awaited = |drive| self.write.cause == WriteCause::Guest || tracker.may_answer(cx, drive);
+        let has_space = |&drive: &DriveId| {
+            (tracker.has_ample_space(drive) && is_awaited(drive)) || self.call.has_answered(drive)
         };
         let had_space: SmallVec<_> = self.call.slot.all_replicas().filter(has_space).collect();
-        if self.call.replicas().is_write_quorum(|node| had_space.contains(&node)) {
+        if self.call.replicas().is_write_quorum(|drive| had_space.contains(&drive)) {
             // A full replica takes a copy only after its reservation, and may never get a block that it misses now.
-            let is_imminent = |node| !had_space.contains(&node) && self.call.expects(tracker, node);
+            let is_imminent = |drive| !had_space.contains(&drive) && self.call.expects(tracker, drive);
             if matches!(self.write.cause, WriteCause::Transfer(_))
                 && self.call.slot.all_replicas().any(is_imminent)
             {
@@ -146,14 +146,14 @@ impl QuorumWrite {
     }
 
     fn store(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Written> {
-        if self.call.replicas().is_write_quorum(|node| self.call.has_answered(node)) {
+        if self.call.replicas().is_write_quorum(|drive| self.call.has_answered(drive)) {
             self.call.hand_off_unanswered(cx, tracker);
             return Some(Written::OnQuorum);
         }
         if self.is_refused(cx, tracker) {
             return Some(Written::PerhapsOnMinority);
         }
-        let may_accept = |node| self.call.has_answered(node) || !self.found_corrupt.contains(&node);
+        let may_accept = |drive| self.call.has_answered(drive) || !self.found_corrupt.contains(&drive);
         let Blocks { voucher, data, .. } = &self.write.blocks;
         let is_turned_down =
             !self.found_corrupt.is_empty() && !self.call.replicas().is_write_quorum(may_accept);
@@ -169,19 +169,19 @@ impl QuorumWrite {
             && !self
                 .call
                 .replicas()
-                .is_write_quorum(|node| self.had_space(node) && tracker.may_answer(cx, node));
+                .is_write_quorum(|drive| self.had_space(drive) && tracker.may_answer(cx, drive));
         let expected: SmallVec<[_; 4]> = self
             .call
             .slot
             .all_replicas()
-            .filter(|&node| needs_other_replicas || self.had_space(node))
+            .filter(|&drive| needs_other_replicas || self.had_space(drive))
             .collect();
-        let kind = |node| cause.kind(expected.contains(&node));
-        self.call.ask_all(cx, tracker, |node| RequestBody::Write {
+        let kind = |drive| cause.kind(expected.contains(&drive));
+        self.call.ask_all(cx, tracker, |drive| RequestBody::Write {
             token,
             index,
             blocks: blocks.clone(),
-            kind: kind(node),
+            kind: kind(drive),
         });
         None
     }
@@ -199,48 +199,48 @@ impl QuorumWrite {
 
     /// Whether no replica of the slot is known to have ample space.
     fn is_nearly_full(&self, tracker: &ReplicaTracker) -> bool {
-        !self.call.slot.all_replicas().any(|node| tracker.has_ample_space(node))
+        !self.call.slot.all_replicas().any(|drive| tracker.has_ample_space(drive))
     }
 
-    fn had_space(&self, node: NodeId) -> bool {
-        matches!(&self.stage, Stage::Storing { had_space } if had_space.contains(&node))
+    fn had_space(&self, drive: DriveId) -> bool {
+        matches!(&self.stage, Stage::Storing { had_space } if had_space.contains(&drive))
     }
 
     /// Whether so many replicas are full that no write quorum is left among those worth waiting for.
     fn is_refused(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
         let call = &self.call;
-        let is_awaited = |node| match (self.write.cause, &self.stage) {
+        let is_awaited = |drive| match (self.write.cause, &self.stage) {
             (WriteCause::OptionalRepair, _)
             | (WriteCause::RequiredRepair(_) | WriteCause::Transfer(_), Stage::Reserving(_)) => {
-                tracker.may_answer(cx, node)
+                tracker.may_answer(cx, drive)
             }
             // The absent replica is probably full too, and the write would hold up reads of its blocks for
             // nothing.
             (WriteCause::Guest, Stage::Reserving(_)) if self.is_nearly_full(tracker) => {
-                tracker.may_answer(cx, node)
+                tracker.may_answer(cx, drive)
             }
             // A replica that may yet rejoin is waited for, because a reboot must cause no I/O error.
-            _ => cx.view.member(node).is_some_and(|member| member.state != MemberState::Out),
+            _ => cx.view.drive(drive).is_some_and(|record| record.state != MemberState::Out),
         };
-        let is_asked = |node| call.slot.all_replicas().any(|it| it == node);
-        let is_full = |node| is_asked(node) && call.is_full(node);
-        let may_store = |node| !is_full(node) && is_awaited(node);
+        let is_asked = |drive| call.slot.all_replicas().any(|it| it == drive);
+        let is_full = |drive| is_asked(drive) && call.is_full(drive);
+        let may_store = |drive| !is_full(drive) && is_awaited(drive);
         // So is a home drive that has lost its seat meanwhile, unless it is back and its fill may never fit.
-        let is_stuck = |node| {
-            call.has_refused(node)
-                || (is_asked(node) && call.has_answered(node) && !tracker.has_ample_space(node))
+        let is_stuck = |drive| {
+            call.has_refused(drive)
+                || (is_asked(drive) && call.has_answered(drive) && !tracker.has_ample_space(drive))
         };
-        let may_return = |node| call.slot.is_holder(node) || !cx.view.is_present(node) || !is_stuck(node);
+        let may_return = |drive| call.slot.is_holder(drive) || !cx.view.is_present(drive) || !is_stuck(drive);
         let awaits_home_drive = || {
             self.write.cause == WriteCause::Guest
                 && call.slot.holders().count() < ReplicaSet::COPIES
                 && ReplicaSet::new(call.slot.homes())
-                    .is_write_quorum(|node| may_store(node) && may_return(node))
+                    .is_write_quorum(|drive| may_store(drive) && may_return(drive))
         };
         // A full incoming drive is not what the write waits for, if the quorum would be missing with it too.
         let lacks_space = call.slot.holders().any(is_full)
             || (call.slot.incoming().is_some_and(is_full)
-                && call.replicas().is_write_quorum(|node| may_store(node) || is_full(node)));
+                && call.replicas().is_write_quorum(|drive| may_store(drive) || is_full(drive)));
         lacks_space && !call.replicas().is_write_quorum(may_store) && !awaits_home_drive()
     }
 

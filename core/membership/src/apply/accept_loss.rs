@@ -23,7 +23,7 @@ impl Change<'_> {
             return Err(Refusal::LossChanged);
         }
         for &node in nodes {
-            if !self.state.is_present(node) {
+            if !self.state.is_host_present(node) {
                 // Not by force: it may have the last good copy of a block in a slot that the plan does not cover.
                 self.remove_node(node, false, clock).expect("the plan has tried that");
             }
@@ -42,10 +42,10 @@ impl Change<'_> {
     /// The two holders make themselves equal, as in a levelling.
     fn go_on_with_two_holders(&mut self, slot: SlotId) {
         self.state.slots.set_move(slot, None);
-        for node in self.state.slots.nodes(slot).expect("the plan lists slots in use") {
-            let is_left = self.state.has_copy_in_reach(node, slot);
+        for drive in self.state.slots.drives(slot).expect("the plan lists slots in use") {
+            let is_left = self.state.has_copy_in_reach(drive, slot);
             self.change_seat_of(
-                node,
+                drive,
                 slot,
                 if is_left { SeatChange::Doubted } else { SeatChange::Vacated(self.epoch) },
             );
@@ -61,17 +61,17 @@ impl Change<'_> {
         self.state.slots.set_move(slot, None);
         let replacements = self.state.replacements(slot);
         for seat in self.state.slot(slot).expect("the plan lists slots in use").seats {
-            let node = seat.drive.host();
-            let replacement = replacements.iter().find(|step| step.outgoing_replica == node);
+            let drive = seat.drive;
+            let replacement = replacements.iter().find(|step| step.outgoing_replica == drive);
             let change = match replacement {
-                Some(step) => SeatChange::Taken(step.incoming_replica.drive(), self.epoch),
-                None if self.state.has_copy_in_reach(node, slot) => SeatChange::Doubted,
-                None if !self.state.is_out(node) => SeatChange::Taken(seat.drive, self.epoch),
+                Some(step) => SeatChange::Taken(step.incoming_replica, self.epoch),
+                None if self.state.has_copy_in_reach(drive, slot) => SeatChange::Doubted,
+                None if !self.state.is_out(drive) => SeatChange::Taken(seat.drive, self.epoch),
                 None if seat.standing == Standing::Vacant => continue,
                 // A copy that was given up must not return with its writes, under clients that have gone on without.
                 None => SeatChange::Vacated(self.epoch),
             };
-            self.change_seat_of(node, slot, change);
+            self.change_seat_of(drive, slot, change);
         }
         self.state.slots.note_acceptance(slot, self.epoch, true);
         self.causes.count("slot", "accepted as lost");

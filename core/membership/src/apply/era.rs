@@ -22,8 +22,8 @@ impl Change<'_> {
         // The stores may have data of disks and layers that this log has never heard of.
         self.state.disks.skip_ids_through(era.first_number());
         // Any drive may have served under the entries that were given up, and any move may have ended among them.
-        for node in Vec::from_iter(self.state.members().map(|(node, _)| node)) {
-            self.state.slots.doubt_drive(node.drive(), self.epoch, true);
+        for drive in Vec::from_iter(self.state.drives().map(|(drive, _)| drive)) {
+            self.state.slots.doubt_drive(drive, self.epoch, true);
         }
         for (slot, _) in Vec::from_iter(self.state.moves()) {
             self.call_off(slot);

@@ -1,6 +1,6 @@
 //! Applies the steps of a levelling (levelling rule).
 
-use paddock_types::{Epoch, NodeId, SlotId};
+use paddock_types::{DriveId, Epoch, SlotId};
 
 use super::{Change, Outcome, apply_each, require};
 use crate::{MAX_LEVELLINGS_OPENED, Move, MoveKind, Refusal};
@@ -16,13 +16,13 @@ impl Change<'_> {
         })
     }
 
-    /// The node's drive cannot read some stamps, and only a new fill can replace them. A holder keeps its seat until the
+    /// The drive cannot read some stamps, and only a new fill can replace them. A holder keeps its seat until the
     /// other two are level, since they may be unable to do without it.
-    pub(super) fn unreadable(&mut self, node: NodeId, rejoin_epoch: Epoch, slots: &[SlotId]) -> Outcome {
-        self.reporter(node, rejoin_epoch)?;
+    pub(super) fn unreadable(&mut self, drive: DriveId, rejoin_epoch: Epoch, slots: &[SlotId]) -> Outcome {
+        self.reporter(drive, rejoin_epoch)?;
         apply_each(slots, |&slot| {
-            require(self.state.may_fill_again(node, slot))?;
-            match self.state.slot(slot).filter(|it| it.moving.is_none()).and_then(|it| it.seat_of(node)) {
+            require(self.state.may_fill_again(drive, slot))?;
+            match self.state.slot(slot).filter(|it| it.moving.is_none()).and_then(|it| it.seat_of(drive)) {
                 Some(seat) => self.open_levelling(slot, seat),
                 None => self.call_off(slot),
             }
@@ -36,12 +36,13 @@ impl Change<'_> {
         self.causes.count("levelling", "opened");
     }
 
-    /// Whether the slot's levelling must end, now that this node has left or rejoined.
+    /// Whether the slot's levelling must end, now that this drive has left or rejoined.
     ///
     /// A holder that stays may have lost what it has resynced. And if it is absent while the third one is back, the
     /// joint quorum would stall guests beside two sound replicas.
-    pub(super) fn upsets_levelling(&self, node: NodeId, slot: SlotId, moving: Move) -> bool {
-        let seat = self.state.slots.nodes(slot).and_then(|homes| homes.iter().position(|&home| home == node));
-        seat.is_some_and(|seat| seat != moving.seat || self.state.is_present(node))
+    pub(super) fn upsets_levelling(&self, drive: DriveId, slot: SlotId, moving: Move) -> bool {
+        let seat =
+            self.state.slots.drives(slot).and_then(|homes| homes.iter().position(|&home| home == drive));
+        seat.is_some_and(|seat| seat != moving.seat || self.state.is_present(drive))
     }
 }

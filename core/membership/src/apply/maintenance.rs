@@ -17,7 +17,7 @@ impl Change<'_> {
         renews: bool,
     ) -> Outcome {
         self.check_members(nodes)?;
-        let wave = nodes.iter().copied().filter(|&node| !self.state.is_out(node)).collect();
+        let wave = nodes.iter().copied().filter(|&node| !self.state.is_host_out(node)).collect();
         self.state.check_wave(&wave, renews)?;
         for node in wave {
             // The node may be away already, and count on the grace that it was given.
@@ -27,7 +27,7 @@ impl Change<'_> {
             self.state.members.update(node, |member| member.maintenance = Some(reservation));
             // A handover would give the wave a copy that the check did not count.
             let steps = self.state.moves().filter_map(|(slot, _)| self.state.planned_move(slot));
-            for step in Vec::from_iter(steps.filter(|step| step.incoming_replica == node)) {
+            for step in Vec::from_iter(steps.filter(|step| step.incoming_replica.host() == node)) {
                 self.call_off(step.slot);
             }
         }

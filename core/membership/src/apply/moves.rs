@@ -3,12 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use paddock_types::{Epoch, NodeId, SlotId};
+use paddock_types::{DriveId, Epoch, SlotId};
 
 use super::{Change, Outcome, apply_each, require};
 use crate::{Move, MoveKind, PlannedMove, Rebalance, Refusal, Seat, SeatChange};
 
-/// The most moves that may be open into one node, whatever a balancer proposes. The balancer stays far below
+/// The most moves that may be open into one drive, whatever a balancer proposes. The balancer stays far below
 /// this when slots are large.
 pub const MAX_MOVES_INTO_NODE: usize = 256;
 
@@ -36,7 +36,7 @@ impl Change<'_> {
         require(self.state.is_free_to_move(step))?;
         require(self.state.is_wanted(step) && self.state.may_open(before.homes(), step))?;
         let seat = before.seat_of(outgoing_replica).expect("a step that is wanted names a seat");
-        self.state.slots.set_move(slot, Some(Move::fill(self.epoch, seat, incoming_replica.drive())));
+        self.state.slots.set_move(slot, Some(Move::fill(self.epoch, seat, incoming_replica)));
         self.causes.count("move", "opened");
         *incoming += 1;
         Ok(())
@@ -44,14 +44,14 @@ impl Change<'_> {
 
     pub(super) fn backfilled(
         &mut self,
-        node: NodeId,
+        drive: DriveId,
         rejoin_epoch: Epoch,
         moves: &[(SlotId, Epoch)],
     ) -> Outcome {
-        self.reporter(node, rejoin_epoch)?;
+        self.reporter(drive, rejoin_epoch)?;
         apply_each(moves, |&(slot, epoch)| {
             let moving = self.named_move(slot, epoch)?;
-            let reported = self.state.slot(slot).and_then(|it| it.move_after_report_of(node));
+            let reported = self.state.slot(slot).and_then(|it| it.move_after_report_of(drive));
             let reported = reported.filter(|&it| it != moving).ok_or(Refusal::Stale)?;
             self.state.slots.set_move(slot, Some(reported));
             // Only the steps towards a target wait for the balancer's batch.
@@ -87,11 +87,11 @@ impl Change<'_> {
     }
 
     /// If two drives wait for their seats, they take turns, since one may never be able to end its fill.
-    fn open_home_fill_after(&mut self, id: SlotId, called_off: Option<NodeId>) {
+    fn open_home_fill_after(&mut self, id: SlotId, called_off: Option<DriveId>) {
         let Some(slot) = self.state.slot(id) else { return };
         let gives_way = |moving: Move| !moving.is_reported() && self.state.planned_move(id).is_some();
         let is_back = |seat: Seat| {
-            let home = self.state.expect_member(seat.drive.host());
+            let home = self.state.expect_drive(seat.drive);
             !seat.standing.is_held()
                 && home.state.is_present()
                 && slot.moving.is_none_or(|moving| gives_way(moving) && home.is_target())
@@ -123,23 +123,23 @@ impl Change<'_> {
         })
     }
 
-    /// Follows a rejoin that leaves the node's seats unverified. A fill may have taken an orphan write from its drive,
+    /// Follows a rejoin that leaves the drive's seats unverified. A fill may have taken an orphan write from its drive,
     /// which that has now lost. A check does not look into an old copy, and so would rule the write out.
-    pub(super) fn call_off_fills_from(&mut self, node: NodeId) {
+    pub(super) fn call_off_fills_from(&mut self, drive: DriveId) {
         let from_node = self.state.moves().filter(|&(slot, moving)| {
-            moving.incoming().is_some() && !moving.is_reported() && self.state.is_holder(node, slot)
+            moving.incoming().is_some() && !moving.is_reported() && self.state.is_holder(drive, slot)
         });
         for (slot, _) in from_node.collect::<Vec<_>>() {
             self.call_off(slot);
         }
     }
 
-    /// Follows every departure and rejoin of a node. An incoming replica that restarts may have lost what it
+    /// Follows every departure and rejoin of a drive. An incoming replica that restarts may have lost what it
     /// had copied, so a move never outlasts the run of the store that it was opened for.
-    pub(super) fn call_off_moves_into(&mut self, node: NodeId) {
+    pub(super) fn call_off_moves_into(&mut self, drive: DriveId) {
         let into_node = self.state.moves().filter(|&(slot, moving)| match moving.incoming() {
-            Some(incoming) => incoming == node,
-            None => self.upsets_levelling(node, slot, moving),
+            Some(incoming) => incoming == drive,
+            None => self.upsets_levelling(drive, slot, moving),
         });
         for (slot, _) in into_node.collect::<Vec<_>>() {
             self.call_off(slot);

@@ -3,20 +3,20 @@
 use std::collections::BTreeSet;
 
 use imbl::OrdSet;
-use paddock_types::{Epoch, Losses, NodeId, SlotId, Watermark};
+use paddock_types::{DriveId, Epoch, Losses, SlotId, Watermark};
 
 use super::{Change, Outcome, require};
 use crate::rejoin::Verdict;
-use crate::{Arrival, SeatChange};
+use crate::{Arrival, Refusal, SeatChange};
 
 impl Change<'_> {
-    /// Gives the node's seats the standing that its drive has earned. Call this before the member is updated. Returns
+    /// Gives the drive's seats the standing that its drive has earned. Call this before the member is updated. Returns
     /// whether the drive has lost data.
-    pub(super) fn review_seats(&mut self, node: NodeId, arrival: &Arrival) -> bool {
-        let member = self.state.expect_member(node);
-        let verdict = self.state.judge(arrival, member);
+    pub(super) fn review_seats(&mut self, drive: DriveId, arrival: &Arrival) -> bool {
+        let record = self.state.expect_drive(drive);
+        let verdict = self.state.judge(arrival, record);
         if verdict == Verdict::Behind {
-            self.replace_store(node, arrival);
+            self.replace_store(drive, arrival);
             return true;
         }
         let lost = match &arrival.losses {
@@ -24,76 +24,76 @@ impl Change<'_> {
             Losses::None | Losses::All => Vec::new(),
         };
         if verdict == Verdict::Unproven {
-            self.state.slots.doubt_drive(node.drive(), self.epoch, false);
-            self.call_off_fills_from(node);
+            self.state.slots.doubt_drive(drive, self.epoch, false);
+            self.call_off_fills_from(drive);
         }
         if !lost.is_empty() {
-            self.lose_seats(node, lost.iter().copied());
-            self.state.slots.note_loss(node.drive(), None);
+            self.lose_seats(drive, lost.iter().copied());
+            self.state.slots.note_loss(drive, None);
         }
         !lost.is_empty()
     }
 
-    /// The node has come with another store, or one that has gone back. It loses every seat. If that store is the one
+    /// The drive has come with another store, or one that has gone back. It loses every seat. If that store is the one
     /// that it had before, it regains those that are still lost.
-    fn replace_store(&mut self, node: NodeId, arrival: &Arrival) {
-        let (drive, member) = (node.drive(), self.state.expect_member(node));
-        let replaced = self.state.former_store(arrival, member, self.state.doubted_at(node).is_none());
+    fn replace_store(&mut self, drive: DriveId, arrival: &Arrival) {
+        let (drive, record) = (drive, self.state.expect_drive(drive));
+        let replaced = self.state.former_store(arrival, record, self.state.doubted_at(drive).is_none());
         let former = self.state.slots.former_store(drive).cloned();
-        let lost = self.lose_seats(node, Vec::from_iter(self.state.slots_of(node)));
+        let lost = self.lose_seats(drive, Vec::from_iter(self.state.slots_of(drive)));
         if let Some((former, slots)) = former {
             let verdict = self.state.judge_former(arrival, former);
             for slot in slots.into_iter().filter(|_| verdict != Verdict::Behind) {
-                self.put_back(node, slot, verdict);
+                self.put_back(drive, slot, verdict);
             }
         }
         self.state.slots.note_loss(drive, replaced.map(|store| (store, lost)));
     }
 
     /// Whatever move the slot has was planned for a lost seat.
-    fn put_back(&mut self, node: NodeId, slot: SlotId, verdict: Verdict) {
-        self.change_seat_of(node, slot, SeatChange::PutBack);
+    fn put_back(&mut self, drive: DriveId, slot: SlotId, verdict: Verdict) {
+        self.change_seat_of(drive, slot, SeatChange::PutBack);
         if verdict == Verdict::Unproven {
-            self.change_seat_of(node, slot, SeatChange::Doubted);
+            self.change_seat_of(drive, slot, SeatChange::Doubted);
         }
         self.call_off(slot);
     }
 
-    /// Returns those of the slots in which the node held a seat.
-    fn lose_seats(&mut self, node: NodeId, slots: impl IntoIterator<Item = SlotId>) -> OrdSet<SlotId> {
-        let held = OrdSet::from_iter(slots.into_iter().filter(|&slot| self.state.is_holder(node, slot)));
+    /// Returns those of the slots in which the drive held a seat.
+    fn lose_seats(&mut self, drive: DriveId, slots: impl IntoIterator<Item = SlotId>) -> OrdSet<SlotId> {
+        let held = OrdSet::from_iter(slots.into_iter().filter(|&slot| self.state.is_holder(drive, slot)));
         for &slot in &held {
-            self.change_seat_of(node, slot, SeatChange::FellBehind);
+            self.change_seat_of(drive, slot, SeatChange::FellBehind);
         }
         held
     }
 
     pub(super) fn verified(
         &mut self,
-        (node, rejoin_epoch): (NodeId, Epoch),
+        (drive, rejoin_epoch): (DriveId, Epoch),
         as_of: Epoch,
         except: &[SlotId],
         watermark: Watermark,
     ) -> Outcome {
-        self.reporter(node, rejoin_epoch)?;
+        self.reporter(drive, rejoin_epoch)?;
         let except = BTreeSet::from_iter(except.iter().copied());
-        require(self.state.slots.would_verify(node.drive(), as_of, &except))?;
-        self.state.slots.verify_drive(node.drive(), as_of, &except);
+        require(self.state.slots.would_verify(drive, as_of, &except))?;
+        self.state.slots.verify_drive(drive, as_of, &except);
         // The cluster now relies on what the drive has resynced, so a copy of it from before must be noticed.
-        _ = self.watermark(node, watermark);
+        _ = self.watermark(drive.host(), watermark);
         self.causes.count("drive", "verified");
         Ok(())
     }
 
-    /// Refuses a report unless it is of the node's latest rejoin, and no quorum has been forced since. A forced quorum
+    /// Refuses a report unless it is of the drive's latest rejoin, and no quorum has been forced since. A forced quorum
     /// uses the numbers of epochs again, so a report from before it could pass for one of a later move or mark.
-    pub(super) fn reporter(&self, node: NodeId, rejoin_epoch: Epoch) -> Outcome {
-        self.current(node, rejoin_epoch)?;
+    pub(super) fn reporter(&self, drive: DriveId, rejoin_epoch: Epoch) -> Outcome {
+        require(self.state.drive(drive).ok_or(Refusal::NoSuchNode)?.rejoin_epoch == rejoin_epoch)?;
         require(rejoin_epoch >= self.state.forced_at())
     }
 
-    pub(super) fn change_seat_of(&mut self, node: NodeId, slot: SlotId, change: SeatChange) {
-        let seat = self.state.slot(slot).and_then(|it| it.seat_of(node)).expect("the node has a seat");
+    pub(super) fn change_seat_of(&mut self, drive: DriveId, slot: SlotId, change: SeatChange) {
+        let seat = self.state.slot(slot).and_then(|it| it.seat_of(drive)).expect("the drive has a seat");
         self.change_seat(slot, seat, change);
     }
 

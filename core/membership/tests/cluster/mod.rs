@@ -7,8 +7,8 @@ use std::time::Duration;
 use paddock_balancer::{Balancer, Tuning};
 use paddock_health::{Code, Health};
 use paddock_membership::*;
-use paddock_types::Losses;
 use paddock_types::*;
+use paddock_types::{DriveId, Losses};
 
 pub const GIB: u64 = 1 << 30;
 
@@ -138,9 +138,9 @@ impl Cluster {
 
     /// Every node reports a watermark of its latest rejoin, as it must before it serves.
     pub fn log_boots(&mut self) {
-        let unlogged = self.state.members().filter(|(_, member)| !member.is_boot_logged());
+        let unlogged = self.state.drives().filter(|(_, record)| !record.is_boot_logged());
         let watermarks =
-            unlogged.map(|(node, it)| (node, Watermark { boot: it.rejoin_epoch, ..it.watermark }));
+            unlogged.map(|(drive, it)| (drive, Watermark { boot: it.rejoin_epoch, ..it.watermark }));
         self.order(Event::Watermarks(watermarks.collect())).unwrap();
     }
 
@@ -168,7 +168,11 @@ impl Cluster {
     }
 
     pub fn catch_up(&mut self, name: &str) {
-        self.order(Event::CaughtUp { node: id(name), rejoin_epoch: self.member(name).rejoin_epoch }).unwrap();
+        self.order(Event::CaughtUp {
+            drive: id(name).drive(1),
+            rejoin_epoch: self.member(name).rejoin_epoch,
+        })
+        .unwrap();
     }
 
     /// The node's report that it has verified all its seats.
@@ -176,7 +180,7 @@ impl Cluster {
         let Member { rejoin_epoch, watermark, .. } = *self.member(name);
         let watermark = Watermark { boot: rejoin_epoch, ..watermark };
         Event::Verified {
-            node: id(name),
+            drive: id(name).drive(1),
             rejoin_epoch,
             as_of: self.state.epoch(),
             except: Vec::new(),
@@ -193,22 +197,22 @@ impl Cluster {
         let mut unfilled: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.is_reported()) {
             let slot_now = self.state.slot(slot).unwrap();
-            let is_awaited = |&node: &NodeId| match moving.kind {
-                MoveKind::Fill { incoming, .. } => incoming.host() == node,
+            let is_awaited = |&drive: &DriveId| match moving.kind {
+                MoveKind::Fill { incoming, .. } => incoming == drive,
                 MoveKind::Levelling { reported } => {
-                    slot_now.seat_of(node).is_some_and(|it| it != moving.seat && !reported[it])
+                    slot_now.seat_of(drive).is_some_and(|it| it != moving.seat && !reported[it])
                 }
             };
-            let has_sources = slot_now.replica_set().can_fill_from(|node| self.state.is_present(node));
-            for node in slot_now.all_replicas().filter(is_awaited).filter(|_| has_sources) {
-                unfilled.entry(node).or_default().push((slot, moving.epoch));
+            let has_sources = slot_now.replica_set().can_fill_from(|drive| self.state.is_present(drive));
+            for drive in slot_now.all_replicas().filter(is_awaited).filter(|_| has_sources) {
+                unfilled.entry(drive).or_default().push((slot, moving.epoch));
             }
         }
-        let notice = |(node, moves)| Event::Backfilled {
-            node,
-            rejoin_epoch: self.state.member(node).unwrap().rejoin_epoch,
+        let notice = |(drive, moves)| Event::Backfilled {
+            drive,
+            rejoin_epoch: self.state.drive(drive).unwrap().rejoin_epoch,
             moves,
-            watermark: self.state.member(node).unwrap().watermark,
+            watermark: self.state.drive(drive).unwrap().watermark,
         };
         unfilled.into_iter().map(notice).collect()
     }

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{HEAD_PAGES, Key, Keys, Kind, PAGE, Page, Reader, SUPERBLOCKS};
 
 /// The version of the layout. A store of any other version is refused, because it would be mistaken for an
-/// unrecoverable one. The earlier versions are those of the extent engine.
-const FORMAT: u32 = 4;
+/// unrecoverable one. Versions 1 to 3 are those of the extent engine.
+const FORMAT: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Superblock {
@@ -58,8 +58,11 @@ impl Superblock {
         if found.cluster != identity.cluster || self.keys.digests != keys.digests {
             return Err(OpenError::OtherCluster { found });
         }
-        if found.node != identity.node {
+        if found.drive.host() != identity.drive.host() {
             return Err(OpenError::OtherNode { found });
+        }
+        if found.drive != identity.drive {
+            return Err(OpenError::OtherDrive { found });
         }
         Ok(())
     }

@@ -63,6 +63,6 @@ fn a_store_opens_only_for_its_own_cluster_and_node() {
     assert!(matches!(found.check(IDENTITY, &other_keys), Err(OpenError::OtherCluster { .. })));
     let other_cluster = found.check(Identity { cluster: 9, ..IDENTITY }, &keys);
     assert!(matches!(other_cluster, Err(OpenError::OtherCluster { .. })));
-    let other_node = found.check(Identity { node: NodeId(9), ..IDENTITY }, &keys);
+    let other_node = found.check(Identity { drive: NodeId(9).drive(1), ..IDENTITY }, &keys);
     assert!(matches!(other_node, Err(OpenError::OtherNode { .. })));
 }

@@ -13,7 +13,7 @@ use slab::Slab;
 
 use crate::toy::{Record, State, Toy, data_of};
 
-pub(crate) const IDENTITY: Identity = Identity { cluster: 1, node: NodeId(2) };
+pub(crate) const IDENTITY: Identity = Identity { cluster: 1, drive: NodeId(2).drive(1) };
 
 pub(crate) struct Rig {
     pub(crate) random: Rng,

@@ -5,7 +5,7 @@
 //! peer.
 
 use paddock_store_api::BlockStore;
-use paddock_types::{NodeId, SlotId, Time};
+use paddock_types::{DriveId, SlotId, Time};
 
 use crate::context::Context;
 
@@ -14,7 +14,7 @@ pub(super) const SLOTS_PER_VISIT: usize = 1024;
 #[derive(Debug)]
 pub(super) struct AntiEntropy {
     /// The comparisons left in this cycle, grouped by peer, the next one last.
-    remaining: Vec<(NodeId, SlotId)>,
+    remaining: Vec<(DriveId, SlotId)>,
     pub due: Time,
 }
 
@@ -28,7 +28,7 @@ impl AntiEntropy {
     }
 
     /// The next slots to compare, all with the same peer.
-    pub(super) fn visit(&mut self, cx: &Context<impl BlockStore>) -> Vec<(NodeId, SlotId)> {
+    pub(super) fn visit(&mut self, cx: &Context<impl BlockStore>) -> Vec<(DriveId, SlotId)> {
         if self.is_between_cycles() {
             self.plan(cx);
         }
@@ -52,6 +52,6 @@ impl AntiEntropy {
         }
         // Each node visits its peers in a different sequence. Otherwise all would visit the same peer at
         // once.
-        self.remaining.sort_unstable_by_key(|&(peer, slot)| (peer.0 ^ cx.me.0, slot));
+        self.remaining.sort_unstable_by_key(|&(peer, slot)| (peer.to_bits() ^ cx.me.to_bits(), slot));
     }
 }

@@ -2,7 +2,7 @@
 
 use paddock_membership::{Slot, Standing};
 use paddock_store_api::BlockStore;
-use paddock_types::{Epoch, NodeId, ReserveAccess, SlotId};
+use paddock_types::{DriveId, Epoch, ReserveAccess, SlotId};
 use paddock_wire::WholeObject;
 
 use crate::context::Context;
@@ -39,7 +39,7 @@ pub(super) enum Reason {
     /// Fetch a write that a gateway's hint says this drive has missed, or a good copy of a damaged block.
     Repair,
     /// Compare with this replica, in case a hint was lost.
-    AntiEntropy(NodeId),
+    AntiEntropy(DriveId),
     /// Give the holders, of which the latest was assigned in this epoch, an old copy's data for their damaged blocks.
     Offer { holders_since: Epoch },
 }
@@ -163,7 +163,7 @@ impl Goal {
     }
 
     /// Whether the answer of this holder brings the task closer to [enough](Self::is_enough).
-    pub(super) fn counts(self, slot: Slot, holder: NodeId) -> bool {
+    pub(super) fn counts(self, slot: Slot, holder: DriveId) -> bool {
         match self.reason {
             Reason::CatchUp | Reason::Verify { .. } | Reason::Repair | Reason::Offer { .. } => true,
             Reason::Fill { .. } => slot.standing_of(holder) == Some(Standing::Verified),
@@ -173,8 +173,8 @@ impl Goal {
     }
 
     /// Whether these other holders have, between them, everything that the task is after.
-    pub(super) fn is_enough(self, me: NodeId, slot: Slot, heard: &[NodeId]) -> bool {
-        let is_heard = |node| heard.contains(&node);
+    pub(super) fn is_enough(self, me: DriveId, slot: Slot, heard: &[DriveId]) -> bool {
+        let is_heard = |drive| heard.contains(&drive);
         match self.reason {
             // A write that an incoming drive has missed is sure to be only on the two seats that stay.
             Reason::Repair if slot.incoming() == Some(me) => {

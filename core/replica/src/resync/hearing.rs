@@ -5,7 +5,7 @@
 
 use paddock_membership::{MemberState, Slot};
 use paddock_store_api::BlockStore;
-use paddock_types::{Blocks, Epoch, NodeId};
+use paddock_types::{Blocks, DriveId, Epoch};
 use paddock_wire::{Query, ReplyBody};
 use smallvec::SmallVec;
 
@@ -16,7 +16,7 @@ use crate::context::Context;
 /// A query that this many epochs have overtaken is not merely unlucky.
 const STARVING_EPOCHS: u32 = 4;
 
-pub(super) type Nodes = SmallVec<[NodeId; 3]>;
+pub(super) type Nodes = SmallVec<[DriveId; 3]>;
 
 /// Whom a query must hear.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,7 +30,7 @@ pub(super) enum Audience {
     Everyone,
     /// Any one holder, and these first. Data is checked against the versions that were asked for.
     Anyone(Nodes),
-    Only(NodeId),
+    Only(DriveId),
 }
 
 #[derive(Debug)]
@@ -45,7 +45,7 @@ pub(super) struct Hearing {
     /// The sources that have been asked, and have yet to answer.
     pub asked: Nodes,
     refused: Nodes,
-    pub answers: Vec<(NodeId, ReplyBody)>,
+    pub answers: Vec<(DriveId, ReplyBody)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,19 +77,19 @@ impl Hearing {
     }
 
     /// Takes a source's answer of the current epoch.
-    pub(super) fn answered(&mut self, epoch: Epoch, source: NodeId, answer: ReplyBody) {
+    pub(super) fn answered(&mut self, epoch: Epoch, source: DriveId, answer: ReplyBody) {
         self.enter(epoch);
         self.ask_again(source);
         self.answers.push((source, answer));
     }
 
-    pub(super) fn refused(&mut self, source: NodeId) {
+    pub(super) fn refused(&mut self, source: DriveId) {
         self.ask_again(source);
         self.refused.push(source);
     }
 
     /// The source's answer is of no use, but its next may be.
-    pub(super) fn ask_again(&mut self, source: NodeId) {
+    pub(super) fn ask_again(&mut self, source: DriveId) {
         self.asked.retain(|it| *it != source);
     }
 
@@ -108,41 +108,41 @@ impl Hearing {
     ) -> Progress {
         self.enter(cx.view.epoch());
         let mut chosen = self.heard();
-        let is_candidate = |&node: &NodeId| {
-            node != cx.me
-                && cx.view.is_present(node)
-                && !chosen.contains(&node)
-                && !self.refused.contains(&node)
-                && self.includes(goal, slot, node)
+        let is_candidate = |&drive: &DriveId| {
+            drive != cx.me
+                && cx.view.is_present(drive)
+                && !chosen.contains(&drive)
+                && !self.refused.contains(&drive)
+                && self.includes(goal, slot, drive)
         };
         let mut candidates = Nodes::from_iter(slot.holders().filter(is_candidate));
-        candidates.sort_by_key(|&node| self.rank(cx, sources, goal, node));
+        candidates.sort_by_key(|&drive| self.rank(cx, sources, goal, drive));
         let mut awaited = Nodes::new();
-        for node in candidates {
-            if !self.is_enough(cx, goal, slot, &chosen) || self.welcomes(goal, sources.is_late(cx, node)) {
-                chosen.push(node);
-                awaited.push(node);
+        for drive in candidates {
+            if !self.is_enough(cx, goal, slot, &chosen) || self.welcomes(goal, sources.is_late(cx, drive)) {
+                chosen.push(drive);
+                awaited.push(drive);
             }
         }
-        self.unsent = awaited.iter().copied().filter(|node| !self.asked.contains(node)).collect();
+        self.unsent = awaited.iter().copied().filter(|drive| !self.asked.contains(drive)).collect();
         // A request must not wait for a hung source, while the one that has refused may be ready by now.
         let should_start_over = goal.priority == Priority::Request
             && !self.refused.is_empty()
             && !self.is_enough(cx, goal, slot, &self.heard())
-            && awaited.iter().any(|&node| sources.is_late(cx, node));
+            && awaited.iter().any(|&drive| sources.is_late(cx, drive));
         if should_start_over || !self.is_enough(cx, goal, slot, &chosen) {
             Progress::Impossible
         } else if awaited.is_empty() {
             Progress::Heard
         } else {
-            Progress::Waiting { is_late: awaited.iter().any(|&node| sources.is_late(cx, node)) }
+            Progress::Waiting { is_late: awaited.iter().any(|&drive| sources.is_late(cx, drive)) }
         }
     }
 
     /// The answers to a query for blocks.
-    pub(super) fn blocks(&self) -> impl Iterator<Item = (NodeId, &Blocks)> {
-        self.answers.iter().filter_map(|(node, answer)| match answer {
-            ReplyBody::Blocks(blocks) => Some((*node, blocks)),
+    pub(super) fn blocks(&self) -> impl Iterator<Item = (DriveId, &Blocks)> {
+        self.answers.iter().filter_map(|(drive, answer)| match answer {
+            ReplyBody::Blocks(blocks) => Some((*drive, blocks)),
             _ => None,
         })
     }
@@ -150,8 +150,8 @@ impl Hearing {
     /// The sources for which the answers speak.
     pub(super) fn represented(&self) -> Nodes {
         match &self.audience {
-            Audience::Alike(nodes, _) if self.answers.iter().all(|(node, _)| nodes.contains(node)) => {
-                nodes.clone()
+            Audience::Alike(drives, _) if self.answers.iter().all(|(drive, _)| drives.contains(drive)) => {
+                drives.clone()
             }
             _ => self.heard(),
         }
@@ -168,13 +168,13 @@ impl Hearing {
     }
 
     /// Whether no further holder could be heard.
-    pub(super) fn is_exhaustive(&self, me: NodeId, slot: Slot) -> bool {
+    pub(super) fn is_exhaustive(&self, me: DriveId, slot: Slot) -> bool {
         let heard = self.heard();
         self.audience == Audience::Everyone || slot.holders().all(|it| it == me || heard.contains(&it))
     }
 
     fn heard(&self) -> Nodes {
-        self.answers.iter().map(|&(node, _)| node).collect()
+        self.answers.iter().map(|&(drive, _)| drive).collect()
     }
 
     fn enter(&mut self, epoch: Epoch) {
@@ -188,18 +188,18 @@ impl Hearing {
         }
     }
 
-    fn includes(&self, goal: Goal, slot: Slot, holder: NodeId) -> bool {
+    fn includes(&self, goal: Goal, slot: Slot, holder: DriveId) -> bool {
         match self.audience {
             Audience::Enough | Audience::Alike(..) => goal.counts(slot, holder),
             Audience::Everyone | Audience::Anyone(_) => true,
-            Audience::Only(node) => holder == node,
+            Audience::Only(drive) => holder == drive,
         }
     }
 
-    fn is_enough(&self, cx: &Context<impl BlockStore>, goal: Goal, slot: Slot, heard: &[NodeId]) -> bool {
-        let is_out = |node| cx.view.member(node).is_none_or(|member| member.state == MemberState::Out);
+    fn is_enough(&self, cx: &Context<impl BlockStore>, goal: Goal, slot: Slot, heard: &[DriveId]) -> bool {
+        let is_out = |drive| cx.view.drive(drive).is_none_or(|record| record.state == MemberState::Out);
         match &self.audience {
-            Audience::Alike(nodes, _) if heard.iter().any(|node| nodes.contains(node)) => true,
+            Audience::Alike(drives, _) if heard.iter().any(|drive| drives.contains(drive)) => true,
             // A fill gives up the old copy's versions, so it waits even for a holder that is away.
             Audience::Everyone if goal.reason.is_fill() => {
                 goal.is_enough(cx.me, slot, heard)
@@ -220,21 +220,21 @@ impl Hearing {
         }
     }
 
-    fn rank(&self, cx: &Context<impl BlockStore>, sources: &Sources, goal: Goal, node: NodeId) -> Rank {
-        let is_late = sources.is_late(cx, node);
+    fn rank(&self, cx: &Context<impl BlockStore>, sources: &Sources, goal: Goal, drive: DriveId) -> Rank {
+        let is_late = sources.is_late(cx, drive);
         // Behind a slow link every source is late, and a second one would send everything over that link again.
-        let has_failed = sources.has_stalled(cx, node) || sources.is_backing_off(cx, node);
+        let has_failed = sources.has_stalled(cx, drive) || sources.is_backing_off(cx, drive);
         let is_first_choice = match &self.audience {
-            Audience::Alike(nodes, _) | Audience::Anyone(nodes) => nodes.contains(&node),
+            Audience::Alike(drives, _) | Audience::Anyone(drives) => drives.contains(&drive),
             Audience::Enough | Audience::Everyone | Audience::Only(_) => true,
         };
         Rank {
             is_given_up: has_failed || (is_late && goal.priority == Priority::Request),
-            is_unasked: !self.asked.contains(&node),
+            is_unasked: !self.asked.contains(&drive),
             is_second_choice: !is_first_choice,
             is_late,
-            unanswered_queries: sources.load(node),
-            tie_break: (node.0 ^ goal.scope.slot().0).reverse_bits(),
+            unanswered_queries: sources.load(drive),
+            tie_break: (drive.host().0 ^ goal.scope.slot().0).reverse_bits(),
         }
     }
 }

@@ -112,7 +112,7 @@ impl Backlog {
             let since = self.disks.remove(&disk).flatten();
             self.last = Some(disk);
             self.slots = cx.view.disk(disk).map(Disk::slots).unwrap_or_default();
-            let is_concerned = |node| cx.view.member(node).is_some_and(|it| Some(it.rejoin_epoch) > since);
+            let is_concerned = |drive| cx.view.drive(drive).is_some_and(|it| Some(it.rejoin_epoch) > since);
             self.slots.retain(|&slot| {
                 cx.assignment(slot).is_some()
                     && cx.view.slot(slot).is_some_and(|slot| slot.all_replicas().any(is_concerned))

@@ -2,7 +2,7 @@
 //!
 //! It may have orphan writes, so it gives only the data of a write that a holder has as damaged.
 
-use paddock_types::{Blocks, BlocksBuilder, NodeId, ObjectId, Version};
+use paddock_types::{Blocks, BlocksBuilder, DriveId, ObjectId, Version};
 use paddock_wire::MAX_DATA_BLOCKS;
 
 use super::step::{Failure, Next, Step};
@@ -24,14 +24,14 @@ pub(super) fn plan(comparison: &Comparison, own: Option<&Blocks>) -> Next {
         let theirs = range.iter().zip(source.versions.iter().copied()).zip(&own_versions);
         let wanted = theirs.filter(|&((_, theirs), own)| own.has_data() && theirs == own.damaged());
         let wanted = Vec::from_iter(wanted.map(|(theirs, _)| theirs));
-        let read = |damaged| Step::Read { object: *object, damaged, to: source.node };
+        let read = |damaged| Step::Read { object: *object, damaged, to: source.drive };
         next.steps.extend(pages(&wanted, MAX_DATA_BLOCKS).map(read));
     }
     next
 }
 
 /// Sends those of the blocks that the drive has read.
-pub(super) fn send(object: ObjectId, damaged: &Blocks, own: Blocks, to: NodeId) -> Next {
+pub(super) fn send(object: ObjectId, damaged: &Blocks, own: Blocks, to: DriveId) -> Next {
     let mut good = BlocksBuilder::new(own.start);
     for ((_, version, data), wanted) in own.iter().zip(damaged.versions()) {
         if version.has_data() && version.is_same_write(wanted) {

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use paddock_store_api::BlockStore;
-use paddock_types::{BLOCK_BYTES, NodeId, Time};
+use paddock_types::{BLOCK_BYTES, DriveId, Time};
 use paddock_wire::Query;
 
 use super::goal::Priority;
@@ -34,7 +34,7 @@ pub(super) struct Pacer {
     /// cap can block moves for hours. So the charge is cancelled when the cap changes.
     cap: Option<u64>,
     /// The fastest answer from each source and from the local store: the latency when nothing is queued.
-    min_latency: BTreeMap<NodeId, Duration>,
+    min_latency: BTreeMap<DriveId, Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -61,7 +61,7 @@ impl Pacer {
         &mut self,
         cx: &Context<impl BlockStore>,
         priority: Priority,
-        by: NodeId,
+        by: DriveId,
         took: Duration,
     ) {
         let is_slow = self.queueing(by, took) > cx.tuning.slow_answer;
@@ -96,7 +96,7 @@ impl Pacer {
     }
 
     /// How much of an answer's time was spent in queues.
-    fn queueing(&mut self, by: NodeId, took: Duration) -> Duration {
+    fn queueing(&mut self, by: DriveId, took: Duration) -> Duration {
         let min_latency = self.min_latency.entry(by).or_insert(took);
         *min_latency = took.min(*min_latency);
         took - *min_latency
@@ -167,7 +167,8 @@ mod tests {
 
     #[test]
     fn a_source_that_is_far_away_is_not_taken_for_a_busy_one() {
-        let (mut pacer, near, far) = (Pacer::default(), NodeId(1), NodeId(2));
+        let (mut pacer, near, far) =
+            (Pacer::default(), paddock_types::NodeId(1).drive(1), paddock_types::NodeId(2).drive(1));
         let answers = [(near, 1), (far, 20), (far, 21), (near, 21)];
         let queueing = answers.map(|(by, took)| pacer.queueing(by, Duration::from_millis(took)).as_millis());
         assert_eq!(queueing, [0, 0, 1, 20]);

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use paddock_membership::Slot;
 use paddock_store_api::{BlockStore, Done, Op, OpError};
-use paddock_types::{BlockRange, Blocks, Digest, Epoch, LayerId, NodeId, ObjectId, whole_slot};
+use paddock_types::{BlockRange, Blocks, Digest, DriveId, Epoch, LayerId, ObjectId, whole_slot};
 use paddock_wire::{Group, Part, Query, RUN_BLOCKS, RUNS, ReplyBody, Summary};
 
 use super::compare::{self, Listed};
@@ -74,12 +74,12 @@ pub(super) enum Step {
     Read {
         object: ObjectId,
         damaged: Blocks,
-        to: NodeId,
+        to: DriveId,
     },
     Offer {
         object: ObjectId,
         blocks: Blocks,
-        to: NodeId,
+        to: DriveId,
     },
 }
 

@@ -68,7 +68,7 @@ impl Unreadable {
             }
         }
         if !slots.is_empty() {
-            cx.propose(Event::Unreadable { node: cx.me, rejoin_epoch, slots });
+            cx.propose(Event::Unreadable { drive: cx.me, rejoin_epoch, slots });
         }
     }
 }

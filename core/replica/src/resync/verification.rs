@@ -57,9 +57,9 @@ impl Verification {
 
     pub(super) fn tick(&mut self, cx: &mut Context<impl BlockStore>, rejoin_epoch: Epoch) {
         if self.new_report_at(cx) <= cx.now {
-            let (node, as_of, watermark) = (cx.me, self.as_of, cx.store.watermark());
+            let (drive, as_of, watermark) = (cx.me, self.as_of, cx.store.watermark());
             let except = self.pending.keys().copied().collect();
-            let event = Event::Verified { node, rejoin_epoch, as_of, except, watermark };
+            let event = Event::Verified { drive, rejoin_epoch, as_of, except, watermark };
             self.open = (!cx.view.is_spent(&event)).then_some((event, cx.now));
             (self.news, self.reports) = (None, self.reports + 1);
         }

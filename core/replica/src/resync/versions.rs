@@ -4,7 +4,7 @@ use std::iter;
 
 use paddock_membership::{Slot, Standing};
 use paddock_store_api::BlockStore;
-use paddock_types::{BlockRange, Blocks, BlocksBuilder, Epoch, NodeId, ObjectId, Shown, Version};
+use paddock_types::{BlockRange, Blocks, BlocksBuilder, DriveId, Epoch, ObjectId, Shown, Version};
 
 use super::hearing::{Audience, Hearing, Nodes};
 use super::step::{Failure, Next, Scene, Step};
@@ -24,7 +24,7 @@ pub(super) struct Comparison {
 
 #[derive(Debug)]
 pub(super) struct Source {
-    pub node: NodeId,
+    pub drive: DriveId,
     pub versions: Vec<Version>,
 }
 
@@ -48,7 +48,7 @@ impl Comparison {
         hearing: &Hearing,
     ) -> Self {
         let source =
-            |(node, blocks): (NodeId, &Blocks)| Source { node, versions: blocks.versions().collect() };
+            |(drive, blocks): (DriveId, &Blocks)| Source { drive, versions: blocks.versions().collect() };
         Self {
             object,
             range,
@@ -142,9 +142,9 @@ impl Comparison {
             .collect()
     }
 
-    fn copies(&self, me: NodeId, slot: Slot, nth: usize, own: Version) -> Copies {
+    fn copies(&self, me: DriveId, slot: Slot, nth: usize, own: Version) -> Copies {
         let seats = slot.seats.map(|seat| {
-            let source = self.sources.iter().find(|source| Some(source.node) == seat.holder());
+            let source = self.sources.iter().find(|source| Some(source.drive) == seat.holder());
             let version = source.map(|it| it.versions[nth]).or((seat.holder() == Some(me)).then_some(own));
             match (seat.standing, version) {
                 (Standing::Vacant, _) => Shown::Vacant,
@@ -159,7 +159,7 @@ impl Comparison {
     /// The sources that have the data of a block's version. `None` if it has no data.
     fn suppliers(&self, (block, version): (u16, Version)) -> Option<Nodes> {
         let has_it = |source: &&Source| source.versions[usize::from(block - self.range.start)] == version;
-        let suppliers = Nodes::from_iter(self.sources.iter().filter(has_it).map(|source| source.node));
+        let suppliers = Nodes::from_iter(self.sources.iter().filter(has_it).map(|source| source.drive));
         let have_all = suppliers.len() == self.sources.len();
         version.has_data().then(|| if have_all { self.represented.clone() } else { suppliers })
     }

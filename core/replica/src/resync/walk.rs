@@ -14,7 +14,7 @@ use std::mem;
 
 use paddock_membership::Disk;
 use paddock_store_api::{BlockStore, OpError};
-use paddock_types::{LayerId, NodeId, Time, whole_slot};
+use paddock_types::{DriveId, LayerId, Time, whole_slot};
 use paddock_wire::{Group, WholeObject};
 
 use super::goal::Scope;
@@ -176,7 +176,7 @@ impl Walk {
                     let heard = hearing.represented();
                     self.heard
                         .get_or_insert_with(|| heard.clone())
-                        .retain(|it: &mut NodeId| heard.contains(it));
+                        .retain(|it: &mut DriveId| heard.contains(it));
                 }
                 if let Some(read) = todo.step.own_read() {
                     scene.cx.submit(Job::Resync(scene.goal.scope, id), read);

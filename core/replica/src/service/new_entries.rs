@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use paddock_membership::{Seat, Standing, View};
 use paddock_store_api::BlockStore;
-use paddock_types::{LayerId, NodeId, Peer, SlotId, Time};
+use paddock_types::{DriveId, LayerId, Peer, SlotId, Time};
 use paddock_wire::{Request, RequestBody, Target};
 
 use crate::Output;
@@ -71,7 +71,7 @@ impl NewEntries {
 struct Views<'a> {
     earlier: &'a View,
     now: &'a View,
-    me: NodeId,
+    me: DriveId,
 }
 
 impl<'a> Views<'a> {
@@ -91,16 +91,20 @@ impl<'a> Views<'a> {
             RequestBody::Resync(ref query) => {
                 let Peer::Node(node) = peer else { return true };
                 let slot = query.slot();
-                let need = |view: &View| {
-                    let place =
-                        view.slot(slot).map(|it| (it.assignment(node), it.moving.map(|moving| moving.epoch)));
-                    (
-                        view.member(node).map(|member| member.rejoin_epoch),
-                        place,
-                        view.unverified_since(node, slot),
-                    )
+                // A link names only the node that asks, so this covers each of its drives.
+                let agree_on_need = |(drive, _)| {
+                    self.same(|view| {
+                        let place = view
+                            .slot(slot)
+                            .map(|it| (it.assignment(drive), it.moving.map(|moving| moving.epoch)));
+                        (
+                            view.drive(drive).map(|it| it.rejoin_epoch),
+                            place,
+                            view.unverified_since(drive, slot),
+                        )
+                    })
                 };
-                self.same(need) && self.agree_on_copy(slot)
+                self.now.drives_of(node).all(agree_on_need) && self.agree_on_copy(slot)
             }
             _ => true,
         }

@@ -153,7 +153,8 @@ async fn await_nodes(cluster: &Cluster, position: Position, revoked: &str) -> Re
         let has_heard =
             |node| store_of(&report.reports, node).is_some_and(|store| store.installed >= position);
         let others = report.view.members().filter(|(_, member)| member.name != revoked);
-        let unaware = Vec::from_iter(others.filter(|&(node, _)| !has_heard(node)).map(|(_, member)| member));
+        let unaware =
+            Vec::from_iter(others.filter(|&(node, _)| !has_heard(node.drive(1))).map(|(_, member)| member));
         if began.elapsed() >= report.heartbeat_wait() || !unaware.iter().any(|it| it.state.is_present()) {
             return Ok(unaware.into_iter().map(|member| member.name.clone()).collect());
         }

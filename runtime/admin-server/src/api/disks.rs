@@ -154,8 +154,8 @@ pub(super) async fn locate(
     Ok(Json(Location {
         epoch: view.epoch().0,
         slot: id.0,
-        replicas: slot.homes().map(|node| view.name_of(node)).into(),
-        incoming_replica: view.planned_move(id).map(|step| view.name_of(step.incoming_replica)),
+        replicas: slot.homes().map(|node| view.name_of(node.host())).into(),
+        incoming_replica: view.planned_move(id).map(|step| view.name_of(step.incoming_replica.host())),
     }))
 }
 

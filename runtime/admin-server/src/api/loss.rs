@@ -58,7 +58,7 @@ fn find_nodes<'a>(view: &View, names: impl Iterator<Item = &'a str>) -> Result<V
 }
 
 fn describe(view: &View, plan: &LossPlan) -> Loss {
-    let mut nodes = Vec::from_iter(plan.given_up.iter().map(|&node| view.name_of(node)));
+    let mut nodes = Vec::from_iter(plan.given_up.iter().map(|&node| view.name_of(node.host())));
     nodes.sort_by(|a, b| natural(a).cmp(&natural(b)));
     let snapshots = plan.snapshots.iter().filter_map(|&(disk, snapshot)| {
         let disk = view.disk(disk)?;

@@ -65,7 +65,8 @@ pub(super) async fn change(
 
 /// A node that is running hands its good copies over before it goes. If damage is found later, it is let back in.
 fn check_removal(view: &View, node: NodeId) -> Result<(), Problem> {
-    if !view.is_present(node) && view.backs_damaged_copies(node) {
+    if !view.is_host_present(node) && view.drives_of(node).any(|(drive, _)| view.backs_damaged_copies(drive))
+    {
         let message = format!("cannot remove {}", view.name_of(node));
         return Err(Problem::new(Kind::Unsafe, "unsafe_to_remove", message)
             .because("it may have the last good copy of blocks that are damaged on other nodes")
@@ -104,7 +105,7 @@ pub(super) async fn preview_join(
             && member.state == MemberState::Out
             && view.slot_count(node) == 0
     };
-    if view.member_named(&name).is_some_and(|(node, member)| !is_removed(node, member)) {
+    if view.member_named(&name).is_some_and(|(node, member)| !is_removed(node.drive(1), member)) {
         let problem =
             Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
         return Err(problem
@@ -157,9 +158,12 @@ fn describe(report: &ClusterReport, node: NodeId, member: &Member) -> Node {
         rejoin_epoch: member.rejoin_epoch.0,
         session: format!("{:016x}", member.session.0),
         voter: report.voter_state(node),
-        slots: report.view.slot_count(node),
-        rebuilding: report.view.has_incomplete_copies(node),
-        backs_damaged_copies: report.view.backs_damaged_copies(node),
+        slots: report.view.host_slot_count(node),
+        rebuilding: report.view.drives_of(node).any(|(drive, _)| report.view.has_incomplete_copies(drive)),
+        backs_damaged_copies: report
+            .view
+            .drives_of(node)
+            .any(|(drive, _)| report.view.backs_damaged_copies(drive)),
         has_zone_conflicts: report.view.has_zone_conflicts(node),
         used_bytes: store.map(|store| store.used_bytes),
         capacity_bytes: store.map(|store| store.capacity_bytes),

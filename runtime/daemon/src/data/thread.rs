@@ -54,7 +54,8 @@ impl DriveThread {
         let links = Links::new(handle.0.plane.endpoint.clone(), Lane::Data, event_loop.registry())?;
         let noted = note.read(store.watermark().store);
         let me = NodeId::of(handle.name());
-        let mut replica = ReplicaTask::new(me, store, handle.view(), handle.now(), Tuning::default());
+        let mut replica =
+            ReplicaTask::new(me.drive(1), store, handle.view(), handle.now(), Tuning::default());
         replica.set_note(noted);
         let thread = event_loop.handle();
         let views = handle.0.plane.views.subscribe(move || thread.mailbox.wake());
@@ -98,10 +99,10 @@ impl DriveThread {
                 Err(error) => self.links.disconnect(from, &error),
             },
             LinkEvent::Reply { from, frame, .. } => match Reply::decode(frame) {
-                Ok(reply) => self.inputs.push(ToReplica::Reply(from, reply)),
+                Ok(reply) => self.inputs.push(ToReplica::Reply(from.drive(1), reply)),
                 Err(error) => self.links.disconnect(Peer::Node(from), &error),
             },
-            LinkEvent::Down(node) => self.inputs.push(ToReplica::Disconnected(node)),
+            LinkEvent::Down(node) => self.inputs.push(ToReplica::Disconnected(node.drive(1))),
             LinkEvent::Lost { .. } => {}
         }
     }
@@ -139,7 +140,9 @@ impl DriveThread {
                 ReplicaEffect::Reply { link, reply } => {
                     self.unsent.push(Outgoing::Reply(LinkId(link), reply))
                 }
-                ReplicaEffect::Request { to, request } => self.unsent.push(Outgoing::Request(to, request)),
+                ReplicaEffect::Request { to, request } => {
+                    self.unsent.push(Outgoing::Request(to.host(), request))
+                }
                 ReplicaEffect::Closed => {
                     self.write_note();
                     self.data.report_closed();

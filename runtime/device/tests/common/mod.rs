@@ -22,7 +22,7 @@ pub(crate) struct Loop {
 }
 
 pub(crate) fn settings(capacity_bytes: u64) -> Settings {
-    let identity = Identity { cluster: 1, node: NodeId(1) };
+    let identity = Identity { cluster: 1, drive: NodeId(1).drive(1) };
     Settings::new(identity, StoreId(1), Keys::PREDICTABLE, capacity_bytes)
 }
 

@@ -126,7 +126,8 @@ fn recover(device: &mut MemoryDevice) -> Result<(Log, Records), OpenError> {
 
 impl Forger<'_> {
     fn forge(mut input: Input<'_>) -> MemoryDevice {
-        let (identity, ring_pages) = (Identity { cluster: 1, node: NodeId(1) }, input.below(12) as u64 + 1);
+        let (identity, ring_pages) =
+            (Identity { cluster: 1, drive: NodeId(1).drive(1) }, input.below(12) as u64 + 1);
         let superblock = Superblock { identity, store: StoreId(1), keys: Keys::PREDICTABLE, ring_pages };
         let device = MemoryDevice::fixed(0, DEVICE_PAGES * PAGE);
         let mut this = Forger { input, device, superblock, next_page: superblock.first_free_page() };

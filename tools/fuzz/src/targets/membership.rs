@@ -57,8 +57,8 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
     // One move has been reported, and waits for the balancer.
     let (slot, filled) = state.moves().next().expect("slots move to the new nodes");
     let (node, moves) = (filled.incoming().expect("a fill"), vec![(slot, filled.epoch)]);
-    let &Member { rejoin_epoch, watermark, .. } = state.member(node).expect("it has joined");
-    assert!(apply(&mut state, [Event::Backfilled { node, rejoin_epoch, moves, watermark }]));
+    let &Member { rejoin_epoch, watermark, .. } = state.member(node.host()).expect("it has joined");
+    assert!(apply(&mut state, [Event::Backfilled { drive: node, rejoin_epoch, moves, watermark }]));
     let (moving, disk) = (state.clone(), state.disk_named("own").expect("the fixture has it").id);
     apply(
         &mut state,

@@ -53,7 +53,7 @@ impl Dictionary {
         }
         for (slot, moving) in state.moves().take(16) {
             let Some(incoming) = moving.incoming() else { continue };
-            let rejoin_epoch = state.member(incoming).map(|member| member.rejoin_epoch);
+            let rejoin_epoch = state.member(incoming.host()).map(|member| member.rejoin_epoch);
             self.add(&(incoming, rejoin_epoch, slot, moving.epoch));
         }
         if let Ok(plan) = state.plan_loss(&[]) {

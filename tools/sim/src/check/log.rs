@@ -203,7 +203,7 @@ fn changes_a_member(event: &Event) -> bool {
 }
 
 fn is_on_target(state: &State, id: SlotId) -> bool {
-    let both = state.slot(id).zip(state.placement().target(id));
+    let both = state.slot(id).zip(state.target(id));
     both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.seat_of(node).is_some()))
 }
 
@@ -251,8 +251,8 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
             .add_work(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
         totals.add_work(Work::Expiries, usize::from(has_expired(earlier, later, node)));
         let rebuilt = earlier
-            .unheld_slots(node)
-            .filter(|&slot| earlier.has_lost_data_on(node) && later.is_holder(node, slot));
+            .unheld_slots(node.drive(1))
+            .filter(|&slot| earlier.has_lost_data_on(node.drive(1)) && later.is_holder(node.drive(1), slot));
         totals.add_work(Work::SlotsRebuilt, rebuilt.count());
     }
     totals.add_work(

@@ -5,7 +5,7 @@
 //! needlessly would excuse itself.
 
 use paddock_membership::{Event, Standing, State};
-use paddock_types::NodeId;
+use paddock_types::DriveId;
 
 use super::Violation;
 use crate::totals::Work;
@@ -21,29 +21,31 @@ impl World {
     ) -> Result<(), Violation> {
         let is_overridden =
             head.forced_at() > earlier.epoch() || !head.losses_accepted_since(earlier).is_empty();
-        for (node, was) in earlier.members() {
-            let (id, has_rejoined) =
-                (self.host_of(node), head.member(node).is_some_and(|is| is.rejoin_epoch != was.rejoin_epoch));
+        for (drive, was) in earlier.drives() {
+            let (id, has_rejoined) = (
+                self.host_of(drive.host()),
+                head.drive(drive).is_some_and(|is| is.rejoin_epoch != was.rejoin_epoch),
+            );
             let host = || self.host(id).name.clone();
             let is_newly_lost = |slot| {
-                let standing = |state: &State| state.slot(slot).and_then(|it| it.standing_of(node));
+                let standing = |state: &State| state.slot(slot).and_then(|it| it.standing_of(drive));
                 standing(head) == Some(Standing::Lost) && standing(earlier) != Some(Standing::Lost)
             };
             let is_harmed =
                 self.harms.iter().any(|harm| harm.host == id && (!harm.is_repaired || harm.is_rot()));
-            let has_lost_seats = head.unheld_slots(node).any(is_newly_lost)
-                || (head.has_lost_data_on(node) && !earlier.has_lost_data_on(node));
+            let has_lost_seats = head.unheld_slots(drive).any(is_newly_lost)
+                || (head.has_lost_data_on(drive) && !earlier.has_lost_data_on(drive));
             if has_lost_seats && !is_harmed && !self.log.has_given_up_entries {
                 return Err(Violation::IntactDriveLostSeat { host: host() });
             }
-            if head.doubted_at(node) > Some(earlier.epoch())
+            if head.doubted_at(drive) > Some(earlier.epoch())
                 && !is_overridden
-                && !(has_rejoined && self.may_be_unproven(node, earlier, head, events))
+                && !(has_rejoined && self.may_be_unproven(drive, earlier, head, events))
             {
                 return Err(Violation::NeedlessDoubt { host: host() });
             }
             if has_rejoined {
-                self.judge_rejoin(node, earlier, head)?;
+                self.judge_rejoin(drive, earlier, head)?;
             }
         }
         Ok(())
@@ -51,12 +53,12 @@ impl World {
 
     /// Whether a fault has left the node nothing to prove its drive with: a quorum was forced, its host lost its memory
     /// with the drive not closed, or the drive itself is bad.
-    fn may_be_unproven(&self, node: NodeId, earlier: &State, head: &State, events: &[&Event]) -> bool {
-        let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
+    fn may_be_unproven(&self, drive: DriveId, earlier: &State, head: &State, events: &[&Event]) -> bool {
+        let Some((was, is)) = earlier.drive(drive).zip(head.drive(drive)) else { return false };
         let has_rejoined_twice = events.iter().any(|event| {
-            matches!(event, Event::Arrive(it) if it.name == is.name && it.previous_rejoin > Some(was.rejoin_epoch))
+            matches!(event, Event::Arrive(it) if it.name == head.host_of(drive).name && it.previous_rejoin > Some(was.rejoin_epoch))
         });
-        let host = self.host_of(node);
+        let host = self.host_of(drive.host());
         // A process that died in the moment of its rejoin has left the drive as provable as it found it.
         let has_no_proof = self
             .host(host)
@@ -68,26 +70,26 @@ impl World {
     }
 
     /// Notes whether the cluster has noticed an old drive, and checks that it has if it could.
-    fn judge_rejoin(&mut self, node: NodeId, earlier: &State, head: &State) -> Result<(), Violation> {
-        let id = self.host_of(node);
-        let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return Ok(()) };
+    fn judge_rejoin(&mut self, drive: DriveId, earlier: &State, head: &State) -> Result<(), Violation> {
+        let id = self.host_of(drive.host());
+        let Some((was, is)) = earlier.drive(drive).zip(head.drive(drive)) else { return Ok(()) };
         let life = 1 + self
             .host(id)
             .sessions
             .iter()
             .position(|&it| it == is.session)
             .expect("sessions are recorded");
-        let held = Vec::from_iter(head.slots_of(node).filter(|&slot| head.is_holder(node, slot)));
+        let held = Vec::from_iter(head.slots_of(drive).filter(|&slot| head.is_holder(drive, slot)));
         // A lost seat that goes back to the store that had it is not kept, and has no assignment before.
         let is_kept = |&slot: &_| {
-            let assignment = |state: &State| state.slot(slot).and_then(|it| it.assignment(node));
+            let assignment = |state: &State| state.slot(slot).and_then(|it| it.assignment(drive));
             assignment(earlier) == assignment(head)
         };
         // What would have shown an old drive may be in entries that were given up.
         let is_hidden_by_forced_quorum = self.log.has_given_up_entries
             && was.rejoin_epoch < head.forced_at()
             && is.watermark.covers(was.watermark)
-            && held.iter().all(|&slot| !head.is_verified(node, slot));
+            && held.iter().all(|&slot| !head.is_verified(drive, slot));
         let mut last_erasure = None;
         for harm in
             self.harms.iter_mut().filter(|harm| harm.host == id && harm.life < life && !harm.has_rejoined)

@@ -7,7 +7,7 @@ use paddock_consensus::{LivenessMessage, Message, QuorumStatus, Write};
 use paddock_gateway::{ClientId, Ending, Export, Io, IoError, OpenError, Outcome};
 use paddock_membership::{Event, Key, View};
 use paddock_process::{ControlRequest, Stop, ToControl, ToLiveness, ToNodeControl, ToReplica};
-use paddock_types::{Epoch, NodeId, Peer, SlotId, Time};
+use paddock_types::{DriveId, Epoch, NodeId, Peer, SlotId, Time};
 use paddock_wire::{Reply, Request};
 
 use super::HostId;
@@ -59,10 +59,10 @@ pub(crate) enum ToGateway {
     Fates(String, Processes),
     Reply {
         worker: usize,
-        from: NodeId,
+        from: DriveId,
         reply: Reply,
     },
-    Disconnected(NodeId),
+    Disconnected(DriveId),
 }
 
 impl Input {

@@ -3,7 +3,7 @@
 use paddock_membership::{Intent, MemberState};
 use paddock_replica::Replica;
 use paddock_store_api::BlockStore;
-use paddock_types::{NodeId, SlotId};
+use paddock_types::{DriveId, SlotId};
 
 use crate::world::World;
 
@@ -31,8 +31,9 @@ fn members(world: &World) -> Option<String> {
                 ));
             }
         }
-        if head.has_incomplete_copies(node) {
-            let (unheld, unverified) = (head.unheld_slots(node).next(), head.unverified_slots(node).next());
+        if head.has_incomplete_copies(node.drive(1)) {
+            let (unheld, unverified) =
+                (head.unheld_slots(node.drive(1)).next(), head.unverified_slots(node.drive(1)).next());
             return Some(format!(
                 "{name} has no seat in slot {unheld:?}, and is unverified in slot {unverified:?}"
             ));
@@ -46,8 +47,8 @@ fn members(world: &World) -> Option<String> {
 
 fn placement(world: &World) -> Option<String> {
     let head = world.head();
-    let at_target = |slot, replicas: [NodeId; 3]| {
-        head.placement().target(slot).is_some_and(|target| replicas.iter().all(|node| target.contains(node)))
+    let at_target = |slot, replicas: [DriveId; 3]| {
+        head.target(slot).is_some_and(|target| replicas.iter().all(|drive| target.contains(drive)))
     };
     let misplaced = head.slots().find(|&(slot, replicas)| !at_target(slot, replicas)).map(|(slot, _)| slot);
     let slot = misplaced.or(head.moves().next().map(|(slot, _)| slot))?;
@@ -60,29 +61,29 @@ fn copies(world: &World) -> Option<String> {
     {
         return Some(format!("the copies of slot {slot} differ: {}", describe(world, slot)));
     }
-    for (node, member) in head.members().filter(|(_, member)| member.state == MemberState::Up) {
-        let is_spare = |&(slot, _): &(SlotId, _)| head.slot(slot).is_none_or(|slot| !slot.is_holder(node));
-        if let Some((slot, _)) = store_of(world, node).and_then(|store| store.slots().find(is_spare)) {
-            return Some(format!("{} still stores slot {slot}", member.name));
+    for (drive, _) in head.drives().filter(|(_, record)| record.state == MemberState::Up) {
+        let is_spare = |&(slot, _): &(SlotId, _)| head.slot(slot).is_none_or(|slot| !slot.is_holder(drive));
+        if let Some((slot, _)) = store_of(world, drive).and_then(|store| store.slots().find(is_spare)) {
+            return Some(format!("{} still stores slot {slot}", head.drive_name(drive)));
         }
     }
     None
 }
 
-pub(super) fn have_equal_copies(world: &World, slot: SlotId, replicas: [NodeId; 3]) -> bool {
-    let [a, b, c] = replicas.map(|node| store_of(world, node).map(|store| store.slot_digest(slot)));
+pub(super) fn have_equal_copies(world: &World, slot: SlotId, replicas: [DriveId; 3]) -> bool {
+    let [a, b, c] = replicas.map(|drive| store_of(world, drive).map(|store| store.slot_digest(slot)));
     a == b && b == c
 }
 
-fn store_of(world: &World, node: NodeId) -> Option<&impl BlockStore> {
-    world.host(world.host_of(node)).process.as_ref()?.replica().map(Replica::store)
+fn store_of(world: &World, drive: DriveId) -> Option<&impl BlockStore> {
+    world.host(world.host_of(drive.host())).process.as_ref()?.replica().map(Replica::store)
 }
 
 fn describe(world: &World, slot: SlotId) -> String {
     let head = world.head();
-    let names = |nodes: [NodeId; 3]| nodes.map(|node| head.name_of(node)).join(" ");
-    let (replicas, target) =
-        (head.slot(slot).map(|slot| names(slot.homes())), head.placement().target(slot).map(names));
-    let incoming_replica = head.slot(slot).and_then(|slot| slot.incoming()).map(|node| head.name_of(node));
+    let names = |drives: [DriveId; 3]| drives.map(|drive| head.drive_name(drive)).join(" ");
+    let (replicas, target) = (head.slot(slot).map(|slot| names(slot.homes())), head.target(slot).map(names));
+    let incoming_replica =
+        head.slot(slot).and_then(|slot| slot.incoming()).map(|drive| head.drive_name(drive));
     format!("replicas {replicas:?}, target {target:?}, incoming replica {incoming_replica:?}")
 }

@@ -5,7 +5,7 @@ use std::iter;
 
 use paddock_membership::Disk;
 use paddock_store_api::BlockStore;
-use paddock_types::{BLOCK_BYTES, NodeId, ReserveAccess, SlotId};
+use paddock_types::{BLOCK_BYTES, DriveId, ReserveAccess, SlotId};
 
 use super::Run;
 use super::healing::blocks_of;
@@ -47,12 +47,12 @@ fn may_await_space(world: &World) -> bool {
 
 /// Whether only one holder of the slot is left, and no running drive that could take a second seat has room for it.
 fn cannot_fill_second_seat(world: &World, id: SlotId) -> bool {
-    let (head, is_left) = (world.head(), |&node: &NodeId| !world.retired.contains(&world.host_of(node)));
+    let (head, is_left) =
+        (world.head(), |&drive: &DriveId| !world.retired.contains(&world.host_of(drive.host())));
     let slot = head.slot(id).expect("a disk's slots are in use");
-    let mut drives =
-        slot.homes().into_iter().chain(head.placement().target(id).into_iter().flatten()).filter(is_left);
+    let mut drives = slot.homes().into_iter().chain(head.target(id).into_iter().flatten()).filter(is_left);
     slot.holders().filter(is_left).count() == 1
-        && drives.all(|node| slot.is_holder(node) || cannot_catch_up(world, node, id))
+        && drives.all(|drive| slot.is_holder(drive) || cannot_catch_up(world, drive, id))
 }
 
 /// Whether the block waits for what follows an accepted loss, while two holders have no room for that. A reconciliation
@@ -61,7 +61,7 @@ fn cannot_fill_second_seat(world: &World, id: SlotId) -> bool {
 fn cannot_recover_from_loss(world: &World, disk: &Disk, block: u64) -> bool {
     let is_short = |id| {
         let holders = world.head().slot(id).expect("a disk's slots are in use").holders();
-        holders.filter(|&node| !cannot_catch_up(world, node, id)).count() < 2
+        holders.filter(|&drive| !cannot_catch_up(world, drive, id)).count() < 2
     };
     let own = locate(disk, block).0.slot;
     (world.is_reconciling_after_loss(disk) && disk.slots().into_iter().any(is_short))
@@ -69,24 +69,32 @@ fn cannot_recover_from_loss(world: &World, disk: &Disk, block: u64) -> bool {
 }
 
 /// Whether the node runs, and has no room for the versions of the slot that its holders have and it lacks.
-fn cannot_catch_up(world: &World, node: NodeId, id: SlotId) -> bool {
-    let versions_on = |node| {
-        let blocks = world.host(world.host_of(node)).media.blocks().into_iter().flatten();
+fn cannot_catch_up(world: &World, drive: DriveId, id: SlotId) -> bool {
+    let versions_on = |drive: DriveId| {
+        let blocks = world.host(world.host_of(drive.host())).media.blocks().into_iter().flatten();
         let blocks = blocks.filter(|(it, _)| it.slot == id && world.head().layer(it.layer).is_some());
         blocks.map(|(object, it)| ((object, it.block), it.version.stamp))
     };
-    let own = BTreeMap::from_iter(versions_on(node));
+    let own = BTreeMap::from_iter(versions_on(drive));
     let theirs = world.head().slot(id).into_iter().flat_map(|slot| slot.holders()).flat_map(versions_on);
     let lacking = theirs.filter(|(place, stamp)| own.get(place).is_none_or(|own| own < stamp));
     let bytes = BTreeMap::from_iter(lacking).len() as u64 * BLOCK_BYTES as u64;
-    let is_home = world.head().slot(id).is_some_and(|slot| slot.homes().contains(&node));
+    let is_home = world.head().slot(id).is_some_and(|slot| slot.homes().contains(&drive));
     let reserve_access = if is_home { ReserveAccess::Ordinary } else { ReserveAccess::Backfill };
-    free_bytes(world, node, reserve_access).is_some_and(|free| free < bytes)
+    free_bytes(world, drive, reserve_access).is_some_and(|free| free < bytes)
 }
 
 /// `None` unless the node runs.
-fn free_bytes(world: &World, node: NodeId, reserve_access: ReserveAccess) -> Option<u64> {
-    Some(world.host(world.host_of(node)).process.as_ref()?.replica()?.store().free_bytes(reserve_access))
+fn free_bytes(world: &World, drive: DriveId, reserve_access: ReserveAccess) -> Option<u64> {
+    Some(
+        world
+            .host(world.host_of(drive.host()))
+            .process
+            .as_ref()?
+            .replica()?
+            .store()
+            .free_bytes(reserve_access),
+    )
 }
 
 /// Whether resolving the block needs a write of `bytes` for which some replica has no space. A block whose newest
@@ -94,19 +102,19 @@ fn free_bytes(world: &World, node: NodeId, reserve_access: ReserveAccess) -> Opt
 fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let (head, id) = (world.head(), locate(disk, block).0.slot);
     let slot = head.slot(id).expect("a disk's slots are in use");
-    let version = |node: NodeId| {
-        let answers = head.is_present(node);
-        let mut copy = world.inspect(world.host_of(node)).ok().filter(|_| answers)?;
+    let version = |drive: DriveId| {
+        let answers = head.is_present(drive);
+        let mut copy = world.inspect(world.host_of(drive.host())).ok().filter(|_| answers)?;
         Some(copy.read_block(disk, block)?.spans[0].version)
     };
     let versions = Vec::from_iter(slot.all_replicas().map(version));
     let highest = versions.iter().max();
     let has_highest =
-        |node| iter::zip(slot.all_replicas(), &versions).any(|it| (it.0, Some(it.1)) == (node, highest));
+        |drive| iter::zip(slot.all_replicas(), &versions).any(|it| (it.0, Some(it.1)) == (drive, highest));
     let reserve_access = match (versions.contains(&None), slot.replica_set().is_write_quorum(has_highest)) {
         (false, true) => return false,
         (false, false) if slot.moving.is_none() => ReserveAccess::WholeReserve,
         _ => ReserveAccess::HalfReserve,
     };
-    slot.all_replicas().filter_map(|node| free_bytes(world, node, reserve_access)).any(|free| free < bytes)
+    slot.all_replicas().filter_map(|drive| free_bytes(world, drive, reserve_access)).any(|free| free < bytes)
 }

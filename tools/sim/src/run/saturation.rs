@@ -116,7 +116,8 @@ impl Run {
         let guest = world.guests.clients[&client];
         let slot = world.head().disk(guest.disk).expect("it is open").slot_of(ObjectIndex(0));
         let replicas = world.head().slot(slot).expect("a disk has its slots").homes();
-        let hosts = replicas.map(|node| world.host_of(node)).into_iter().filter(|&host| host != guest.host);
+        let hosts =
+            replicas.map(|node| world.host_of(node.host())).into_iter().filter(|&host| host != guest.host);
         let slow = world.rng.any(hosts).expect("a slot has three replicas");
         let page_blocks = u64::from(world.setup.tunings.replica.page_blocks);
         let blocks = (MISSED_PAGES * page_blocks).min(OBJECT_BLOCKS.into());

@@ -30,7 +30,9 @@ use paddock_health::Health;
 use paddock_membership::{Command, Disk, Member, ReceivedReport, Reports, Slot, Standing, State};
 use paddock_replica::{Counters, ScrubProgress};
 use paddock_store_api::BlockStore;
-use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
+use paddock_types::{
+    BLOCK_BYTES, DiskId, DriveId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot,
+};
 
 pub use self::faults::{Backup, Interception};
 pub use self::guests::{Guest, Pending};
@@ -192,6 +194,11 @@ impl Cluster {
         self.world.host(node).node().expect("it is a node")
     }
 
+    /// The node's first drive.
+    pub fn drive(&self, node: HostId) -> DriveId {
+        self.id(node).drive(1)
+    }
+
     pub fn member(&self, node: HostId) -> &Member {
         self.state().member(self.id(node)).expect("the node has joined")
     }
@@ -265,16 +272,16 @@ impl Cluster {
 
     /// What the node's seat in the block's slot counts for.
     pub fn standing(&self, node: HostId, block: Block) -> Option<Standing> {
-        self.slot(block).standing_of(self.id(node))
+        self.slot(block).standing_of(self.id(node).drive(1))
     }
 
     /// The hosts of the block's three seats, held or not. During a move these include the outgoing replica, and not the incoming one.
     pub fn replicas(&self, block: Block) -> [HostId; 3] {
-        self.slot(block).homes().map(|node| self.world.host_of(node))
+        self.slot(block).homes().map(|node| self.world.host_of(node.host()))
     }
 
     pub fn incoming_replica(&self, block: Block) -> Option<HostId> {
-        self.slot(block).incoming().map(|node| self.world.host_of(node))
+        self.slot(block).incoming().map(|node| self.world.host_of(node.host()))
     }
 
     /// Makes a disk of one object, and returns its first block.

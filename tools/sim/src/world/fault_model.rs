@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 
 use paddock_membership::{Disk, MemberState, Seat, Slot, Standing, State};
-use paddock_types::{Content, DiskId, Lineage, NodeId, ObjectId, ObjectIndex, SlotId};
+use paddock_types::{Content, DiskId, DriveId, Lineage, ObjectId, ObjectIndex, SlotId};
 
 use super::World;
 use crate::check::{Anomaly, Discontinuity, Inspections, Violation};
@@ -50,12 +50,12 @@ impl World {
             let nodes = BTreeSet::from_iter(slot.homes().into_iter().chain(slot.incoming()));
             let is_here = |&at: &usize| {
                 !self.harms[at].is_repaired
-                    && self.host(self.harms[at].host).node().is_some_and(|it| nodes.contains(&it))
+                    && self.host(self.harms[at].host).node().is_some_and(|it| nodes.contains(&it.drive(1)))
             };
             let harms = Vec::from_iter((0..self.harms.len()).filter(is_here));
             // A vacant seat had no write that the other two lack, so its drive's absence excuses nothing.
             let is_missed = |node| is_out(&head, node) && slot.standing_of(node) != Some(Standing::Vacant);
-            let is_short = |&&node: &&NodeId| self.is_harmed(self.host_of(node)) || is_missed(node);
+            let is_short = |&&node: &&DriveId| self.is_harmed(self.host_of(node.host())) || is_missed(node);
             if nodes.iter().filter(is_short).count() >= 2 || self.has_open_acceptance(id) {
                 self.fault_model.beyond.entry(id).or_default().insert(harms);
                 continue;
@@ -83,7 +83,7 @@ impl World {
             let is_costly = head.data_given_up_at(id).is_some()
                 || head
                     .slot(id)
-                    .is_some_and(|slot| slot.holders().any(|node| self.is_harmed(self.host_of(node))))
+                    .is_some_and(|slot| slot.holders().any(|node| self.is_harmed(self.host_of(node.host()))))
                 || self.fault_model.accepted.get(&id).is_some_and(|it| it.is_costly);
             self.fault_model
                 .accepted
@@ -99,8 +99,9 @@ impl World {
             };
             let within = usize::try_from(sector % in_a_block).expect("a block has few sectors");
             let copies = self.copies(disk, block, &mut inspections);
-            let is_left =
-                |seat: Seat| seat.holder().is_some_and(|node| !self.retired.contains(&self.host_of(node)));
+            let is_left = |seat: Seat| {
+                seat.holder().is_some_and(|node| !self.retired.contains(&self.host_of(node.host())))
+            };
             let left =
                 copies.into_iter().filter(|&(seat, _)| is_left(seat)).filter_map(|(_, it)| Some(it?[within]));
             let left = Vec::from_iter(left);
@@ -214,13 +215,13 @@ impl World {
     /// The host's bad blocks whose stamp no other holder has, if one of those is unverified. Once that has resynced,
     /// nothing shows any more that one replica had the stamp alone.
     fn rotten_only_copies(&self, host: HostId, id: SlotId, slot: Slot) -> Vec<(ObjectIndex, u16)> {
-        let others = slot.holders().filter(|&node| self.host_of(node) != host);
+        let others = slot.holders().filter(|&node| self.host_of(node.host()) != host);
         if !others.clone().any(|node| slot.standing_of(node) == Some(Standing::Unverified)) {
             return Vec::new();
         }
         let blocks_on =
             |host| self.host(host).media.blocks().into_iter().flatten().filter(|it| it.0.slot == id);
-        let elsewhere = Vec::from_iter(others.flat_map(|node| blocks_on(self.host_of(node))));
+        let elsewhere = Vec::from_iter(others.flat_map(|node| blocks_on(self.host_of(node.host()))));
         let bad = blocks_on(host).filter(|(_, it)| !it.intact || it.version.content == Content::Damaged);
         let only = bad.filter(|(object, it)| {
             let mut copies = elsewhere.iter().filter(|(of, copy)| (of, copy.block) == (object, it.block));
@@ -246,6 +247,6 @@ impl World {
 }
 
 /// Whether the node's copies are out of reach, so that the cluster goes on without them.
-fn is_out(state: &State, node: NodeId) -> bool {
-    state.member(node).is_some_and(|member| member.state == MemberState::Out)
+fn is_out(state: &State, drive: DriveId) -> bool {
+    state.drive(drive).is_some_and(|record| record.state == MemberState::Out)
 }

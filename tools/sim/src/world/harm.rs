@@ -125,10 +125,10 @@ impl World {
         let open = self.open_harms().count();
         for harm in self.harms.iter_mut().filter(|harm| !harm.is_repaired) {
             let node = self.hosts[harm.host.0].node().expect("only nodes lose data");
-            let is_gone = head.slot_count(node) == 0 && !head.is_voter(node);
+            let is_gone = head.slot_count(node.drive(1)) == 0 && !head.is_voter(node);
             let is_whole = harm.has_rejoined
-                && !head.has_lost_data_on(node)
-                && (!harm.is_unnoticed || head.doubted_at(node).is_none());
+                && !head.has_lost_data_on(node.drive(1))
+                && (!harm.is_unnoticed || head.doubted_at(node.drive(1)).is_none());
             harm.is_repaired = match harm.kind {
                 HarmKind::Rot(..) => false,
                 HarmKind::Reversion if harm.is_unnoticed => false,
@@ -169,7 +169,7 @@ impl World {
             return false;
         };
         self.head().member(node).is_some_and(|member| replica.report().watermark.boot == member.rejoin_epoch)
-            && !self.head().has_lost_data_on(node)
+            && !self.head().has_lost_data_on(node.drive(1))
             && self.bad_blocks(host).is_some_and(|bad| bad.is_empty())
             && copy.store.lost() == Losses::None
             && copy.store.watermark().covers(replica.report().watermark)

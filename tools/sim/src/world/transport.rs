@@ -114,8 +114,8 @@ impl World {
                 Input::replica(ToReplica::Request(Caller { link: link.number(), peer }, request))
             }
             (Packet::Reply(link, reply), Peer::Node(node)) if link.life == life => match lane {
-                Lane::Resync => Input::replica(ToReplica::Reply(node, reply)),
-                _ => Input::Gateway(ToGateway::Reply { worker: link.worker, from: node, reply }),
+                Lane::Resync => Input::replica(ToReplica::Reply(node.drive(1), reply)),
+                _ => Input::Gateway(ToGateway::Reply { worker: link.worker, from: node.drive(1), reply }),
             },
             (Packet::Reply(..), _) => return Ok(()),
             (Packet::Closed(_), _) => {
@@ -163,8 +163,8 @@ impl World {
         let input = match (lane, peer) {
             (Lane::Control, _) => Input::Control(ToControl::Disconnected(peer)),
             (Lane::Liveness, _) => Input::Liveness(ToLiveness::LinkLost(peer, LinkLoss::Refused)),
-            (Lane::Guest, Peer::Node(node)) => Input::Gateway(ToGateway::Disconnected(node)),
-            (Lane::Resync, Peer::Node(node)) => Input::replica(ToReplica::Disconnected(node)),
+            (Lane::Guest, Peer::Node(node)) => Input::Gateway(ToGateway::Disconnected(node.drive(1))),
+            (Lane::Resync, Peer::Node(node)) => Input::replica(ToReplica::Disconnected(node.drive(1))),
             (Lane::Guest | Lane::Resync, Peer::Gateway(_)) => return,
         };
         self.enqueue(host, input);

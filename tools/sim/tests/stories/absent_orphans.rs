@@ -138,7 +138,7 @@ fn a_clone_takes_no_space_for_what_is_read_while_a_node_is_away_and_a_gateway_ha
     let objects = cluster.objects_on(present);
     cluster.stop(absent, Ending::Kill);
     cluster.stop(guest.gateway, Ending::Kill);
-    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.id(absent)));
+    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.drive(absent)));
 
     let guest = cluster.take_over(cluster.gateway(2), clone);
     assert_eq!(cluster.read(guest, clone), "monday");
@@ -446,7 +446,7 @@ fn an_orphan_write_stays_ruled_out_when_its_drive_returns_unproven_beside_a_wipe
     let [_, replaced, lucky] = cluster.replicas(block);
     orphan_tuesday(&mut cluster, old, block, &[lucky]);
     cluster.stop(lucky, Ending::PowerLoss);
-    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.id(lucky)));
+    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.drive(lucky)));
     let new = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(new, block), "monday");
 

@@ -278,7 +278,7 @@ fn a_dead_drive_is_replaced_beside_one_whose_fill_does_not_fit() {
     cluster.run_for(cluster.lease());
     cluster.stop(intact, Ending::PowerLoss);
     cluster.start(intact);
-    cluster.wait_until(|cluster| cluster.state().is_verified(cluster.id(intact), slot));
+    cluster.wait_until(|cluster| cluster.state().is_verified(cluster.drive(intact), slot));
     cluster.destroy(dead);
     cluster.wait_until(|cluster| !cluster.member(dead).state.is_present());
     set_intent(&mut cluster, dead, Intent::Remove);
@@ -396,7 +396,7 @@ fn a_drive_that_has_lost_a_write_still_waits_for_the_other_copy_in_a_slot_that_a
     cluster.restore(old, without_tuesday);
     cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
     let is_unverified =
-        |cluster: &Cluster| !cluster.state().is_verified(cluster.id(old), cluster.slot_id(block));
+        |cluster: &Cluster| !cluster.state().is_verified(cluster.drive(old), cluster.slot_id(block));
     cluster.wait_until(|it| is_unverified(it) && it.nodes().into_iter().all(|node| it.takes_requests(node)));
     cluster.run_for(cluster.lease());
     cluster.stop_all(&[old, behind], Ending::Goodbye);

@@ -22,7 +22,7 @@ fn after_a_blackout(nodes: usize) -> (Cluster, Interception) {
 }
 
 fn unverified(cluster: &Cluster) -> usize {
-    cluster.state().members().map(|(node, _)| cluster.state().unverified_slots(node).count()).sum()
+    cluster.state().members().map(|(node, _)| cluster.state().unverified_slots(node.drive(1)).count()).sum()
 }
 
 fn learner(cluster: &Cluster) -> HostId {
@@ -100,7 +100,7 @@ fn a_node_that_lags_behind_the_log_has_its_report_ordered_only_once() {
     cluster.lose(resyncs);
     let id = cluster.id(node);
     cluster.wait_until(|cluster| {
-        cluster.state().members().all(|(of, _)| of == id || cluster.state().doubted_at(of).is_none())
+        cluster.state().members().all(|(of, _)| of == id || cluster.state().doubted_at(of.drive(1)).is_none())
     });
     cluster.run_for(10 * SECOND);
     let (entries, before) =
@@ -129,12 +129,15 @@ fn verification_leaves_long_gaps_between_epochs_in_a_large_cluster() {
     cluster.run_for(5 * SECOND);
     let (id, as_of, &Member { rejoin_epoch, watermark, .. }) =
         (cluster.id(node), cluster.state().epoch(), cluster.member(node));
-    let slots = Vec::from_iter(cluster.state().slots_of(id));
+    let slots = Vec::from_iter(cluster.state().slots_of(id.drive(1)));
 
     // One node's reports come in three seconds as those of many would.
     for done in 1..=60 {
         let except = slots[done..].to_vec();
-        cluster.propose_as_node(node, Event::Verified { node: id, rejoin_epoch, as_of, except, watermark });
+        cluster.propose_as_node(
+            node,
+            Event::Verified { drive: id.drive(1), rejoin_epoch, as_of, except, watermark },
+        );
         cluster.run_for(SECOND / 20);
     }
 

@@ -106,7 +106,7 @@ fn a_gateway_cannot_forge_damage_that_fails_a_wait_or_makes_the_replacement_of_a
         assert_eq!(cluster.forge(hostile.gateway, node, forgery), ReplyBody::Refused(Refusal::Invalid));
         cluster.scrub(node);
         cluster.run_for(cluster.lease());
-        assert!(!cluster.state().backs_damaged_copies(cluster.id(spared)), "it needs force");
+        assert!(!cluster.state().backs_damaged_copies(cluster.drive(spared)), "it needs force");
     }
 
     let waited = cluster.state().settings().grace;
@@ -243,7 +243,7 @@ fn is_named_after_restarts(restarts: usize) -> bool {
     cluster.stop_all(restarted, Ending::Goodbye);
     restarted.iter().for_each(|&node| cluster.launch(node));
     cluster.wait_until(|cluster| restarted.iter().all(|&node| cluster.takes_requests(node)));
-    assert_eq!(cluster.state().damage_in_slots_of(cluster.id(restarted[0])).count(), 0);
+    assert_eq!(cluster.state().damage_in_slots_of(cluster.drive(restarted[0])).count(), 0);
 
     cluster.comes_within(minutes(1), |cluster| lost_blocks(cluster) == [("web-1", 0)])
 }
@@ -356,7 +356,7 @@ fn a_dead_writers_damaged_write_is_undone_although_nobody_opens_the_disk() {
     cluster.scrub(replicas[0]);
 
     cluster.wait_for_copy(replicas[0], block, "monday");
-    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.id(replicas[0])).is_empty());
+    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.drive(replicas[0])).is_empty());
     cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
     cluster.settle();
 }

@@ -368,7 +368,7 @@ fn remove_a_snapshot_after(
 
     // The drive misses the coalesce's copy too, unless the quorum needs it.
     let source = cluster.replicas(block).into_iter().rfind(|&node| node != drive).unwrap();
-    if cluster.slot(block).replica_set().is_write_quorum(|node| node != cluster.id(drive)) {
+    if cluster.slot(block).replica_set().is_write_quorum(|node| node != cluster.drive(drive)) {
         cluster.intercept(Traffic::Writes, &cluster.nodes(), &[drive]);
     }
     let objects = cluster.objects_on(source);

@@ -72,7 +72,7 @@ fn a_store_that_is_ahead_of_a_forced_log_loses_its_seats() {
         cluster.start(node);
     });
 
-    assert!(!cluster.state().is_holder(cluster.id(ahead), cluster.slot_id(block)));
+    assert!(!cluster.state().is_holder(cluster.drive(ahead), cluster.slot_id(block)));
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn a_store_that_deleted_a_disk_under_entries_that_were_given_up_loses_its_seats(
         cluster.run_for(cluster.lease());
     });
 
-    assert!(!cluster.state().is_holder(cluster.id(ahead), slot));
+    assert!(!cluster.state().is_holder(cluster.drive(ahead), slot));
 }
 
 #[test]
@@ -111,7 +111,7 @@ fn a_store_that_handed_a_slot_over_under_entries_that_were_given_up_loses_its_se
         cluster.intercept_all(Traffic::Resyncs);
     });
 
-    assert!(!cluster.state().is_holder(cluster.id(drained), slot));
+    assert!(!cluster.state().is_holder(cluster.drive(drained), slot));
 }
 
 /// Its store would otherwise take stamps of an era that it has not recorded.
@@ -188,7 +188,7 @@ fn a_store_that_only_recorded_an_epoch_that_was_given_up_loses_its_seats() {
         cluster.run_for(cluster.lease());
     });
 
-    let holds_seat = |node| cluster.state().is_holder(cluster.id(node), cluster.slot_id(block));
+    let holds_seat = |node| cluster.state().is_holder(cluster.drive(node), cluster.slot_id(block));
     assert!(!holds_seat(first) && !holds_seat(second), "a store passes for current");
 }
 
@@ -217,7 +217,7 @@ fn awaits_partner_after(put_back: fn(&mut Cluster, HostId, Backup)) -> bool {
     let guest = cluster.take_over(cluster.gateway(2), block);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
-    let is_noticed = !cluster.state().is_holder(cluster.id(old), cluster.slot_id(block));
+    let is_noticed = !cluster.state().is_holder(cluster.drive(old), cluster.slot_id(block));
 
     cluster.release(resyncs);
     cluster.accept_loss();
@@ -267,7 +267,7 @@ fn a_note_of_a_rejoin_that_was_given_up_counts_against_its_node_only_once() {
     cluster.wait_until(|cluster| !cluster.member(node).state.is_present());
     cluster.lose(cut);
     cluster.wait_until(|cluster| cluster.member(node).rejoin_epoch > earlier);
-    assert!(cluster.state().is_holder(cluster.id(node), cluster.slot_id(block)));
+    assert!(cluster.state().is_holder(cluster.drive(node), cluster.slot_id(block)));
 }
 
 /// Another host may have served under the node's name, in entries that were given up.
@@ -302,7 +302,7 @@ fn after_a_forced_quorum_drives_that_were_stopped_cleanly_wait_for_the_third_or_
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
 
-    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.id(dead)));
+    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.drive(dead)));
     let plan = cluster.state().plan_loss(&[cluster.id(dead)]).unwrap();
     cluster.command(plan.command());
     // The forced quorum may have given up an earlier acceptance.

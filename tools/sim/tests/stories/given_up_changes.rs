@@ -79,7 +79,7 @@ fn a_store_that_wrote_into_a_snapshot_whose_removal_was_given_up_loses_its_seats
         force_back_to(&mut cluster, stale, &[entries, writes]);
         assert!(cluster.disk(block).history.snapshot_named("first").is_some());
         for &node in &cluster.replicas(block)[..writers] {
-            assert!(!cluster.state().is_holder(cluster.id(node), cluster.slot_id(block)));
+            assert!(!cluster.state().is_holder(cluster.drive(node), cluster.slot_id(block)));
         }
     }
 }
@@ -110,7 +110,7 @@ fn a_snapshot_whose_removal_was_given_up_is_reported_lost_although_only_a_resync
     force_back_to(&mut cluster, stale, &[entries, writes]);
 
     assert!(is_reported_lost(&mut cluster, block), "the snapshot will change unannounced");
-    assert!(!cluster.state().is_holder(cluster.id(copier), cluster.slot_id(block)));
+    assert!(!cluster.state().is_holder(cluster.drive(copier), cluster.slot_id(block)));
 }
 
 /// The operator gives the replica up while it is away, and nothing may change later.
@@ -133,7 +133,7 @@ fn a_snapshot_whose_removal_was_given_up_does_not_show_the_write_of_a_replica_th
     cluster.force_quorum_back_to(stale);
     let id = cluster.id(writer);
     cluster.wait_until(|cluster| {
-        running.iter().all(|&node| cluster.takes_requests(node)) && !cluster.state().is_present(id)
+        running.iter().all(|&node| cluster.takes_requests(node)) && !cluster.state().is_present(id.drive(1))
     });
     cluster.accept_loss_of(&[writer]);
     cluster.run_for(MOMENT);
@@ -258,8 +258,9 @@ fn a_write_that_only_the_incoming_replica_of_a_handover_that_was_given_up_has_is
     set_intent(&mut cluster, outgoing, Intent::Drain);
     cluster.wait_until(|cluster| cluster.has_intercepted(reports));
     let (_, moving) = cluster.state().moves().next().unwrap();
-    let is_apart =
-        |&node: &HostId| cluster.id(node) != moving.incoming().unwrap() && Some(node) != cluster.leader();
+    let is_apart = |&node: &HostId| {
+        cluster.id(node) != moving.incoming().unwrap().host() && Some(node) != cluster.leader()
+    };
     let stale = cluster.nodes_but(&cluster.replicas(block)).into_iter().find(is_apart).unwrap();
     cluster.run_for(MOMENT);
     let entries = cluster.intercept(Traffic::Events, &cluster.everyone(), &[stale]);

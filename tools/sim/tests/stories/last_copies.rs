@@ -102,7 +102,8 @@ fn a_drive_that_is_put_back_brings_no_other_data_into_a_snapshot_that_was_reconc
                 corrupt(cluster, &[rotten], block, |cluster| {
                     cluster.stop(replaced, Ending::Goodbye);
                     cluster.scrub(rotten);
-                    cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(rotten)).is_empty());
+                    cluster
+                        .wait_until(|cluster| !cluster.state().damage_on(cluster.drive(rotten)).is_empty());
                 })
             },
             "tuesday",
@@ -500,7 +501,8 @@ fn a_replaced_drive_brings_no_orphan_write_back_while_only_one_list_of_damage_is
     (1..=NEIGHBOURS).for_each(|offset| cluster.corrupt_block_unnoticed(rotten, block.plus(offset)));
     cluster.start(rotten);
     cluster.scrub(rotten);
-    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.id(rotten)).len() == BlockId::MAX_LISTED);
+    cluster
+        .wait_until(|cluster| cluster.state().damage_on(cluster.drive(rotten)).len() == BlockId::MAX_LISTED);
 
     cluster.restore(sound, old_drive);
     cluster.start(sound);
@@ -534,7 +536,8 @@ fn blocks_lost_beyond_one_list(meanwhile: fn(&mut Cluster, Block)) -> usize {
     [rotten, stale, sound].into_iter().for_each(|node| cluster.launch(node));
     cluster.wait_until(|cluster| cluster.takes_requests(sound));
     cluster.wait_until(|cluster| is_verified(cluster, sound, first));
-    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.id(rotten)).len() == BlockId::MAX_LISTED);
+    cluster
+        .wait_until(|cluster| cluster.state().damage_on(cluster.drive(rotten)).len() == BlockId::MAX_LISTED);
     cluster.stop(sound, Ending::Goodbye);
     meanwhile(&mut cluster, first);
     assert_eq!(cluster.copy_on(stale, first), Some("monday"));
@@ -693,7 +696,7 @@ fn put_back_beside_a_stale_replica(is_taken_over: bool) {
     cluster.wipe(sound);
     cluster.start(sound);
     cluster.wait_until(|cluster| is_verified(cluster, sound, block));
-    cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(rotten)).is_empty());
+    cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.drive(rotten)).is_empty());
     cluster.stop(sound, Ending::Goodbye);
     if is_taken_over {
         cluster.command(Command::TakeOver { disk: block.disk });
@@ -832,7 +835,7 @@ fn a_node_that_an_acceptance_has_removed_can_bring_back_the_last_good_copy_of_a_
         cluster.intercept(Traffic::ResyncReports, &cluster.nodes_but(&replicas[1..]), &cluster.everyone());
     let named = [leave_last_good_copy_on_a_stopped_node(&mut cluster, block), partner.unwrap()];
     cluster.stop(named[1], Ending::Goodbye);
-    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.id(named[1])));
+    cluster.wait_until(|cluster| !cluster.state().is_present(cluster.drive(named[1])));
     cluster.accept_loss_of(&named);
     cluster.release(levellings);
 

@@ -192,7 +192,7 @@ fn nodes_that_are_falsely_reported_gone_get_their_seats_back_without_a_move() {
         [first, second].iter().all(|&it| cluster.member(it).state == MemberState::Away)
     });
     cluster.run_for(cluster.lease() * 2);
-    assert!(cluster.state().unheld_slots(cluster.id(first)).next().is_some());
+    assert!(cluster.state().unheld_slots(cluster.drive(first)).next().is_some());
 
     cluster.lose(unheard);
     cluster.write(guest, block, "tuesday");

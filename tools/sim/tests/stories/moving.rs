@@ -113,7 +113,7 @@ fn a_balancer_that_plans_faster_than_epochs_are_made_builds_no_backlog_of_old_pl
     set_intent(&mut cluster, outgoing_replica, Intent::Drain);
 
     let is_drained =
-        |cluster: &Cluster| cluster.state().slots_of(cluster.id(outgoing_replica)).next().is_none();
+        |cluster: &Cluster| cluster.state().slots_of(cluster.drive(outgoing_replica)).next().is_none();
     assert!(cluster.comes_within(Duration::from_secs(20), is_drained));
 }
 
@@ -129,8 +129,10 @@ fn an_incoming_replica_whose_notices_are_slow_to_be_ordered_does_not_name_each_m
     let block = cluster.create_disk_of("web-1", 2 << 40);
     cluster.run_for(MOMENT);
     let [outgoing_replica, ..] = cluster.replicas(block);
-    let (moves, before) =
-        (cluster.state().slots_of(cluster.id(outgoing_replica)).count(), cluster.log_bytes(outgoing_replica));
+    let (moves, before) = (
+        cluster.state().slots_of(cluster.drive(outgoing_replica)).count(),
+        cluster.log_bytes(outgoing_replica),
+    );
 
     set_intent(&mut cluster, outgoing_replica, Intent::Drain);
     cluster.settle();

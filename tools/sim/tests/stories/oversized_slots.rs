@@ -41,7 +41,7 @@ fn a_move_that_does_not_fit_is_called_off_and_seldom_repeated_and_status_says_so
     cluster.wait_until(|cluster| cluster.incoming_replica(block).is_some());
     cluster.wait_until(|cluster| cluster.incoming_replica(block).is_none() && cluster.objects_on(small) == 0);
 
-    assert_eq!(cluster.state().slot_count(cluster.id(drained)), 1, "the slots that fit have not moved");
+    assert_eq!(cluster.state().slot_count(cluster.drive(drained)), 1, "the slots that fit have not moved");
     assert!(cluster.health(small).exceptions.iter().any(|exception| exception.code == Code::RecoveryHeld));
     let (epoch, pause) = (cluster.state().epoch(), cluster.lease() * 10);
     assert!(!cluster.comes_within(pause, |cluster| cluster.state().epoch() != epoch));

@@ -139,7 +139,7 @@ fn a_read_does_not_count_on_a_resync_that_a_coalesce_has_overtaken() {
         cluster.launch(node);
     }
     cluster.run_for(cluster.lease() * 3);
-    assert!(cluster.state().is_holder(cluster.id(old), cluster.slot_id(block)));
+    assert!(cluster.state().is_holder(cluster.drive(old), cluster.slot_id(block)));
 
     let coalesce = hold_transfers(&mut cluster);
     remove_snapshot(&mut cluster, block, "first");

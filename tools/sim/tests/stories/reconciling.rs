@@ -80,8 +80,9 @@ impl Scene {
     #[track_caller]
     fn reads_monday_from_every_quorum(&mut self) {
         let Self { cluster, block, clone, reader, .. } = self;
-        let has_quorum_without =
-            |&node: &HostId| cluster.slot(*block).replica_set().is_read_quorum(|it| it != cluster.id(node));
+        let has_quorum_without = |&node: &HostId| {
+            cluster.slot(*block).replica_set().is_read_quorum(|it| it != cluster.drive(node))
+        };
         for silent in Vec::from_iter(cluster.replicas(*block).into_iter().filter(has_quorum_without)) {
             assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), *reader, *clone), "monday");
         }

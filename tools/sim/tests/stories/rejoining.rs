@@ -10,7 +10,7 @@ use paddock_wire::Refusal;
 use crate::{MOMENT, begin_move, minutes, monday, orphan_tuesday, seven_nodes};
 
 fn holds_seat(cluster: &Cluster, node: HostId, block: Block) -> bool {
-    cluster.state().is_holder(cluster.id(node), cluster.slot_id(block))
+    cluster.state().is_holder(cluster.drive(node), cluster.slot_id(block))
 }
 
 #[test]
@@ -252,10 +252,10 @@ fn a_new_node_whose_formatting_was_interrupted_keeps_its_seats_when_it_restarts_
     cluster.wait_until(|cluster| cluster.state().member(cluster.id(new)).is_some());
     cluster.stop(new, Ending::PowerLoss);
     cluster.create_disk_of("web-1", 1 << 30);
-    assert!(cluster.state().slots_of(cluster.id(new)).next().is_some());
+    assert!(cluster.state().slots_of(cluster.drive(new)).next().is_some());
 
     cluster.launch(new);
     cluster.wait_until(|cluster| cluster.member(new).state == MemberState::CatchingUp);
-    assert!(!cluster.state().has_lost_data_on(cluster.id(new)));
+    assert!(!cluster.state().has_lost_data_on(cluster.drive(new)));
     cluster.settle();
 }

@@ -237,9 +237,9 @@ fn an_anti_entropy_pass_that_never_rests_does_not_hold_up_a_rebuild() {
     cluster.wipe(wiped);
     cluster.start(wiped);
     let node = cluster.id(wiped);
-    assert!(cluster.state().unheld_slots(node).next().is_some());
+    assert!(cluster.state().unheld_slots(node.drive(1)).next().is_some());
 
-    let is_rebuilt = |cluster: &Cluster| cluster.state().unheld_slots(node).next().is_none();
+    let is_rebuilt = |cluster: &Cluster| cluster.state().unheld_slots(node.drive(1)).next().is_none();
     assert!(cluster.comes_within(cluster.lease() * 5, is_rebuilt));
 }
 

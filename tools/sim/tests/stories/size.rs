@@ -26,7 +26,7 @@ fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_throu
     let slept_at = cluster.state().position();
     // Until its grace has ended and its copies are made anew, no other zone may stop.
     cluster.run_for(cluster.state().settings().grace);
-    cluster.wait_until(|cluster| cluster.state().slot_count(cluster.id(sleeper)) == 0);
+    cluster.wait_until(|cluster| cluster.state().slot_count(cluster.drive(sleeper)) == 0);
 
     let mut largest_file = 0;
     for day in 0..365 {
@@ -50,7 +50,7 @@ fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_throu
     cluster.settle();
     cluster.run_for(cluster.lease());
     assert_eq!(agreed_epochs(&cluster), tuning.history_epochs);
-    assert!(cluster.state().slot_count(cluster.id(sleeper)) > 0);
+    assert!(cluster.state().slot_count(cluster.drive(sleeper)) > 0);
     assert_all_say(&mut cluster, &blocks, WORDS[364 % 7]);
 }
 
@@ -83,7 +83,7 @@ fn traffic_of_a_wave(nodes: usize) -> (usize, usize) {
     let zone = cluster.member(cluster.replicas(blocks[0])[0]).zone.clone();
     let in_zone = |&node: &HostId| cluster.member(node).zone == zone;
     let mut wave: Vec<_> = cluster.nodes_but(&voters).into_iter().filter(in_zone).collect();
-    wave.sort_by_key(|&node| cluster.state().slot_count(cluster.id(node)) == 0);
+    wave.sort_by_key(|&node| cluster.state().slot_count(cluster.drive(node)) == 0);
     wave.truncate(30);
     cluster.stop_all(&wave, Ending::Goodbye);
     write_all(&mut cluster, 1, &blocks, "tuesday");

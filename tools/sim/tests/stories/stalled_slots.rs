@@ -63,7 +63,7 @@ fn a_read_that_waits_for_a_verification_says_so() {
     let Scene { mut cluster, guest, stalled, verifier, .. } = after_a_blackout_during_a_reboot(seven_nodes());
     let read = cluster.begin_read(guest, stalled);
     assert!(cluster.stalls(read));
-    let (reason, verifier) = (cluster.wait_reason(read), Need::Verifier(cluster.id(verifier)));
+    let (reason, verifier) = (cluster.wait_reason(read), Need::Verifier(cluster.drive(verifier)));
     assert!(matches!(reason, Some(WaitReason::Replicas { need, .. }) if need == verifier), "{reason:?}");
 }
 

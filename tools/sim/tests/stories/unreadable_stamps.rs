@@ -97,7 +97,7 @@ fn a_drive_that_is_put_back_beside_a_failing_and_a_damaged_replica_brings_no_orp
     let damage = |cluster: &mut Cluster, third, block: Block| {
         cluster.corrupt_block_unnoticed(third, block.plus(1));
         cluster.scrub(third);
-        cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(third)).is_empty());
+        cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.drive(third)).is_empty());
     };
     assert_eq!(read_after_putting_back_an_orphan_write(damage), "monday");
 }
@@ -143,7 +143,7 @@ fn a_drive_that_is_put_back_while_a_stale_replica_cannot_read_its_stamps_keeps_t
     cluster.run_for(minutes(1));
     cluster.start(sound);
     cluster.wait_until(|cluster| is_verified(cluster, sound, block));
-    cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.id(rotten)).is_empty());
+    cluster.wait_until(|cluster| !cluster.state().damage_on(cluster.drive(rotten)).is_empty());
     cluster.stop(sound, Ending::Goodbye);
     assert_eq!(cluster.copy_on(stale, block), Some("monday"));
     cluster.stop(stale, Ending::Kill);

@@ -67,7 +67,7 @@ impl Row {
     }
 }
 
-/// An epoch in five bytes, so that a row takes 32. At twenty epochs a second, five bytes last for 1,700
+/// An epoch in five bytes, so that a row takes 40. At twenty epochs a second, five bytes last for 1,700
 /// years.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Assignment([u8; 5]);
@@ -267,7 +267,10 @@ mod tests {
             let (earlier, earlier_model) = (rows.clone(), model.clone());
             for _ in 0..random.usize(..40) {
                 let slot = SlotId(random.choice([0, 1000, SLOT_COUNT - 600]).unwrap() + random.u32(..600));
-                let row = Row::new(random.u32(..3), [Seat::new(DriveId(random.u32(..)), Epoch(1)); 3]);
+                let row = Row::new(
+                    random.u32(..3),
+                    [Seat::new(paddock_types::NodeId(random.u32(..)).drive(1), Epoch(1)); 3],
+                );
                 rows.set(slot, row);
                 model.insert(slot, row);
                 model.retain(|_, row| row.users > 0);

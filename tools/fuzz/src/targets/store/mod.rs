@@ -71,8 +71,12 @@ pub fn run(bytes: &[u8]) -> Reached {
 
 /// `start` must differ each time, as the store id that a real node draws does.
 fn settings(start: u64) -> Settings {
-    let settings =
-        Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(start), Keys::PREDICTABLE, 256 << 20);
+    let settings = Settings::new(
+        Identity { cluster: 1, drive: NodeId(1).drive(1) },
+        StoreId(start),
+        Keys::PREDICTABLE,
+        256 << 20,
+    );
     Settings { delta_bytes: 256, ..settings.tiny() }
 }
 

@@ -202,7 +202,7 @@ fn right_although_a_dead_replica_is_given_up_beside_an_old_drive() {
     set_intent(&mut cluster, behind, Intent::Remove);
     cluster.accept_loss();
     cluster.wait_until(|cluster| cluster.state().lost_slots().is_empty());
-    assert!(!cluster.state().is_verified(cluster.id(old), cluster.slot_id(block)));
+    assert!(!cluster.state().is_verified(cluster.drive(old), cluster.slot_id(block)));
     cluster.release(resyncs);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
@@ -231,8 +231,10 @@ fn no_wait_and_no_move_when_one_zone_after_another_goes_and_returns() {
                 if ending.is_some() { cluster.launch(host) } else { cluster.resume(host) }
             }
             cluster.wait_until(|cluster| {
-                let is_proven =
-                    cluster.state().members().all(|(node, _)| cluster.state().doubted_at(node).is_none());
+                let is_proven = cluster
+                    .state()
+                    .members()
+                    .all(|(node, _)| cluster.state().doubted_at(node.drive(1)).is_none());
                 assert!(is_proven || ending == Some(Ending::PowerLoss), "{ending:?}");
                 is_proven && wave.iter().all(|&it| cluster.member(it).state == MemberState::Up)
             });

@@ -163,7 +163,7 @@ fn a_drive_that_is_put_back_before_an_acceptance_that_loses_no_data_brings_no_or
     cluster.stop(other, Ending::Goodbye);
     cluster.start(other);
     cluster.wait_until(|cluster| cluster.member(other).is_boot_logged());
-    cluster.wait_until(|cluster| !cluster.state().has_incomplete_copies(cluster.id(other)));
+    cluster.wait_until(|cluster| !cluster.state().has_incomplete_copies(cluster.drive(other)));
 
     start_during_a_fill(&mut cluster, block, late, other);
     neighbours.into_iter().for_each(|node| cluster.launch(node));
@@ -554,7 +554,7 @@ fn a_drive_that_was_put_back_keeps_a_write_that_it_has_stored_when_a_second_one_
     put_back(&mut cluster, second, drive);
 
     cluster.lose(from_third);
-    cluster.wait_until(|cluster| cluster.state().is_holder(cluster.id(second), cluster.slot_id(block)));
+    cluster.wait_until(|cluster| cluster.state().is_holder(cluster.drive(second), cluster.slot_id(block)));
     cluster.run_for(cluster.lease());
     assert_eq!([second, third].map(|node| cluster.copy_on(node, block)), [Some("tuesday"); 2]);
     cluster.lose(from_first);
